@@ -22,7 +22,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 # the ring apart. A longer window goes round again: a slow site then has a busy one's chance meetings.
 _CELLS, _CELLS_A_KIND = 384, 128
 _USUAL_CELLS = 101  # a cell counts by its excess over the mean of this many round it
-_COUNTS_WEIGHT = 1.3  # against the bearings, whose difference varies with the parallax
+COUNTS_WEIGHT = 1.3  # against the bearings, whose difference varies with the parallax
 _TILE = 2048  # nodes each way: about a third of a second of work
 # A node's best partners are spread over the tiles at random, so each keeps this many times its fair share.
 _SPARE = 3
@@ -104,9 +104,9 @@ def _best(likeness: Singles, count: int) -> tuple[Ints, Ints]:
 def _compare(tile: _Tile) -> tuple[Singles, Table, Table]:
     """Return each pair's greatest likeness, and its shift in cells and product of bearings there."""
     (counts, bearings), (other_counts, other_bearings) = (
-        _signatures(picks, tile.cell_s) for picks in (tile.row_picks, tile.column_picks)
+        signatures(picks, tile.cell_s) for picks in (tile.row_picks, tile.column_picks)
     )
-    counts, other_bearings = _COUNTS_WEIGHT * counts, other_bearings.conj()
+    counts, other_bearings = COUNTS_WEIGHT * counts, other_bearings.conj()
     shape = len(tile.rows), len(tile.columns)
     best, shifts, turns = (np.zeros(shape, kind) for kind in (np.float32, np.int16, np.complex64))
     for shift in range(-tile.most_shift, tile.most_shift + 1):
@@ -118,12 +118,18 @@ def _compare(tile: _Tile) -> tuple[Singles, Table, Table]:
     return best, shifts, turns
 
 
-def _signatures(picks: Picks, cell_s: float) -> tuple[Singles, Table]:
+def cells_of(picks: Picks, cell_s: float) -> tuple[Ints, Floats]:
+    """Return the two cells between which each pick lies, and its share of each, both shaped (2, picks)."""
+    cell, share = np.divmod(picks.rows["time_s"] / cell_s + picks.rows["kind"] * _CELLS_A_KIND, 1.0)
+    return np.stack([cell, cell + 1]).astype(np.int64) % _CELLS, np.stack([1 - share, share])
+
+
+def signatures(picks: Picks, cell_s: float) -> tuple[Singles, Table]:
     """Return the runs' counts and bearings, shaped (runs, cells), each of unit length."""
     rows = picks.rows
-    cell, share = np.divmod(rows["time_s"] / cell_s + rows["kind"] * _CELLS_A_KIND, 1.0)
-    index = picks.run * _CELLS + np.stack([cell, cell + 1]).astype(np.int64) % _CELLS
-    weights = rows["weight"] * np.sqrt(rows["odds"] * np.sqrt(rows["lone"])) * np.stack([1 - share, share])
+    cells, shares = cells_of(picks, cell_s)
+    index = picks.run * _CELLS + cells
+    weights = rows["weight"] * np.sqrt(rows["odds"] * np.sqrt(rows["lone"])) * shares
 
     def laid(values: Table) -> Table:
         cells = np.zeros((len(picks), _CELLS), values.dtype)

@@ -1,68 +1,145 @@
-"""What is known of which arrays are near each other."""
+"""What is known of which arrays are near each other: their places where those tell, and otherwise the graph."""
+
+import functools
 
 import numpy as np
+from scipy import sparse
 from scipy.spatial import KDTree
 
-from soundfix.districts.cutting.bisection import across_shortest_cut, bisected
-from soundfix.districts.cutting.places import are_known, spaces
+from soundfix.districts.cutting.bisection import across_fewest_borders, across_shortest_cut, bisected
+from soundfix.districts.cutting.graph import NO_LABEL, Graph
+from soundfix.districts.cutting.places import in_commonest_space, spaces
 from soundfix.districts.plan import NO_DISTRICT
-from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # An array is astray if it has at least the fewest neighbours, and none of the nearest shares its home.
 _FEWEST_NEIGHBOURS = 3
 _NEIGHBOURS = 16
-_MARGIN_SLACK = 0.15  # A margin stays as it is while its width is right to this share.
+_LONGEST_EDGE_M = 4000.0  # No two arrays this far apart share most of their sounds.
+_SPREAD_STEPS = 4  # Arrays more edges than this from any district are left to found their own.
+_SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
+_MARGIN_EDGES = 2  # A margin reaches so many edges out, where distances are unknown.
+_MARGIN_GROUP_SHARE = (
+    0.05  # It takes in a whole group once it has this share, since quiet borders have few edges.
+)
+# A margin stays as it is while its width is right to the first share, but for the second share of its arrays.
+_WIDTH_SLACK = 0.15
+_COUNT_SLACK = 0.01
 
 
 class Layout:
-    """The places of a site's arrays, as (arrays, 3) points of `places`."""
+    """Immutable. Where an edge and a place disagree, the place stands only if its array is in use."""
 
-    def __init__(self, points_m: Floats, margin_m: float) -> None:
+    def __init__(self, points_m: Floats, in_use: Mask, edges: Table, hints: Ints, margin_m: float) -> None:
+        """`points_m` has each array's point as `places` gives them, and `edges` has `EDGE` rows."""
         self._points_m = points_m
+        self._in_use = in_use
         self._margin_m = margin_m
         self._space = spaces(points_m)
-        self.known: Mask = are_known(points_m)
-        """Which arrays can be given a district."""
+        ends = np.stack([edges["first"], edges["second"]])
+        length_m = np.linalg.norm(points_m[ends[0]] - points_m[ends[1]], axis=1)
+        too_long = (self._space[ends[0]] == self._space[ends[1]]) & (length_m > _LONGEST_EDGE_M)
+        against, in_favour = (
+            np.bincount(ends[:, some].ravel(), minlength=len(points_m))
+            for some in (too_long, length_m <= _LONGEST_EDGE_M)
+        )
+        self._space[~in_use & (against > in_favour + 1)] = NO_LABEL
+        self._placed = self._space != NO_LABEL
+        self._graph = Graph(edges[~(too_long & self._placed[ends].all(axis=0))], hints)
+        self.known: Mask = self._placed | (self._graph.degrees > 0)
+        """Which arrays have a place or an edge."""
 
     def housed(self, home: Ints) -> Ints:
-        """Return the homes, where each array that has none, or is astray, has taken its nearest array's."""
+        """Return the homes, where each array that has none, or is astray, has taken its neighbours'."""
+        home, graph = self._housed_by_places(home), self._graph
+        one, other = graph.adjacency.nonzero()
+        at_home, abroad = (
+            np.bincount(one[some], minlength=len(home))
+            for some in (home[one] == home[other], (home[one] != home[other]) & (home[other] != NO_DISTRICT))
+        )
+        doubted = ~self._in_use & ~in_commonest_space(self._space)
+        home[doubted & (abroad > 2 * at_home + 1)] = NO_DISTRICT
+        return graph.spread(home, ~self._placed | (graph.degrees > 0), _SPREAD_STEPS)
+
+    def _housed_by_places(self, home: Ints) -> Ints:
         home = home.copy()
-        hosts, arrays = np.flatnonzero(self.known & (home != NO_DISTRICT)), np.flatnonzero(self.known)
-        if len(hosts) <= _NEIGHBOURS:
-            return home
+        hosts = np.flatnonzero(self._placed & (home != NO_DISTRICT))
+        arrays = np.flatnonzero(
+            self._placed & (self._in_use | (self._graph.degrees == 0) | (home == NO_DISTRICT))
+        )
         tree = KDTree(self._points_m[hosts])
         nearest = tree.query(self._points_m[arrays], _NEIGHBOURS + 1, distance_upper_bound=self._margin_m)[1]
         theirs = np.append(home[hosts], NO_DISTRICT)[nearest]
-        astray = (theirs[:, 1:] != home[arrays, None]).all(axis=1) & (
-            theirs[:, _FEWEST_NEIGHBOURS] != NO_DISTRICT
-        )
+        astray = (theirs[:, 1:] != home[arrays, None]).all(axis=1)
+        astray &= theirs[:, _FEWEST_NEIGHBOURS] != NO_DISTRICT
         home[arrays] = np.select([home[arrays] == NO_DISTRICT, astray], theirs.T[:2], home[arrays])
         return home
 
-    def pieces(self, arrays: Ints, count: int) -> list[Ints]:
-        """Cut some arrays into so many compact pieces. Those of which nothing is known are left out."""
-        arrays = arrays[self.known[arrays]]
-        return bisected(
-            arrays,
-            min(count, len(arrays)),
-            lambda some, share: across_shortest_cut(self._points_m[some], share),
+    def bodies(self, within: Mask) -> Ints:
+        """Number the sets of these arrays that the graph connects, or whose places are in one space."""
+        return self._graph.components(within, self._space)
+
+    def is_mapped(self, arrays: Ints) -> bool:
+        """Return whether most of some arrays have places in one space."""
+        return bool(2 * in_commonest_space(self._space[arrays]).sum() > len(arrays))
+
+    def pieces(self, arrays: Ints, count: int) -> Ints:
+        """Cut some arrays into so many compact pieces. Return each one's piece, or NO_LABEL if nothing tells."""
+        piece, within = np.full(len(self.known), NO_LABEL), np.zeros(len(self.known), bool)
+        within[arrays] = True
+        placed = arrays[in_commonest_space(self._space[arrays])]
+        by_places = self.is_mapped(arrays) or len(placed) >= np.count_nonzero(self._graph.degrees[arrays])
+        chosen, ordering = (placed, self._by_places) if by_places else (arrays, self._by_edges)
+        for index, some in enumerate(bisected(chosen, min(count, len(chosen)), ordering)):
+            piece[some] = index
+        for _ in range(0 if by_places else _SMOOTHING_STEPS):
+            piece[arrays] = self._graph.voted(piece)[arrays]
+        return self._graph.spread(piece, within, _SPREAD_STEPS)[arrays]
+
+    def _by_places(self, arrays: Ints, share: float) -> Ints:
+        return across_shortest_cut(self._points_m[arrays], share)
+
+    def _by_edges(self, arrays: Ints, share: float) -> Ints:
+        group, borders = self._groups
+        groups, member_of, sizes = np.unique(group[arrays], return_inverse=True, return_counts=True)
+        return np.argsort(
+            across_fewest_borders(borders[groups][:, groups], sizes, share)[member_of], kind="stable"
         )
+
+    @functools.cached_property
+    def _groups(self) -> tuple[Ints, sparse.csr_array]:
+        group = self._graph.groups()
+        return group, self._graph.between(group)
 
     def margin(self, own: Ints, old: Ints) -> Ints:
         """Return the margin of a district with these arrays, which is its old one if that is near enough."""
-        old = np.setdiff1d(old, own)
-        placed = own[self.known[own]]
+        old, placed = np.setdiff1d(old, own), own[self._placed[own]]
+        others, away_m = self._around(placed, (1 + _WIDTH_SLACK) * self._margin_m)
+        linked = self._linked(own)
+        # An array whose distance is unknown stays, since it may be what joins two frames.
+        own_space = self._space[placed[in_commonest_space(self._space[placed])][:1]]
+        kept = old[~np.isin(self._space[old], own_space) | np.isin(old, others)]
+        linked = linked[~np.isin(self._space[linked], own_space)]
+        needed = np.setdiff1d(np.append(linked, others[away_m <= (1 - _WIDTH_SLACK) * self._margin_m]), own)
+        if len(old) - len(kept) + len(np.setdiff1d(needed, old)) <= _COUNT_SLACK * len(old):
+            return old
+        return np.setdiff1d(np.concatenate([kept, linked, others[away_m <= self._margin_m]]), own)
+
+    def _linked(self, own: Ints) -> Ints:
+        """Return the arrays within a few edges of these, and all of each group that has many such."""
+        for _ in range(_MARGIN_EDGES):
+            own = np.union1d(own, self._graph.adjacency[own].indices)
+        group = self._groups[0]
+        sizes = np.bincount(group)
+        is_near = np.bincount(group[own], minlength=len(sizes)) >= _MARGIN_GROUP_SHARE * sizes
+        return np.union1d(own, np.flatnonzero(is_near[group]))
+
+    def _around(self, placed: Ints, reach_m: float) -> tuple[Ints, Floats]:
+        """Return the arrays within reach of any of these, and their distances."""
         if not len(placed):
-            return old
-        widest_m, own_m = (1 + _MARGIN_SLACK) * self._margin_m, self._points_m[placed]
-        others = np.arange(len(self._points_m))
+            return placed, np.zeros(0)
+        own_m, others = self._points_m[placed], np.flatnonzero(self._placed)
         for axis_m, low_m, high_m in zip(self._points_m.T, own_m.min(axis=0), own_m.max(axis=0), strict=True):
-            others = others[np.abs(axis_m[others] - (low_m + high_m) / 2) <= (high_m - low_m) / 2 + widest_m]
-        others = np.setdiff1d(others, own)
-        away_m = KDTree(own_m).query(self._points_m[others], distance_upper_bound=widest_m)[0]
-        is_measured = self._space[old] == np.bincount(self._space[placed]).argmax()
-        kept = old[~is_measured | np.isin(old, others[away_m <= widest_m])]
-        needed = others[away_m <= (1 - _MARGIN_SLACK) * self._margin_m]
-        if len(kept) == len(old) and np.isin(needed, old).all():
-            return old
-        return np.union1d(kept, others[away_m <= self._margin_m])
+            others = others[np.abs(axis_m[others] - (low_m + high_m) / 2) <= (high_m - low_m) / 2 + reach_m]
+        away_m = KDTree(own_m).query(self._points_m[others], distance_upper_bound=reach_m)[0]
+        return others[away_m <= reach_m], away_m[away_m <= reach_m]

@@ -11,7 +11,7 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints, Mask
-from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.calibration import NO_ROW, Calibration, State
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -26,6 +26,19 @@ def are_known(points_m: Floats) -> Mask:
 def spaces(points_m: Floats) -> Ints:
     """Return 0 for a point on the Earth, a higher number for each untied frame, and -1 for no place."""
     return np.asarray(np.nan_to_num(np.rint(points_m[:, 2] / _SPACES_APART_M), nan=-1), np.int64)
+
+
+def in_commonest_space(space: Ints) -> Mask:
+    """Return which of some `spaces` are the one that most places are in."""
+    return np.asarray(space == np.bincount(space[space >= 0], minlength=1).argmax())
+
+
+def are_in_use(calibration: Calibration, num_arrays: int) -> Mask:
+    """Return which arrays have a placement and a clock that nothing has put in doubt."""
+    arrays = calibration.arrays[:num_arrays]
+    in_use = (arrays["placement"] != NO_ROW) & (arrays["clock"] != NO_ROW)
+    in_use &= ~np.isin(arrays["state"], (State.CALIBRATING, State.SUSPECT))
+    return np.pad(in_use, (0, num_arrays - len(arrays)))
 
 
 def mapped_points_m(calibration: Calibration, num_arrays: int) -> Floats:

@@ -1,4 +1,7 @@
-"""The planner, which decides when a site is cut into districts and when its plan is looked at again."""
+"""The planner, which decides when a site is cut into districts and when its plan is looked at again.
+
+All that it keeps can be learned again from new reports, so one that restarts carries on from the plan in force.
+"""
 
 import itertools
 import math
@@ -6,34 +9,62 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from soundfix.calibrate.link.jobs import MapJobs
+from soundfix.districts.cutting.graph import hints_of
 from soundfix.districts.cutting.layout import Layout
-from soundfix.districts.cutting.places import TiedPoints, are_known, mapped_points_m
-from soundfix.districts.cutting.redrawing import are_alike, redrawn
+from soundfix.districts.cutting.places import (
+    TiedPoints,
+    are_in_use,
+    are_known,
+    in_commonest_space,
+    mapped_points_m,
+    spaces,
+)
+from soundfix.districts.cutting.pool import Pool
+from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn
 from soundfix.districts.plan import NO_DISTRICT, Plan, Planned
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
 _WHOLE_UP_TO = 2.0  # districts' worth of arrays. Below that, margins would cost more than cutting saves.
 _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
+_WAIT_AN_ARRAY_S = 2e-4  # A larger site is looked at less often, so that looks take a twentieth of a core.
+_LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
+_RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
+_ARRAYS_A_FREE_CORE = 6500  # Half of the advised cores are free for a screen before there is a map.
 
 
 class SitePlanner:
-    """A `Planner` whose districts have about `own_arrays` each, and margins `margin_m` wide."""
+    """A `Planner` whose districts have about `own_arrays` each, and margins `margin_m` wide.
 
-    def __init__(self, roster: Roster, own_arrays: int = 2000, margin_m: float = 1400.0) -> None:
+    Its screens go through `map_jobs`, and give the same plans however that shares them out.
+    """
+
+    def __init__(
+        self, roster: Roster, own_arrays: int = 2000, margin_m: float = 1400.0, map_jobs: MapJobs = map
+    ) -> None:
         self._roster = roster
         self._own_arrays = own_arrays
         self._margin_m = margin_m
         self._tied = TiedPoints(roster)
+        self._pool = Pool(map_jobs)
         self._num_arrays = 0
         self._last_number = 0
         self._due_s = -math.inf
+        self._recut_s = math.inf
+
+    @property
+    def _is_small(self) -> bool:
+        return len(self._roster.arrays) <= _WHOLE_UP_TO * self._own_arrays
 
     def observe(self, reports: Table) -> None:
         """Take the whole site's `REPORT` rows."""
+        if not self._is_small:
+            self._pool.recent.grow(len(self._roster.arrays))
+            self._pool.recent.add(reports)
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
@@ -43,14 +74,43 @@ class SitePlanner:
         """Look at the plan in force, given the site's newest stitched calibration."""
         before, self._num_arrays = self._num_arrays, len(self._roster.arrays)
         is_whole = plan.default_home != NO_DISTRICT
-        if now_s < self._due_s or (is_whole and self._num_arrays <= _WHOLE_UP_TO * self._own_arrays):
+        if now_s < self._due_s or (is_whole and self._is_small):
             return Planned(None)
+        if is_whole and not len(calibration.placements):
+            return Planned(Plan())
         if self._num_arrays > _SETTLED_GROWTH * before:
-            return Planned(Plan() if is_whole and not len(calibration.placements) else None)
-        self._due_s = now_s + _LOOK_EVERY_S
+            return Planned(None)
+        new, work_s = self._next_plan(now_s, plan, calibration)
+        delay_s = work_s / max(1.0, self._num_arrays / _ARRAYS_A_FREE_CORE)
+        wait_s = max(_LOOK_EVERY_S, _WAIT_AN_ARRAY_S * self._num_arrays)
+        self._due_s = now_s + max(delay_s, wait_s if new.margins else _LOOK_UNCUT_EVERY_S)
+        return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
+
+    def _next_plan(self, now_s: float, plan: Plan, calibration: Calibration) -> tuple[Plan, float]:
+        """Return the plan that should follow, and the work of any screen in seconds of one core."""
         mapped_m = mapped_points_m(calibration, self._num_arrays)
-        points_m = np.where(are_known(mapped_m)[:, None], mapped_m, self._tied.points_m())
+        in_use, hints = are_in_use(calibration, self._num_arrays), hints_of(self._roster)
+        homeless = plan.homes(self._num_arrays) == NO_DISTRICT
+        points_m = self._with_ties(mapped_m, homeless)
+        self._pool.follow(now_s, in_use)
+        settled = in_use & in_commonest_space(spaces(mapped_m))
+        work_s = self._pool.screen_if_due(now_s, settled, homeless & ~are_known(points_m), hints)
+        layout = Layout(points_m, in_use, self._pool.edges, hints, self._margin_m)
         self._last_number = max([self._last_number, *plan.districts])
         numbers = itertools.count(self._last_number + 1)
-        new = redrawn(plan, Layout(points_m, self._margin_m), self._own_arrays, numbers)
-        return Planned(None if are_alike(plan, new) else new)
+        is_island = are_known(points_m) | self._pool.is_island
+        new = redrawn(plan, layout, is_island, self._own_arrays, numbers)
+        self._recut_s = min(self._recut_s, now_s)
+        if now_s >= self._recut_s + _RECUT_EVERY_S:
+            new, self._recut_s = recut(new, layout, self._own_arrays, numbers), now_s
+        return new, work_s
+
+    def _with_ties(self, mapped_m: Floats, homeless: Mask) -> Floats:
+        """Return the map's points, with ties for those that it lacks.
+
+        Scattered ties would make districts of arrays that share no sounds. So ties count only if most arrays
+        then have a place, either of the site or of those that await a home.
+        """
+        points_m = np.where(are_known(mapped_m)[:, None], mapped_m, self._tied.points_m())
+        known = are_known(points_m)
+        return points_m if any(2 * some.sum() > len(some) for some in (known, known[homeless])) else mapped_m

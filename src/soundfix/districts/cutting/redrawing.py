@@ -1,44 +1,58 @@
-"""From one plan to the next: arrays are housed, and districts are founded, split and merged.
+"""From one plan to the next: arrays are housed, and districts are founded, split, merged and straightened.
 
-Each step leaves alone whatever is good enough, so the same layout gives the same plan again.
+Each step leaves alone whatever is good enough, so that a site which does not change soon keeps one plan.
 """
 
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
 
+from soundfix.districts.cutting.graph import NO_LABEL
 from soundfix.districts.cutting.layout import Layout
 from soundfix.districts.plan import NO_DISTRICT, Plan
-from soundfix.model.arrays import Ints
+from soundfix.model.arrays import Ints, Mask
 
 # These are shares of a district's intended size. The halves of a split are far from being merged again.
 _SPLIT_ABOVE = 1.5
 _MERGE_BELOW = 0.4
-_FOUND_FROM = 0.05
+_FOUND_FROM = 0.1
+_SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
+_WORTH_RECUTTING = 0.85  # A fresh cut must bring the arrays that districts read down to this share.
 
 _NO_ARRAYS = np.zeros(0, np.int64)
 
 
-def redrawn(plan: Plan, layout: Layout, own_arrays: int, numbers: Iterator[int]) -> Plan:
-    """Return the plan that follows one. New districts take their numbers from `numbers`."""
+def redrawn(plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, numbers: Iterator[int]) -> Plan:
+    """Return the plan that follows one. New districts take their numbers from `numbers`.
+
+    `is_island` marks arrays that need wait no longer for neighbours, so that even a few may found a district.
+    """
     home = layout.housed(plan.homes(len(layout.known)))
-    if plan.default_home != NO_DISTRICT:
-        home[~layout.known | (layout.known.sum() < _FOUND_FROM * own_arrays)] = NO_DISTRICT
-    homeless = layout.known & (home == NO_DISTRICT)
-    if homeless.sum() >= _FOUND_FROM * own_arrays:
-        home[homeless] = next(numbers)
-    for district, own in _members(home).items():
+    if (layout.known & (home == NO_DISTRICT)).any():
+        body = layout.bodies(home == NO_DISTRICT)
+        known, ready = (np.bincount(body + 1, layout.known & some)[body + 1] for some in (True, is_island))
+        founds = (known >= _FOUND_FROM * own_arrays) | (ready >= np.maximum(_SMALLEST_ISLAND, known / 2))
+        for own in _members(np.where(founds, body, NO_LABEL)).values():
+            home[own] = next(numbers)
+    for own in _members(home).values():
         if len(own) > _SPLIT_ABOVE * own_arrays:
-            pieces = layout.pieces(own, round(len(own) / own_arrays))
-            home[own] = NO_DISTRICT
-            for index, piece in enumerate(pieces):
-                home[piece] = district if index == 0 and len(pieces) <= 2 else next(numbers)
-    margins = {
-        district: layout.margin(own, plan.margins.get(district, _NO_ARRAYS))
-        for district, own in _members(home).items()
-    }
+            home[own] = _numbered(layout.pieces(own, round(len(own) / own_arrays)), home[own], numbers)
+    margins = _margins(home, plan, layout)
     _merge_small(home, margins, layout, own_arrays)
     return Plan(home, margins)
+
+
+def recut(plan: Plan, layout: Layout, own_arrays: int, numbers: Iterator[int]) -> Plan:
+    """Return a fresh cut of a mapped site if its margins are much smaller, and otherwise the same plan."""
+    home, housed = plan.home.copy(), np.flatnonzero(plan.home != NO_DISTRICT)
+    if not layout.is_mapped(housed):
+        return plan
+    piece = layout.pieces(housed, round(len(housed) / own_arrays))
+    home[housed] = _numbered(piece, home[housed], numbers)
+    fresh = Plan(home, _margins(home, Plan(), layout))
+    before, after = (len(housed) + sum(map(len, each.margins.values())) for each in (plan, fresh))
+    return fresh if after < _WORTH_RECUTTING * before else plan
 
 
 def are_alike(one: Plan, other: Plan) -> bool:
@@ -51,13 +65,37 @@ def are_alike(one: Plan, other: Plan) -> bool:
     )
 
 
-def _members(home: Ints) -> dict[int, Ints]:
-    """Return each district's own arrays, rising."""
-    order = np.argsort(home, kind="stable")
-    districts, starts = np.unique(home[order], return_index=True)
-    members = dict(zip(districts.tolist(), np.split(order, starts[1:]), strict=True))
-    members.pop(NO_DISTRICT, None)
-    return members
+def _members(labels: Ints) -> dict[int, Ints]:
+    """Return the indices that have each label, rising."""
+    order = np.argsort(labels, kind="stable")
+    found, starts = np.unique(labels[order], return_index=True)
+    spans = zip(found.tolist(), itertools.pairwise([*starts, len(order)]), strict=True)
+    return {label: order[start:stop] for label, (start, stop) in spans if label != NO_LABEL}
+
+
+def _numbered(piece: Ints, before: Ints, numbers: Iterator[int]) -> Ints:
+    """Return the homes of arrays that were cut into pieces. A piece with half of a district keeps its number.
+
+    An array in no piece goes where most of its district went.
+    """
+    home, sizes, taken = before.copy(), np.bincount(before[piece != NO_LABEL]), set[int]()
+    for rows in _members(piece).values():
+        shared = np.bincount(before[rows])
+        heir = int(shared.argmax())
+        number = heir if heir not in taken and shared[heir] >= sizes[heir] // 2 else next(numbers)
+        home[rows] = number
+        taken.add(number)
+    for rows in _members(before).values():
+        if (is_cut := piece[rows] != NO_LABEL).any():
+            home[rows[~is_cut]] = np.bincount(home[rows[is_cut]]).argmax()
+    return home
+
+
+def _margins(home: Ints, before: Plan, layout: Layout) -> dict[int, Ints]:
+    return {
+        district: layout.margin(own, before.margins.get(district, _NO_ARRAYS))
+        for district, own in _members(home).items()
+    }
 
 
 def _merge_small(home: Ints, margins: dict[int, Ints], layout: Layout, own_arrays: int) -> None:

@@ -1,0 +1,140 @@
+"""The graph of arrays that hear the same sounds, and its groups.
+
+A hint is a number for each array that is shared by those of one gateway. A group is the arrays of one hint,
+or else a cluster of about as many that is grown along the edges.
+"""
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components
+
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.jit import compiled
+from soundfix.model.report import Names, Roster
+
+NO_LABEL = -1
+
+_LARGEST_GATEWAY = 500  # One with more arrays says too little of where they are.
+# A gateway is no hint if it has at least so many ends of edges, and under this share of them stay within it.
+_JUDGED_ENDS = 20
+_LEAST_INSIDE_SHARE = 0.15
+_CLUSTER_ARRAYS = 40  # These cover about two ranges of hearing each way.
+
+
+def hints_of(roster: Roster) -> Ints:
+    """Return each array's hint, or NO_LABEL."""
+    hints, names = np.full(len(roster.arrays), NO_LABEL), Names()
+    hints[list(roster.gateways)] = [names.add(name) for name in roster.gateways.values()]
+    return np.where(np.bincount(hints + 1)[hints + 1] <= _LARGEST_GATEWAY, hints, NO_LABEL)
+
+
+def membership(labels: Ints) -> sparse.csr_array:
+    """Return (arrays, labels), with a 1 for each array that has a label."""
+    rows = np.flatnonzero(labels != NO_LABEL)
+    return sparse.csr_array(
+        (np.ones(len(rows)), (rows, labels[rows])), (len(labels), labels.max(initial=0) + 1)
+    )
+
+
+def commonest(votes: sparse.csr_array) -> Ints:
+    """Return the column of each row's greatest entry, or NO_LABEL for an empty row."""
+    cast, winners = votes.tocoo(), np.full(votes.shape[0], NO_LABEL)
+    order = np.lexsort((cast.col, cast.data))
+    winners[cast.row[order]] = cast.col[order]
+    return winners
+
+
+class Graph:
+    """Immutable. It is made from `EDGE` rows between arrays, and drops the hints that they refute."""
+
+    def __init__(self, edges: Table, hints: Ints) -> None:
+        self._edges = edges
+        one_way = sparse.csr_array(
+            (np.ones(len(edges)), (edges["first"], edges["second"])), (len(hints),) * 2
+        )
+        self.adjacency: sparse.csr_array = (one_way + one_way.T).sign()
+        self.degrees: Ints = np.diff(self.adjacency.indptr)
+        between = self.between(hints)
+        ends = between.sum(axis=1)
+        refuted = (ends >= _JUDGED_ENDS) & (between.diagonal() < _LEAST_INSIDE_SHARE * ends)
+        self.hints: Ints = np.where(refuted[hints], NO_LABEL, hints)
+
+    def between(self, labels: Ints) -> sparse.csr_array:
+        """Return (labels, labels): the edges summed by the labels of their two ends."""
+        members = membership(labels)
+        return (members.T @ self.adjacency @ members).tocsr()
+
+    def borne_out(self) -> Table:
+        """Return the edges that are sure, or close a triangle of arrays, or one of sure borders of gateways."""
+        first, second = self._edges["first"], self._edges["second"]
+        borders = Graph(self._edges[self._edges["is_sure"]], self.hints).between(self.hints)
+        one, other = self.hints[first], self.hints[second]
+        by_hints = (np.minimum(one, other) != NO_LABEL) & (
+            (one == other) | _share_a_neighbour(borders, one, other)
+        )
+        return np.asarray(
+            self._edges[self._edges["is_sure"] | by_hints | _share_a_neighbour(self.adjacency, first, second)]
+        )
+
+    def components(self, within: Mask, joined: Ints) -> Ints:
+        """Number the sets of arrays that edges, hints or a label in `joined` connect, among those `within`."""
+        hubs = sparse.hstack([membership(self.hints), membership(joined)]).tocsr()[within]
+        whole = sparse.block_array([[self.adjacency[within][:, within], hubs], [hubs.T, None]])
+        labels = np.full(len(within), NO_LABEL)
+        labels[within] = connected_components(whole, directed=False)[1][: within.sum()]
+        return labels
+
+    def groups(self) -> Ints:
+        """Return each array's group, numbered from 0."""
+        first, second = self._edges["first"], self._edges["second"]
+        unhinted = (self.hints[first] == NO_LABEL) & (self.hints[second] == NO_LABEL)
+        first, second = first[unhinted], second[unhinted]
+        order = np.argsort(-_common_neighbours(self.adjacency, first, second), kind="stable")
+        clusters = _grow_clusters(first[order], second[order], len(self.hints))
+        return np.unique(np.where(self.hints == NO_LABEL, -1 - clusters, self.hints), return_inverse=True)[1]
+
+    def voted(self, labels: Ints) -> Ints:
+        """Return the commonest label among each array and its neighbours. Its own breaks a tie."""
+        members = membership(labels)
+        return commonest(self.adjacency @ members + members / 2)
+
+    def spread(self, labels: Ints, open_to: Mask, steps: int) -> Ints:
+        """Return the labels, passed on so many times to arrays that have none: by edges, or else by hints."""
+        labels, gateways = labels.copy(), membership(self.hints).T
+        for _ in range(steps):
+            bare, members = np.flatnonzero(open_to & (labels == NO_LABEL)), membership(labels)
+            by_edges = commonest(self.adjacency[bare] @ members)
+            by_hints = np.append(commonest(gateways @ members), NO_LABEL)[self.hints[bare]]
+            labels[bare] = np.where(by_edges == NO_LABEL, by_hints, by_edges)
+            if (labels[bare] == NO_LABEL).all():
+                break
+        return labels
+
+
+def _common_neighbours(adjacency: sparse.csr_array, first: Ints, second: Ints) -> Ints:
+    return np.diff(adjacency[first].multiply(adjacency[second]).indptr)
+
+
+def _share_a_neighbour(adjacency: sparse.csr_array, first: Ints, second: Ints) -> Mask:
+    return _common_neighbours(adjacency, first, second) > 0
+
+
+@compiled
+def _grow_clusters(first: Ints, second: Ints, num_arrays: int) -> Ints:
+    """Join the ends of each edge in turn, unless their cluster would be too large. Return each array's root."""
+    parent, size = np.arange(num_arrays), np.ones(num_arrays, np.int64)
+    for edge in range(len(first)):
+        one, other = _root(parent, first[edge]), _root(parent, second[edge])
+        if one != other and size[one] + size[other] <= _CLUSTER_ARRAYS:
+            parent[one] = other
+            size[other] += size[one]
+    for array in range(num_arrays):
+        parent[array] = _root(parent, array)
+    return parent
+
+
+@compiled
+def _root(parent: Ints, array: int) -> int:
+    while parent[array] != array:
+        array = parent[array]
+    return array
