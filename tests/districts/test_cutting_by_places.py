@@ -5,9 +5,9 @@ import pytest
 from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.planner import SitePlanner
-from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model import earth
-from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame
+from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame, State
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -31,6 +31,7 @@ def map_of(xy_m, origin=None):
     placements["array"] = np.arange(len(xy_m))
     placements["position_m"][:, :2] = xy_m
     arrays["placement"] = np.where(np.isnan(xy_m[:, 0]), NO_ROW, placements["array"])
+    arrays["state"] = State.CALIBRATED
     return Calibration((Frame("f1", origin),), np.zeros(1, REGION), arrays, placements)
 
 
@@ -115,3 +116,32 @@ def test_districts_split_as_a_site_is_laid_out_and_no_number_comes_back():
         ended |= before - set(site.plan.districts)
     assert_well_cut(site.plan, xy_m)
     assert 7 <= len(site.plan.districts) <= 14
+
+
+def striped(sizes):
+    """Return a site whose districts are stripes of these sizes, from west to east."""
+    site, numbers = Site(sum(sizes)), range(1, len(sizes) + 1)
+    site.plan = Plan(np.repeat(numbers, sizes), dict.fromkeys(numbers, np.zeros(0, np.int64)))
+    return site
+
+
+def test_a_small_district_joins_its_neighbour():
+    site = striped([250, 250, 200, 60])
+    site.run(map_of(scattered_m(760)))
+    assert np.bincount(site.plan.home).tolist() == pytest.approx([0, 250, 250, 260], abs=2)
+
+
+def test_thin_districts_are_cut_afresh_from_the_map_and_only_once():
+    xy_m, site = scattered_m(4000), striped([OWN] * 20)
+    for _ in range(12):
+        site.run(map_of(xy_m))
+    assert_well_cut(site.plan, xy_m)
+    assert sum(site.run(map_of(xy_m)) for _ in range(12)) == 0
+
+
+def test_arrays_without_a_tie_go_with_their_gateway():
+    xy_m = scattered_m(2000)
+    site = Site(2000, [tie for array, tie in enumerate(ties_at(xy_m)) if array % 10])
+    site.roster.gateways.update({array: str(cell) for array, cell in enumerate(xy_m // 1500)})
+    site.run()
+    assert NO_DISTRICT not in site.plan.home

@@ -65,7 +65,7 @@ class Graph:
         return (members.T @ self.adjacency @ members).tocsr()
 
     def borne_out(self) -> Table:
-        """Return the edges that are sure, or close a triangle of arrays, or one of sure borders of gateways."""
+        """Return the edges that are sure, or close a triangle of arrays or of surely adjacent gateways."""
         first, second = self._edges["first"], self._edges["second"]
         borders = Graph(self._edges[self._edges["is_sure"]], self.hints).between(self.hints)
         one, other = self.hints[first], self.hints[second]
@@ -77,7 +77,7 @@ class Graph:
         )
 
     def components(self, within: Mask, joined: Ints) -> Ints:
-        """Number the sets of arrays that edges, hints or a label in `joined` connect, among those `within`."""
+        """Number the sets of arrays `within` that are connected by edges, hints or a label in `joined`."""
         hubs = sparse.hstack([membership(self.hints), membership(joined)]).tocsr()[within]
         whole = sparse.block_array([[self.adjacency[within][:, within], hubs], [hubs.T, None]])
         labels = np.full(len(within), NO_LABEL)
@@ -112,7 +112,7 @@ class Graph:
 
 
 def _common_neighbours(adjacency: sparse.csr_array, first: Ints, second: Ints) -> Ints:
-    return np.diff(adjacency[first].multiply(adjacency[second]).indptr)
+    return np.asarray(np.diff(adjacency[first].multiply(adjacency[second]).indptr))
 
 
 def _share_a_neighbour(adjacency: sparse.csr_array, first: Ints, second: Ints) -> Mask:
@@ -121,7 +121,7 @@ def _share_a_neighbour(adjacency: sparse.csr_array, first: Ints, second: Ints) -
 
 @compiled
 def _grow_clusters(first: Ints, second: Ints, num_arrays: int) -> Ints:
-    """Join the ends of each edge in turn, unless their cluster would be too large. Return each array's root."""
+    """Join the ends of each edge in turn, unless their cluster would be too large. Return the roots."""
     parent, size = np.arange(num_arrays), np.ones(num_arrays, np.int64)
     for edge in range(len(first)):
         one, other = _root(parent, first[edge]), _root(parent, second[edge])

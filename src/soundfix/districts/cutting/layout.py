@@ -1,4 +1,4 @@
-"""What is known of which arrays are near each other: their places where those tell, and otherwise the graph."""
+"""What is known of which arrays are near each other: their places, or failing those the graph."""
 
 import functools
 
@@ -16,12 +16,10 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 _FEWEST_NEIGHBOURS = 3
 _NEIGHBOURS = 16
 _LONGEST_EDGE_M = 4000.0  # No two arrays this far apart share most of their sounds.
-_SPREAD_STEPS = 4  # Arrays more edges than this from any district are left to found their own.
+_SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
 _MARGIN_EDGES = 2  # A margin reaches so many edges out, where distances are unknown.
-_MARGIN_GROUP_SHARE = (
-    0.05  # It takes in a whole group once it has this share, since quiet borders have few edges.
-)
+_MARGIN_MEMBERS = 2  # With so many of a group it takes the rest too, since a quiet border has few edges.
 # A margin stays as it is while its width is right to the first share, but for the second share of its arrays.
 _WIDTH_SLACK = 0.15
 _COUNT_SLACK = 0.01
@@ -43,7 +41,7 @@ class Layout:
             np.bincount(ends[:, some].ravel(), minlength=len(points_m))
             for some in (too_long, length_m <= _LONGEST_EDGE_M)
         )
-        self._space[~in_use & (against > in_favour + 1)] = NO_LABEL
+        self._space[~in_use & (against > in_favour)] = NO_LABEL
         self._placed = self._space != NO_LABEL
         self._graph = Graph(edges[~(too_long & self._placed[ends].all(axis=0))], hints)
         self.known: Mask = self._placed | (self._graph.degrees > 0)
@@ -53,12 +51,13 @@ class Layout:
         """Return the homes, where each array that has none, or is astray, has taken its neighbours'."""
         home, graph = self._housed_by_places(home), self._graph
         one, other = graph.adjacency.nonzero()
+        is_home = home[one] == home[other]
+        # Only arrays in use draw another away, or two that are unplaced could change homes for ever.
         at_home, abroad = (
-            np.bincount(one[some], minlength=len(home))
-            for some in (home[one] == home[other], (home[one] != home[other]) & (home[other] != NO_DISTRICT))
+            np.bincount(one[some], minlength=len(home)) for some in (is_home, ~is_home & self._in_use[other])
         )
         doubted = ~self._in_use & ~in_commonest_space(self._space)
-        home[doubted & (abroad > 2 * at_home + 1)] = NO_DISTRICT
+        home[doubted & (abroad > at_home)] = NO_DISTRICT
         return graph.spread(home, ~self._placed | (graph.degrees > 0), _SPREAD_STEPS)
 
     def _housed_by_places(self, home: Ints) -> Ints:
@@ -84,7 +83,7 @@ class Layout:
         return bool(2 * in_commonest_space(self._space[arrays]).sum() > len(arrays))
 
     def pieces(self, arrays: Ints, count: int) -> Ints:
-        """Cut some arrays into so many compact pieces. Return each one's piece, or NO_LABEL if nothing tells."""
+        """Cut some arrays into so many compact pieces. Return each one's piece, or NO_LABEL."""
         piece, within = np.full(len(self.known), NO_LABEL), np.zeros(len(self.known), bool)
         within[arrays] = True
         placed = arrays[in_commonest_space(self._space[arrays])]
@@ -126,12 +125,11 @@ class Layout:
         return np.setdiff1d(np.concatenate([kept, linked, others[away_m <= self._margin_m]]), own)
 
     def _linked(self, own: Ints) -> Ints:
-        """Return the arrays within a few edges of these, and all of each group that has many such."""
+        """Return the arrays within a few edges of these, and all of each group that has some such."""
         for _ in range(_MARGIN_EDGES):
             own = np.union1d(own, self._graph.adjacency[own].indices)
         group = self._groups[0]
-        sizes = np.bincount(group)
-        is_near = np.bincount(group[own], minlength=len(sizes)) >= _MARGIN_GROUP_SHARE * sizes
+        is_near = np.bincount(group[own], minlength=len(group)) >= _MARGIN_MEMBERS
         return np.union1d(own, np.flatnonzero(is_near[group]))
 
     def _around(self, placed: Ints, reach_m: float) -> tuple[Ints, Floats]:

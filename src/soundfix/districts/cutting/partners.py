@@ -1,10 +1,11 @@
-"""Finds streams that hear the same sounds: their signatures propose partners, and the linker's fit tests them.
+"""Finds streams that hear the same sounds: signatures propose partners, and the linker's fit tests them.
 
 Streams and nodes are those of `calibrate.link.streams`. All heavy work goes out as jobs that carry their own
 data. What a fit must score is learned from decoys, which are real streams shifted in time, so that all their
 partners are false.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -21,7 +22,7 @@ EDGE = np.dtype([("first", "i4"), ("second", "i4"), ("is_sure", "?")])
 """Two that share sounds. An edge that is not sure needs others to bear it out."""
 
 _FALSE_RATE = 0.003  # of the fits of false partners, which pass for edges
-_SURE_NATS = 8.0  # So much more evidence makes a false edge some hundreds of times rarer.
+_SURE_NATS = 6.0  # So much more evidence makes a false edge about a hundred times rarer.
 _DECOYS = 256  # With their partners, about a dozen fits lie beyond the quantile that is sought.
 _DECOY_SHIFT_S = 11.3  # This is longer than a volley with its echoes, and is no round period.
 _PARTNERS = 16  # These hold four in five of the neighbours that a fit can show.
@@ -59,13 +60,17 @@ class PartnerSearch:
         self._shift(decoys, cells, -_DECOY_SHIFT_S)
         self.least_nats = float(np.quantile(np.append(false["evidence"].clip(0), 0.0), 1 - _FALSE_RATE))
 
-    def edges(self, searches: Sequence[tuple[Ints, Ints]]) -> Table:
-        """Return `EDGE` rows between streams. Each search has some nodes, and the streams to seek among."""
-        links = self._fit(searches, _PARTNERS)
-        links = links[links["evidence"] > self.least_nats]
+    def edges(self, searches: Sequence[tuple[Ints, Ints]], depth: int = 1) -> Table:
+        """Return `EDGE` rows between streams. Each search has some nodes, and the streams to seek among.
+
+        `depth` multiplies the number of partners that are fitted.
+        """
+        links = self._fit(searches, depth * _PARTNERS)
+        least_nats = self.least_nats + math.log(depth)
+        links = links[links["evidence"] > least_nats]
         edges = np.zeros(len(links), EDGE)
         edges["first"], edges["second"] = links["first"] // 2, links["second"] // 2
-        edges["is_sure"] = links["evidence"] > self.least_nats + _SURE_NATS
+        edges["is_sure"] = links["evidence"] > least_nats + _SURE_NATS
         return edges
 
     def _shift(self, streams: Ints, cells: Ints, by_s: float) -> None:
@@ -101,7 +106,7 @@ class PartnerSearch:
 def first_of_each_pair(one: Ints, other: Ints) -> Ints:
     """Return the first row in which each pair occurs, in either order."""
     low, high = np.minimum(one, other).astype(np.int64), np.maximum(one, other)
-    return np.unique(low << 32 | high, return_index=True)[1]
+    return np.asarray(np.unique(low << 32 | high, return_index=True)[1])
 
 
 def _blocks(items: Ints, size: int) -> list[Ints]:
@@ -114,7 +119,7 @@ def _pack(job: tuple[Picks, Ints]) -> Table:
     counts, bearings = (each[:, cells] for each in signatures(picks, _HEARING.range_s))
     # The cells in use are all fuller than the ring's others, which would make any two streams alike.
     counts -= counts.mean(axis=1, keepdims=True)
-    return np.rint(_LEVELS * np.stack([counts, bearings.real, bearings.imag], axis=1)).astype(np.int8)
+    return np.asarray(np.rint(_LEVELS * np.stack([counts, bearings.real, bearings.imag], axis=1)), np.int8)
 
 
 def _compare(tile: tuple[Ints, Ints, Table, Table, int]) -> Table:

@@ -1,6 +1,6 @@
 """The planner, which decides when a site is cut into districts and when its plan is looked at again.
 
-All that it keeps can be learned again from new reports, so one that restarts carries on from the plan in force.
+All that it keeps can be learned again from new reports, so after a restart it needs only the plan in force.
 """
 
 import itertools

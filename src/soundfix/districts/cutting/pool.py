@@ -17,7 +17,7 @@ from soundfix.districts.cutting.screening import in_main_body, screen_pool
 from soundfix.model.arrays import Ints, Mask, Table
 
 # A site is first screened when half of its arrays have so many reports, or else after so long.
-_FIRST_REPORTS = 28
+_FIRST_REPORTS = 36
 _FIRST_WAIT_S = 120.0
 # An array with no home, or apart from the main body, is due with so many reports, and at each such growth.
 _APART_REPORTS = 12
@@ -29,7 +29,7 @@ _HOUSED_GROWTH = 3.0
 _WAIT_AN_ARRAY_S = 0.0025
 _HALVING_SHARE = 0.005  # When this share of the site is due, the wait is half as long.
 _LEAST_WAIT_S = 30.0
-_ISLAND_SCREENS = 6  # By then an array has had at least a full ring of reports.
+_ISLAND_SCREENS = 6  # By then an array has had at least 90 reports, and usually a full ring.
 
 
 class Pool:
@@ -53,7 +53,7 @@ class Pool:
         return self._times_apart >= _ISLAND_SCREENS
 
     def follow(self, now_s: float, in_use: Mask) -> None:
-        """Forget the reports and edges of arrays that have gone out of use, since they may have been moved."""
+        """Forget the reports and edges of arrays that have gone out of use, which may have been moved."""
         self._began_s = min(self._began_s, now_s)
         self.recent.grow(len(in_use))
         added = 0, len(in_use) - len(self._was_in_use)

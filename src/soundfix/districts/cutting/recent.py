@@ -11,7 +11,8 @@ from soundfix.calibrate.link.streams import MIN_REPORTS, PICK, Picks, make_strea
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT
 
-KEPT_REPORTS = 96  # Twice what links nearly any array, so that neighbours with unlike rates still overlap.
+_KEPT_REPORTS = 192  # Where arrays hear only a short way, fewer leave a site with no hints in pieces.
+_MOST_IN_FULL = 100_000  # A site with more arrays keeps half as many of each, which is enough with hints.
 _ARRAYS_A_JOB = 500  # about a quarter of a second of work
 
 _KEPT = np.dtype(
@@ -33,14 +34,22 @@ class RecentReports:
     """A ring of reports for each array. Those without a direction are left out."""
 
     def __init__(self) -> None:
-        self._rings = np.zeros((0, KEPT_REPORTS), _KEPT)
+        self._rings = np.zeros((0, _KEPT_REPORTS), _KEPT)
         self.counts: Ints = np.zeros(0, np.int64)
         """By array: how many it has been given. Setting one to 0 empties that ring."""
 
+    @property
+    def _size(self) -> int:
+        return int(self._rings.shape[1])
+
     def grow(self, num_arrays: int) -> None:
         """Make room for a roster of this length."""
+        if num_arrays > _MOST_IN_FULL >= len(self.counts):
+            newest = (self.counts[:, None] - np.arange(1, _KEPT_REPORTS // 2 + 1)) % _KEPT_REPORTS
+            in_order = np.take_along_axis(newest, np.argsort(newest % (_KEPT_REPORTS // 2)), axis=1)
+            self._rings = np.take_along_axis(self._rings, in_order, axis=1).copy()
         if num_arrays > len(self.counts):
-            self._rings.resize((num_arrays, KEPT_REPORTS), refcheck=False)
+            self._rings.resize((num_arrays, self._size), refcheck=False)
             self.counts = np.pad(self.counts, (0, num_arrays - len(self.counts)))
 
     def add(self, reports: Table) -> None:
@@ -51,15 +60,15 @@ class RecentReports:
         rows = np.flatnonzero(reports["reliability"] > 0)
         rows = rows[np.argsort(reports["array"][rows].astype(np.int64) * len(reports) + rows)]
         array = reports["array"][rows]
-        slot = (self.counts[array] + np.arange(len(rows)) - np.searchsorted(array, array)) % KEPT_REPORTS
-        self._rings.put(array * KEPT_REPORTS + slot, kept.take(rows))
+        slot = (self.counts[array] + np.arange(len(rows)) - np.searchsorted(array, array)) % self._size
+        self._rings.put(array * self._size + slot, kept.take(rows))
         np.add.at(self.counts, array, 1)
 
     def picks(self, map_jobs: MapJobs) -> tuple[Ints, Picks]:
         """Return the arrays that have enough reports, and a run for each, timed by the service's clock."""
         ready = np.flatnonzero(self.counts >= MIN_REPORTS)
         blocks = np.split(ready, range(_ARRAYS_A_JOB, len(ready), _ARRAYS_A_JOB))
-        rows = np.empty(self.counts[ready].clip(max=KEPT_REPORTS).sum(), PICK)
+        rows = np.empty(self.counts[ready].clip(max=self._size).sum(), PICK)
         lengths, filled = np.zeros(len(self.counts), np.int64), 0
         jobs = ((self._rings.take(block, axis=0), self.counts[block]) for block in blocks)
         for block, (members, picks) in zip(blocks, run_jobs(map_jobs, _pick_block, jobs), strict=True):
@@ -72,8 +81,9 @@ class RecentReports:
 def _pick_block(job: tuple[Table, Ints]) -> tuple[Ints, Picks]:
     """Return which of some rings make a stream, and their picks."""
     rings, counts = job
-    member, age = np.nonzero(np.arange(KEPT_REPORTS, 0, -1) <= counts[:, None])
-    kept = rings.take(member * KEPT_REPORTS + (counts[member] + age) % KEPT_REPORTS)
+    size = rings.shape[1]
+    member, age = np.nonzero(np.arange(size, 0, -1) <= counts[:, None])
+    kept = rings.take(member * size + (counts[member] + age) % size)
     reports = np.zeros(len(kept), REPORT)
     for name in _FIELDS:
         reports[name] = kept[name]

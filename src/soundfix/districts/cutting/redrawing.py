@@ -37,7 +37,9 @@ def redrawn(plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, number
             home[own] = next(numbers)
     for own in _members(home).values():
         if len(own) > _SPLIT_ABOVE * own_arrays:
-            home[own] = _numbered(layout.pieces(own, round(len(own) / own_arrays)), home[own], numbers)
+            piece = layout.pieces(own, round(len(own) / own_arrays))
+            home[own] = _numbered(piece, home[own], numbers)
+            home[own[(piece == NO_LABEL) & ~layout.known[own]]] = NO_DISTRICT
     margins = _margins(home, plan, layout)
     _merge_small(home, margins, layout, own_arrays)
     return Plan(home, margins)

@@ -1,7 +1,7 @@
 """One screen, which finds neighbours for the arrays of the pool without comparing all pairs.
 
-A pivot is an array that is compared with the whole site. Pivots are taken in passes, and only from arrays that
-are not yet connected to the site's main body. Every array of the pool is then compared with just the
+A pivot is an array that is compared with the whole site. Pivots are taken in passes, and only from arrays
+that are not yet connected to the site's main body. Every array of the pool is then compared with just the
 groups round its own.
 """
 
@@ -19,6 +19,9 @@ _PIVOT_SHARE = (
     1 / 16
 )  # of the streams, in a pass. That is five of a usual gateway, which join most to others.
 _FEWEST_PIVOTS = 128  # A smaller pass would cost more in setting up than in comparing.
+# The pivots of a pool below this share of the site have more partners fitted, for the same cost in all.
+_DEEPER_BELOW = 0.25
+_MOST_DEPTH = 16
 _GROUPS_AT_ONCE = 256  # This bounds the memory of their fits.
 # Seconds of one core, as bench/cutting.py measures them.
 _STREAM_S = 6e-4
@@ -60,7 +63,11 @@ def screen_pool(
     # An array may hang upside down. While most of a site is sought, those that hang alike find each other.
     pivots, either_way = waiting[:at_once], 2 * len(waiting) < len(arrays)
     while len(pivots):
-        edges = with_found(search.edges([(_both_sides(pivots) if either_way else 2 * pivots, everywhere)]))
+        nodes, depth = (
+            _both_sides(pivots) if either_way else 2 * pivots,
+            round(_DEEPER_BELOW * len(arrays) / len(sought)),
+        )
+        edges = with_found(search.edges([(nodes, everywhere)], min(max(depth, 1), _MOST_DEPTH)))
         waiting, graph = waiting[~np.isin(waiting, pivots)], Graph(Graph(edges, hints).borne_out(), hints)
         apart = waiting[~in_main_body(graph, settled)[arrays[waiting]]]
         pivots = apart[:at_once]
@@ -79,11 +86,14 @@ def _nearby_searches(graph: Graph, arrays: Ints, sought: Ints) -> list[tuple[Int
     """Return, for each group, its sought nodes and the streams of the groups within two edges of it."""
     group = graph.groups()
     borders, members = graph.between(group), membership(group)[arrays].T.tocsr()
-    near = borders @ borders + borders + membership(np.arange(borders.shape[0]))
     ours = membership(group[arrays[sought]]).T.tocsr()
+    asked = np.flatnonzero(np.diff(ours.indptr))
+    near = (borders[asked] @ borders + borders[asked]) @ members + members[asked]
+    own, others = (np.split(rows.indices, rows.indptr[1:-1]) for rows in (ours[asked], near))
     return [
-        (_both_sides(sought[ours[[each]].indices]), members[near[[each]].indices].indices.astype(np.int64))
-        for each in np.unique(group[arrays[sought]]).tolist()
+        (_both_sides(sought[some]), streams)
+        for some, streams in zip(own, others, strict=True)
+        if len(streams) > 1
     ]
 
 

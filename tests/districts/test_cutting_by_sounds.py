@@ -1,0 +1,121 @@
+"""Districts cut with no geography, from which arrays hear the same sounds."""
+
+import pickle
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from soundfix.districts.cutting import recent
+from soundfix.districts.cutting.graph import NO_LABEL
+from soundfix.districts.cutting.partners import EDGE
+from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.cutting.redrawing import are_alike
+from soundfix.districts.cutting.screening import screen_pool
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
+from soundfix.model.calibration import Calibration, State
+from tests.districts.large_sites import judged, uneven_park
+from tests.districts.test_cutting_by_places import map_of
+
+NUM_ARRAYS, OWN = 1600, 400
+
+
+@pytest.fixture(scope="module")
+def park():
+    return uneven_park(NUM_ARRAYS, 300.0, seed=11)
+
+
+def plans_of(park, until_s, hints=True, calibration_at=lambda _: Calibration(), map_jobs=map):
+    """Return each plan by its time."""
+    planner, plans = SitePlanner(park.roster(hints), OWN, map_jobs=map_jobs), {0: WHOLE_SITE}
+    for now_s in range(2, until_s + 1, 2):
+        planner.observe(park.between(now_s - 2, now_s))
+        if plan := planner.replan(now_s, plans[max(plans)], calibration_at(now_s)).plan:
+            plans[now_s] = plan
+    return plans
+
+
+def last_plan(*arguments, **options):
+    return plans_of(*arguments, **options).popitem()[1]
+
+
+def assert_well_cut(plan, park):
+    """Homes drawn at random would strand a tenth of the arrays, and have each read by every district."""
+    figures = judged(plan, park.xy_m)
+    assert figures["homeless"] < 0.1
+    assert figures["stranded"] < 0.02
+    assert figures["largest"] <= 1.5 * OWN
+    assert figures["with_full_margins"] < 2.2
+
+
+def test_gateways_give_compact_districts_however_the_jobs_are_shared(park):
+    def elsewhere(work, jobs):
+        return [work(job) for job in pickle.loads(pickle.dumps(jobs[::-1]))][::-1]
+
+    plan = last_plan(park, 110)
+    assert_well_cut(plan, park)
+    assert are_alike(plan, last_plan(park, 110, map_jobs=elsewhere))
+
+
+def test_a_site_with_no_hint_is_cut_too(park):
+    assert_well_cut(last_plan(park, 240, hints=False), park)
+
+
+def test_gateways_that_say_nothing_of_place_are_ignored(park):
+    shuffled = replace(park, gateways=np.random.default_rng(0).permutation(park.gateways))
+    assert_well_cut(last_plan(shuffled, 240), park)
+
+
+def test_arrays_that_share_no_sounds_get_hardly_an_edge(park):
+    reports, kept = park.between(0, 300).copy(), recent.RecentReports()
+    stretch = np.random.default_rng(0).uniform(0.7, 1.3, NUM_ARRAYS)[reports["array"]]
+    shift_s = np.random.default_rng(1).uniform(0, 300, NUM_ARRAYS)[reports["array"]]
+    reports["array_time_s"] = reports["received_s"] = (stretch * reports["received_s"] + shift_s) % 300
+    kept.grow(NUM_ARRAYS)
+    kept.add(np.sort(reports[reports["received_s"] < 80], order="received_s"))
+    everyone = np.ones(NUM_ARRAYS, bool)
+    found = screen_pool(kept, everyone, ~everyone, np.zeros(0, EDGE), np.full(NUM_ARRAYS, NO_LABEL), map)
+    assert len(found.edges) < 0.01 * NUM_ARRAYS
+
+
+def test_carried_and_new_arrays_find_their_districts(park):
+    """Ten arrays of the west change places with ten of the east, where they hang upside down."""
+    eastward = np.argsort(park.xy_m[:, 0])
+    west, east, new = eastward[100:300:20], eastward[-300:-100:20], eastward[405:1200:40]
+    carried, reports = np.append(west, east), park.reports.copy()
+    now_at, later = np.arange(NUM_ARRAYS), reports["received_s"] > 130
+    now_at[carried] = np.append(east, west)
+    reports["array"][later] = now_at[reports["array"][later]]
+    reports["doa"][later & np.isin(reports["array"], west)] *= [1, -1, -1]
+    xy_m = park.xy_m.copy()
+    xy_m[new] = np.nan
+    before, after = map_of(xy_m), map_of(xy_m)
+    after.arrays["state"][carried] = State.SUSPECT
+    moved = replace(park, reports=reports[later | ~np.isin(reports["array"], new)])
+
+    plans = plans_of(moved, 300, hints=False, calibration_at=lambda now_s: after if now_s > 140 else before)
+
+    first, last = plans[min(plans.keys() - {0})], plans[max(plans)]
+    assert (first.home[new] == NO_DISTRICT).all()
+    assert (first.home[west] != first.home[east]).all()
+    sought = np.append(carried, new)
+    assert np.array_equal(np.delete(first.home, sought), np.delete(last.home, sought))
+    away_m = np.linalg.norm(park.xy_m[now_at[sought], None] - np.delete(park.xy_m, sought, axis=0), axis=2)
+    is_at_home = ((away_m < 700) & (last.home[sought, None] == np.delete(last.home, sought))).any(axis=1)
+    assert is_at_home.mean() >= 0.9
+
+
+def test_rings_keep_the_newest_reports_when_a_growing_site_halves_them(park, monkeypatch):
+    monkeypatch.setattr(recent, "_MOST_IN_FULL", 60)
+    reports, grown, large = (
+        park.reports[park.reports["array"] < 50],
+        recent.RecentReports(),
+        recent.RecentReports(),
+    )
+    grown.grow(50)
+    for some in np.array_split(reports, 7):
+        grown.add(some)
+    grown.grow(70)
+    large.grow(70)
+    large.add(reports)
+    assert grown.picks(map)[1].rows.tolist() == large.picks(map)[1].rows.tolist()
