@@ -9,7 +9,6 @@ from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.clocks.receipts.radio import Radio
 from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
-from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -27,7 +26,7 @@ def quiet_world():
 
 def upkeep_of(working_map, intake):
     evidence = SoundReservoir()
-    return SolveScheduler(working_map, intake, evidence, Amender(working_map, evidence).step_clocks)
+    return SolveScheduler(working_map, intake, evidence)
 
 
 def chart_at_the_start(world, drift_error, drift_sigma):

@@ -10,8 +10,9 @@ Each round goes once through the same loop:
 """
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -25,7 +26,6 @@ from soundfix.calibrate.mapping.refine import Refiner, Step
 from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
 from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.mend import Mender
 from soundfix.calibrate.repair.registrar import Registrar
 from soundfix.calibrate.state.aliases import Aliases
@@ -69,6 +69,8 @@ class Round:
     """Of a cold start: each step's name, the arrays that it placed and their positions (n, 3)."""
     unfit: tuple[tuple[str, Refusal], ...] = ()
     """The arrays whose firmware keeps them out of use, each with the cause. See `describe_unfit`."""
+    refusals: Mapping[Refusal, int] = field(default_factory=dict)
+    """By cause: how many arrays were declined when they were last sought, timed or offered for publishing."""
 
 
 class Calibrator:
@@ -106,9 +108,7 @@ class Calibrator:
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
         self._tracker = Tracker(working_map, intake, evidence, workers)
         self._refiner = Refiner(working_map, evidence, workers, options.humidity_percent)
-        self._solve_scheduler = SolveScheduler(
-            working_map, intake, evidence, Amender(working_map, evidence).step_clocks
-        )
+        self._solve_scheduler = SolveScheduler(working_map, intake, evidence)
         self._checker = Checker(working_map, intake, evidence, self._solve_scheduler)
         self._reboots = Reboots(working_map, intake)
         self._confirmation = Confirmation(working_map)
@@ -150,8 +150,9 @@ class Calibrator:
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""
-        for frame_state in self._working_map.frame_states:
-            frame_state.published = frame_state.published and replace(frame_state.published, name="")
+        for frame, frame_state in enumerate(self._working_map.frame_states):
+            if frame_state.published:
+                self._working_map.note_published(frame, replace(frame_state.published, name=""))
         self._publisher.geometry_changed()
 
     def run(self, now_s: float) -> Round:
@@ -181,12 +182,18 @@ class Calibrator:
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         unfit, doubts_m = self.name_unfit(), self._checker.doubts_m()
         calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld(), doubts_m)
-        return Round(calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit)
+        refusals = Counter(map(Refusal, filter(None, self._working_map.arrays["refusal"].tolist())))
+        return Round(
+            calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit, refusals
+        )
 
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
         """Return `Round.unfit`, which needs no round."""
         arrays, names = self._working_map.arrays, self._roster.arrays.names
-        unfit = np.union1d(self._coarse.explain(arrays), self._boot_habits.explain(arrays))
+        muted, restless = self._coarse.are_muted(arrays), self._boot_habits.are_restless(len(arrays))
+        self._working_map.note_unfit(muted, Refusal.WHOLE_SECONDS)
+        self._working_map.note_unfit(restless, Refusal.CLOCK_RESTARTS)
+        unfit = np.flatnonzero(muted | restless)
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _listen(self, now_s: float, effort: Effort) -> None:

@@ -116,7 +116,7 @@ class Publisher:
         tied = self._tying.apply(shown, now_s)
         tied.placements["shared_covariance_m2"] += doubts_m[:, None, None] ** 2 * np.eye(2)
         placements, num_placements = _refreshed(self._placements, tied.placements, _placements_differ)
-        clocks = working_map.clocks[timed]
+        clocks = working_map.clocks.compress(timed)
         clocks["placement"] = renumbering(shown)[clocks["placement"]]
         clocks, num_clocks = _refreshed(
             self._clocks, clocks, lambda old, new: _clocks_differ(old, new, now_s)

@@ -89,7 +89,10 @@ class Tying:
     def apply(self, shown: Mask, now_s: float = math.inf) -> Tied:
         """Return the shown placements, with their regions and frames."""
         working_map = self._working_map
-        placements, frame_of = working_map.placements[shown], working_map.frame_of_placements()[shown]
+        placements, frame_of = (
+            working_map.placements.compress(shown),
+            working_map.frame_of_placements()[shown],
+        )
         regions, frames = working_map.regions.copy(), []
         arrays = [self._roster.arrays.index.get(tie.array, NO_ROW) for tie in self._ties]
         pairs, held = pair_ties(self._ties, arrays, working_map, self._scale_sigmas())
@@ -137,7 +140,7 @@ class Tying:
     ) -> tuple[list[_Axes], Ints, Floats]:
         """Return a frame's axes in each era of its ties, and what `share_out` does. Most frames have one."""
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
-        working_map.placements["tie_sigma_m"][working_map.frame_of_placements() == frame] = 0.0
+        working_map.restate_placements(working_map.frame_of_placements() == frame, tie_sigma_m=0.0)
         indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
         rows = find_rows(own["id"], working_map.placements["id"][rows])
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
@@ -223,13 +226,10 @@ class Tying:
 
     def _note_agreed(self, ties: list[Tie], tied: Table, rejected: Sequence[int]) -> None:
         """Leave the sound ties in the working map, for the next solve to straighten the map by."""
-        placements, rows = (
-            self._working_map.placements,
-            find_rows(self._working_map.placements["id"], tied["id"]),
-        )
-        placements["tie_lat_lon"][rows] = [(tie.lat, tie.lon) for tie in ties]
-        placements["tie_sigma_m"][rows] = sigmas_m(ties)
-        placements["tie_sigma_m"][rows[list(rejected)]] = 0.0
+        rows = find_rows(self._working_map.placements["id"], tied["id"])
+        lat_lon = [(tie.lat, tie.lon) for tie in ties]
+        self._working_map.restate_placements(rows, tie_lat_lon=lat_lon, tie_sigma_m=sigmas_m(ties))
+        self._working_map.restate_placements(rows[list(rejected)], tie_sigma_m=0.0)
 
     def _name(self, frame: int, own: Table, motion: Sim3, stated: Frame) -> Frame:
         """Return `stated` under the name that it is due, or the frame as last published if that will do."""
@@ -239,10 +239,10 @@ class Tying:
         stated = replace(stated, scale_sigma=frame_state.scale_sigma, founded_s=frame_state.founded_s)
         if not (old and old.name) or old.origin_lat_lon != stated.origin_lat_lon or moved_m > SAME_AXES_M:
             self.last_number += 1
-            frame_state.published = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
+            stated = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
         else:
-            frame_state.published = replace(stated, name=old.name) if frames_differ(old, stated) else old
-        return frame_state.published
+            stated = replace(stated, name=old.name) if frames_differ(old, stated) else old
+        return self._working_map.note_published(frame, stated)
 
 
 def _is_site_mirrored(frames: list[_Axes]) -> bool:

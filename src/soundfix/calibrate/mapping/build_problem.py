@@ -12,7 +12,7 @@ from soundfix.calibrate.mapping.warmth import mean_readings, with_local_speeds
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
 from soundfix.calibrate.state.gaps import last_reboots_s
 from soundfix.calibrate.state.sound_reservoir import MIN_SUPPORT, SoundReservoir
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.earth import projection
@@ -60,8 +60,9 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
     counts = np.bincount(row + 1, minlength=len(working_map.placements) + 1)[1:]
     inherited, own = working_map.placements["inherited"], working_map.frame_of_placements() == frame
     behind = working_map.placements["num_observations"]
-    inherited &= counts < np.maximum(behind, np.minimum(_OUTGROWN * behind, _AMPLE_OBSERVATIONS))
-    inherited[own] &= inherited[own].mean() > _ANCHORING_SHARE
+    working_map.disinherit(counts >= np.maximum(behind, np.minimum(_OUTGROWN * behind, _AMPLE_OBSERVATIONS)))
+    if inherited[own].mean() <= _ANCHORING_SHARE:
+        working_map.disinherit(own)
     used = (working_map.frame_of_placements() == frame) & (
         counts >= np.where(working_map.placements["shown"], SHOWN_OBSERVATIONS, _MIN_OBSERVATIONS)
     )
@@ -80,7 +81,7 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
     for name in ("speed_mps", "wind_mps"):
         kept[name][steady] = air[name][sounds["air"][steady]]
     local = with_local_speeds(kept, air["period"][sounds["air"]], reports, pose, placements["position_m"])
-    fresh = np.append(working_map.clocks["fresh"], False)[working_map.arrays["clock"][placements["array"]]]
+    fresh = working_map.clock_states()[placements["array"]] == ClockState.FRESH
     noise = working_map.calibration.noise
     sounds["onset_sigma_s"] = noise.onset_sigma_s[kept["kind"]]
     poses = _poses(placements)

@@ -111,10 +111,10 @@ class Initializer:
                     continue
                 self._end_refuted(rows[shared], reports, speed_mps, effort)
             if len(rows := rows[arrays["placement"][rows["array"]] == NO_ROW]) >= least:
+                assumed = speed_mps, scale_sigma
                 frame_state = FrameState(
-                    scale_sigma, passes_due=NEW_FRAME_PASSES, window_id=first_id, rough=True
+                    scale_sigma, None, now_s, assumed, NEW_FRAME_PASSES, window_id=first_id, rough=True
                 )
-                frame_state.founded_s, frame_state.assumed = now_s, (speed_mps, scale_sigma)
                 self._found(rows, frame_state, speed_mps, now_s)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         self._working_map.confine_clocks()
@@ -207,10 +207,8 @@ class Initializer:
             nearest = KDTree(known["position_m"]).query(placements["position_m"][new])[1]
             placements["region"][new] = known["region"][nearest]
             self._enter(placements[new], linked[new], fresh=True)
-            working_map.frame_states[frame].passes_due, working_map.frame_states[frame].window_id = (
-                NEW_FRAME_PASSES,
-                first_id,
-            )
+            working_map.call_for_passes(frame, NEW_FRAME_PASSES)
+            working_map.open_window(frame, first_id)
         if not anchored:
             anchor(linked["array"][rebooted], first_id, working_map, self._intake)
 

@@ -126,9 +126,7 @@ class Witness:
 
     def _draft(self, linked: Table) -> WorkingMap:
         """Return a working map that holds these rows alone."""
-        draft = WorkingMap()
-        draft.know_arrays(len(self._working_map.arrays))
-        draft.arrays["sides"] = self._working_map.arrays["sides"]
+        draft = self._working_map.emptied()
         placements, clocks = recast(linked, PLACED), recast(linked, TRACKED)
         time_s = float(np.median(linked["reference_array_time_s"]))
         placements["region"] = draft.add_frame(FrameState(0.0), rough_air(self._speed_mps, time_s))

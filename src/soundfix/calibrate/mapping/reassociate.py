@@ -124,7 +124,7 @@ class Surveyor:
                 grown |= now_s >= self._rested_s
             grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not recruiting
             if not frame_state.passes_due and (grown or (overdue and weak)):
-                frame_state.passes_due, working_map.placements["unsurveyed"][waiting] = 1, True
+                working_map.call_for_passes(frame, 1, waiting)
                 if weak and self._is_young(frame):
                     self._begin_again(frame)
 
@@ -145,8 +145,9 @@ class Surveyor:
         clocks = working_map.arrays["clock"][working_map.placements["array"][members]]
         clocks = clocks[clocks != NO_ROW]
         only = np.bincount(working_map.clocks["array"])[working_map.clocks["array"][clocks]] == 1
-        working_map.clocks["fresh"][clocks[only]] = working_map.placements["unsurveyed"][members] = True
-        frame_state.window_id = self._intake.first_id_after(frame_state.founded_s - _YOUNG_S)
+        working_map.refit_clocks(clocks[only])
+        working_map.call_for_passes(frame, 1, members)
+        working_map.open_window(frame, self._intake.first_id_after(frame_state.founded_s - _YOUNG_S))
 
     def run_passes(self, now_s: float, settled_s: float, effort: Effort) -> list[Step]:
         """Run one pass of each frame that is due, on the sounds first received before `settled_s`."""
@@ -155,17 +156,15 @@ class Surveyor:
             frame_state = self._working_map.frame_states[frame]
             self._working_map.regroup(frame)
             self._drop(self._hear_again(frame, now_s, settled_s, effort), now_s)
-            frame_state.passes_due, frame_state.num_newcomers = frame_state.passes_due - 1, 0
+            self._working_map.begin_pass(frame)
             assessed = not frame_state.passes_due and self._wants_sigmas(frame)
             taken = self._refiner.refine(frame, now_s, effort, rough=frame_state.rough, assessed=assessed)
             steps += (taken or []) if frame_state.rough else []
-            frame_state.rough = False
-            if taken is None:
-                frame_state.passes_due = 0
+            self._working_map.end_pass(frame, was_solved=taken is not None)
             if self._refiner.busy:
                 break
             self.follow_up(frame, now_s)
-            self._working_map.arrays["due_reports"][self._working_map.arrays["placement"] == NO_ROW] = 0
+            self._working_map.examine_soon(self._working_map.arrays["placement"] == NO_ROW)
         self._rested_s = now_s + _REST_RATIO * effort.spent_s
         return steps
 
@@ -245,12 +244,9 @@ class Surveyor:
 
     def _conclude(self, frame: int, now_s: float) -> None:
         """Hand a frame to the tracker, or give its arrays back to the linker if none is sharp."""
-        working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
+        working_map = self._working_map
+        working_map.end_passes(frame)
         own = working_map.frame_of_placements() == frame
-        working_map.clocks["fresh"][own[working_map.clocks["placement"]]] = False
-        working_map.placements["unsurveyed"][own] = False
-        working_map.placements["withheld"][own] &= not frame_state.seamed
-        frame_state.seamed, frame_state.window_id = False, None
         if not working_map.placements["shown"][own].any():
             self._drop(np.flatnonzero(own), now_s)
             self._evidence.forget_span(frame, -np.inf)

@@ -99,7 +99,7 @@ class Refiner:
         """Return the steps taken, or None if there are too few sounds. A `rough` map takes all three."""
         working_map = self._working_map
         if assessed:
-            working_map.frame_states[frame].refined_reports = working_map.mean_reports(frame)
+            working_map.note_refinement(frame)
         self._evidence.prune(working_map)
         if (job := pose_frame(frame, working_map, self._evidence)) is None:
             return None
@@ -111,7 +111,7 @@ class Refiner:
             self._aside = _Aside(job, self._workers.start(_solve, order), due_s)
             return []
         if assessed and self._refutes_inheritance(job, order, effort):
-            working_map.placements["inherited"][working_map.frame_of_placements() == frame] = False
+            working_map.disinherit(working_map.frame_of_placements() == frame)
             return self.refine(frame, now_s, effort)
         answer = _solve(order, self._workers)
         _charge(effort, order, answer.num_iterations)
@@ -157,9 +157,9 @@ class Refiner:
         self._adopt_clocks(self._adopt_poses(job.frame, fitted, pose, warp))
         self._adopt_sounds(job, fitted)
         self._adopt_air(job, fitted)
-        self._working_map.frame_states[job.frame].lateness = fitted.lateness
+        crest_share = (answer.uncertainty or self._working_map.frame_states[job.frame]).crest_share
+        self._working_map.restate_paths(job.frame, fitted.lateness, crest_share)
         if answer.uncertainty is not None:
-            self._working_map.frame_states[job.frame].crest_share = answer.uncertainty.crest_share
             geometry_sigma = self._adopt_uncertainty(job, fitted, answer.uncertainty)
             self._rescale(job.frame, job, _true_speeds(job, fitted), geometry_sigma)
 
@@ -170,10 +170,10 @@ class Refiner:
             np.zeros(len(pose), TIMEBASE),
             (self._working_map.frame_of_placements() == frame) & ~solved,
         )
-        _, fixes["offset_s"][left_out] = warp.at(placements["position_m"][left_out])
-        placements["position_m"][left_out] += warp.carry(placements["position_m"][left_out])
-        for name in ("position_m", "frame_from_array"):
-            placements[name][solved] = fitted.poses[name][pose[solved]]
+        _, fixes["offset_s"][left_out] = warp.at(left_m := placements["position_m"][left_out])
+        self._working_map.restate_placements(left_out, position_m=left_m + warp.carry(left_m))
+        poses = {name: fitted.poses[name][pose[solved]] for name in ("position_m", "frame_from_array")}
+        self._working_map.restate_placements(solved, **poses)
         fixes[solved] = fitted.clocks[pose[solved]]
         return fixes
 
@@ -181,8 +181,9 @@ class Refiner:
         """Each correction goes to the placement's clocks and to its kept reports alike."""
         clocks, reports = self._working_map.clocks, self._evidence.reports
         own = fixes.take(clocks["placement"])
-        clocks["offset_s"] += _correction_s(own, clocks["reference_array_time_s"] - clocks["offset_s"])
-        clocks["drift"] += own["drift"]
+        offsets_s = _correction_s(own, clocks["reference_array_time_s"] - clocks["offset_s"])
+        self._working_map.shift_clocks(slice(None), offsets_s)
+        self._working_map.restate_clocks(slice(None), drift=clocks["drift"] + own["drift"])
         own = fixes.take(find_rows(self._working_map.placements["id"], reports["placement_id"]))
         reports["site_time_s"] -= _correction_s(own, reports["site_time_s"])
 
@@ -201,28 +202,30 @@ class Refiner:
         wind_mps = fitted.air["wind_mps"] - job.problem.air["wind_mps"]
         mean_mps, region = np.zeros((len(regions), 2)), job.air_regions[row]
         np.add.at(mean_mps, region, wind_mps[row] / np.bincount(region)[region, None])
-        regions["wind_mps"] += mean_mps
+        self._working_map.restate_air(slice(None), wind_mps=regions["wind_mps"] + mean_mps)
         self._evidence.landmarks["wind_mps"] += mean_mps[self._evidence.landmarks["region"]]
         if np.median(job.problem.clocks["drift_sigma"] > 0):
             self._start_air(job, fitted)
 
     def _start_air(self, job: Job, fitted: Problem) -> None:
         """Give the tracker the newest air of a frame that it has not followed yet."""
-        regions = self._working_map.regions
-        for name in ("speed_mps", "wind_mps"):
-            regions[name][job.air_regions] = fitted.air[name]
-        regions["air_time_s"][job.air_regions] = fitted.sounds["time_s"].max()
-        for name in ("speed_sigma_mps", "wind_sigma_mps"):
-            regions[name][job.air_regions] = np.sqrt(2) * _FIRST_GUST_MPS
-        for name in ("variance", "gust_variance"):
-            regions[name][job.air_regions] = _FIRST_GUST_MPS**2
+        self._working_map.restate_air(
+            job.air_regions,
+            speed_mps=fitted.air["speed_mps"],
+            wind_mps=fitted.air["wind_mps"],
+            air_time_s=fitted.sounds["time_s"].max(),
+            speed_sigma_mps=np.sqrt(2) * _FIRST_GUST_MPS,
+            wind_sigma_mps=np.sqrt(2) * _FIRST_GUST_MPS,
+            variance=_FIRST_GUST_MPS**2,
+            gust_variance=_FIRST_GUST_MPS**2,
+        )
 
     def _adopt_uncertainty(self, job: Job, fitted: Problem, found: Uncertainty) -> float:
         """Return the sigma of the scale that the geometry leaves, even at a known speed of sound."""
         working_map = self._working_map
         bow_m2 = found.hidden_bow_m2[:, None, None] * np.eye(2)
         found = replace(found, bending_covariance_m2=found.bending_covariance_m2 + bow_m2)
-        placements = working_map.placements[job.placements]
+        placements = working_map.placements.take(job.placements)
         own = ~placements["inherited"]
         counts = np.bincount(fitted.observations["clock"], minlength=len(placements))
         for name in SIGMAS:
@@ -246,14 +249,15 @@ class Refiner:
         placements["bending_covariance_m2"] += from_correction_m2(
             moved_m * (placements["shown"] & own)[:, None]
         )
-        working_map.placements[job.placements] = placements
+        estimates = {name: placements[name] for name in (*SIGMAS, *_SHARED, "num_observations")}
+        working_map.restate_placements(job.placements, **estimates)
         supported, checked = counts >= SHOWN_OBSERVATIONS, ~(misheard & own)
         unchecked = admit(working_map, job.placements, supported, found.bending_covariance_m2, checked)
-        working_map.frame_states[job.frame].num_newcomers += int(unchecked.sum())
+        working_map.note_newcomers(job.frame, int(unchecked.sum()))
         pose, sound = fitted.observations["clock"], fitted.observations["sound"]
         paths_m = fitted.sounds["position_m"][sound] - fitted.poses["position_m"][pose]
         confirm(working_map, job.placements, count_spots(paths_m, pose, len(placements)))
-        working_map.arrays["review_reports"][placements["array"][counts >= _WELL_OBSERVED]] = 0
+        working_map.cancel_review(placements["array"][counts >= _WELL_OBSERVED])
         self._restate_fresh_clocks(job, fitted, found)
         hidden = beyond_the_unseen(found.hidden_scale_sigma, float(fitted.air["speed_mps"].mean()))
         return float(np.hypot(found.scale_sigma, hidden))
@@ -266,7 +270,7 @@ class Refiner:
         # An array may have rebooted while the solve ran aside.
         still = np.append(working_map.clocks["fresh"], False)[rows]
         fresh, rows = fresh[still], rows[still]
-        clocks = working_map.clocks[rows]
+        clocks = working_map.clocks.take(rows)
         middle_s = fitted.clocks["reference_array_time_s"][fresh] + clocks["offset_s"]
         clocks["offset_s"] += clocks["drift"] * (middle_s - clocks["reference_array_time_s"])
         clocks["reference_array_time_s"] = clocks["updated_array_time_s"] = middle_s
@@ -274,7 +278,7 @@ class Refiner:
             found.offset_sigma_s[fresh],
             found.drift_sigma[fresh],
         )
-        working_map.clocks[rows] = clocks
+        working_map.restate_lines(rows, clocks)
 
     def _rescale(self, frame: int, job: Job, speed_mps: Floats, geometry_sigma: float) -> None:
         """Bring the frame to true metres, about its middle, if the air now tells better than before."""
@@ -300,9 +304,8 @@ class Refiner:
             return
         centre_m = working_map.placements["position_m"][job.placements].mean(axis=0)
         motion = Sim3(found.factor, shift_m=(1 - found.factor) * centre_m)
-        working_map.transform(frame, motion)
+        working_map.rescale(frame, motion, sigma)
         self._evidence.transform(frame, motion)
-        frame_state.scale_sigma = sigma
 
 
 def _solve(order: _Order, workers: Workers | None = None) -> _Answer:

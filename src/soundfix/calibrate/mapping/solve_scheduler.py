@@ -1,7 +1,5 @@
 """The slow work on settled frames: refining them as evidence builds up, and keeping their clocks true."""
 
-from collections.abc import Callable
-
 import numpy as np
 
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
@@ -11,7 +9,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA, WorkingMap, array_time_s, site_time_s
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 
 # A frame is refined when its reports have grown by this share, within these bounds for each array.
@@ -30,18 +28,11 @@ _MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 _OVERDUE_S, _OVERDUE_REPORTS, _OVERDUE_SIGMAS = 3 * 3600.0, 60, 0.5
 
 
-StepClocks = Callable[[Ints, float, float, Floats], None]
-"""Like `Amender.step_clocks`."""
-
-
 class SolveScheduler:
     """Owns the schedule of that work."""
 
-    def __init__(
-        self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir, step_clocks: StepClocks
-    ) -> None:
+    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
-        self._step_clocks = step_clocks
         self._refined_s: dict[int, float] = {}
         self._checked: dict[int, tuple[float, int]] = {}
         """By frame: when its clocks were last checked, and the newest report's id then."""
@@ -101,7 +92,7 @@ class SolveScheduler:
                 elif not self._follow(frame, shift_s):
                     continue
                 shifted = True
-        working_map.radio.in_slow_spell = not self._excused_s.keys().isdisjoint(working_map.frames())
+        working_map.note_slow_spell(not self._excused_s.keys().isdisjoint(working_map.frames()))
         return shifted
 
     def _shift(self, frame: int, shift_s: float) -> None:
@@ -155,23 +146,21 @@ class SolveScheduler:
         )
         in_frame = (working_map.frame_of_placements() == frame)[clocks["placement"]]
         # A stand-in has been on the service's clock all along.
-        clocks["offset_s"][later & in_frame & ~clocks["rough"]] -= shift_s
+        working_map.shift_clocks(later & in_frame & ~clocks["rough"], -shift_s)
         arrays = np.flatnonzero(own & ~np.append(later, True)[working_map.arrays["clock"]])
         rows = working_map.arrays["clock"][arrays]
         working_map.withdraw_clocks(
             arrays, began_s, first_id, self._intake.since(first_id), Reason.CLOCK_STEPPED
         )
         working_map.note_steps(arrays, array_time_s(working_map.clocks[rows], began_s) - shift_s)
-        self._step_clocks(rows, -shift_s, 0.0, np.zeros(len(rows)))
+        working_map.step_clocks(rows, -shift_s, 0.0)
         self._evidence.forget_span(frame, began_s)
 
     def _shift_due_s(self, frame: int, now_s: float) -> float | None:
         """Check a frame's clocks if it is time to, and return any shift that they need."""
         working_map, intake = self._working_map, self._intake
         own = working_map.frame_of_arrays() == frame
-        if working_map.clocks["rough"][
-            working_map.arrays["clock"][own & (working_map.arrays["clock"] != NO_ROW)]
-        ].any():
+        if working_map.are_unanchored()[own].any():
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, working_map, intake)
@@ -203,10 +192,7 @@ class SolveScheduler:
         working_map, timed = self._working_map, own & (self._working_map.arrays["clock"] != NO_ROW)
         reports = self._intake.of(timed, 0, _CLOCK_READ_REPORTS * int(timed.sum()))
         if (shift_s := live_lag_s(timed, reports, working_map, self._intake)) is not None:
-            rows = (working_map.frame_of_placements() == frame)[
-                working_map.clocks["placement"]
-            ] & ~working_map.stand_ins()
-            working_map.clocks["rough"][rows] = False
+            working_map.anchor_time(frame)
         return shift_s
 
     def _is_believed(self, frame: int, shift_s: float, tolerance_s: float, drifted_s: float) -> bool:

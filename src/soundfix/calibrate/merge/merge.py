@@ -66,9 +66,7 @@ class Merger:
         """Merge each frame that is due into a larger one, if they share sounds."""
         for largest in self._working_map.frames()[:1]:
             if not self._working_map.frame_states[largest].seamed:
-                self._working_map.placements["withheld"][
-                    self._working_map.frame_of_placements() == largest
-                ] = False
+                self._working_map.withhold(self._working_map.frame_of_placements() == largest, False)
         waiting = [frame for frame in self._working_map.frames()[1:] if self._is_due(frame)]
         # A frame that has grown may now touch one that it did not before.
         while [
@@ -180,7 +178,7 @@ class Merger:
         rows = np.flatnonzero(working_map.frame_of_placements() == frame)
         away_m = KDTree(shared_m).query(working_map.placements["position_m"][rows, :2])[0]
         near = away_m < _WITHHELD_HALF_RANGES * guest["half_range_m"].max(initial=0)
-        working_map.placements["withheld"][rows] = near if (~near).sum() >= MIN_FRAME_ARRAYS else True
+        working_map.withhold(rows, near if (~near).sum() >= MIN_FRAME_ARRAYS else True)
 
     def _larger(self, frame: int) -> list[int]:
         frames = self._working_map.frames()
@@ -191,26 +189,12 @@ class Merger:
 
     def _absorb(self, frame: int, host: int, found: RigidFit) -> None:
         motion, shift_s = found.alignment
-        working_map, guest, frame_state = (
-            self._working_map,
-            self._working_map.frame_states[frame],
-            self._working_map.frame_states[host],
-        )
+        working_map = self._working_map
         working_map.transform(frame, motion)
         working_map.shift_time(frame, shift_s)
         self._evidence.transform(frame, motion, shift_s, into=host)
         self._open_seam(frame, host, found)
-        placements = working_map.frame_of_placements() == frame
-        working_map.placements["inherited"][placements], working_map.placements["withheld"][placements] = (
-            False,
-            True,
-        )
-        working_map.regions["frame"][working_map.regions["frame"] == frame] = host
-        if guest.published is not None:
-            frame_state.published = None
-        if not working_map.placements["shown"][working_map.frame_of_placements() == host].any():
-            working_map.regroup(host, anew=True)
-        frame_state.passes_due, frame_state.seamed = NEW_FRAME_PASSES, True
+        working_map.absorb_frame(frame, host)
 
     def _open_seam(self, frame: int, host: int, found: RigidFit) -> None:
         """Loosen the guest's arrays beside the host, so that a pass matches sounds across the misfit."""
@@ -220,8 +204,9 @@ class Merger:
         rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * working_map.half_range_m]
         sigmas_m = np.zeros(len(working_map.placements))
         sigmas_m[rows] = np.hypot(found.sigmas_m(working_map.placements["position_m"][rows]), _BENT_RIM_M)
-        working_map.placements["unsurveyed"][rows] = True
-        working_map.placements["position_sigma_m"] += sigmas_m
-        working_map.clocks["offset_sigma_s"] += (
-            sigmas_m[working_map.clocks["placement"]] / working_map.speed_mps(host) / 2
-        )
+        working_map.call_for_passes(host, NEW_FRAME_PASSES, rows)
+        sigmas_s = sigmas_m[working_map.clocks["placement"]] / working_map.speed_mps(host) / 2
+        sigmas_s += working_map.clocks["offset_sigma_s"]
+        sigmas_m += working_map.placements["position_sigma_m"]
+        working_map.restate_placements(slice(None), position_sigma_m=sigmas_m)
+        working_map.restate_clocks(slice(None), offset_sigma_s=sigmas_s)

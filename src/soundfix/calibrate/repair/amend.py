@@ -20,9 +20,9 @@ from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.gate import admit, confirm
 from soundfix.calibrate.state.rehanging import is_turned, turn_rad
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
-from soundfix.calibrate.state.working_map import PLACED, TRACKED, WorkingMap, array_time_s, site_time_s
-from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW, Reason, Refusal, clock_sigma_s
+from soundfix.calibrate.state.working_map import PLACED, TRACKED, WorkingMap, site_time_s
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import NO_ROW, Reason, Refusal
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
 _LEAST_OFFSET_SIGMA_S = 1e-3  # paths' biases leave as much, however many sounds are matched
@@ -31,10 +31,6 @@ YOUNG_SUPPORT = 60
 """A resection on fewer sounds is reviewed when its reports have doubled."""
 # So many reports tell a clock better than a tracker that had begun to follow its change, by about this much.
 _REFIT_REPORTS, _REFIT_BLUR_S = 20, 0.003
-_STEP_SIGMAS = 2.0  # two clocks that differ by less are one clock, found again
-# Receipts tell the two sides of a step apart if it is this many times the radio's spread. The clocks then
-# overlap by so much on either side, which is a report or two at peak.
-_PLAIN_STEP_SIGMAS, _OVERLAP_S = 3.0, 2.0
 _TICK_S = 1e-5  # a clock's end is exclusive, and is rounded on its way through site time
 
 
@@ -56,8 +52,9 @@ class Amender:
         if len(times_s) >= _REFIT_REPORTS:
             free = sigmas(offset_s=_REFIT_BLUR_S)
             found = fit(before, held, free, free, blur_of(placement))
-            clock["offset_s"] = found.guess.about(held.reference_array_time_s).offset_s
-            clock["offset_sigma_s"] = max(clock["offset_sigma_s"], found.sigmas[OFFSET])
+            offset_s = found.guess.about(held.reference_array_time_s).offset_s
+            sigma_s = max(clock["offset_sigma_s"], found.sigmas[OFFSET])
+            working_map.restate_clocks(watched["clock"], offset_s=offset_s, offset_sigma_s=sigma_s)
         self._evidence.forget_reports(placement["id"], held.site_time_s(until_s))
         since_id, ended_s = after["id"].min(initial=watched["last_id"] + 1), site_time_s(clock, until_s)
         working_map.withdraw_clocks(np.array([array]), ended_s, since_id, after, reason)
@@ -74,38 +71,9 @@ class Amender:
                 working_map.clocks["first_id"][ended],
             )
             if working_map.clocks["placement"][ended] == working_map.arrays["placement"][array]:
-                self._splice(np.array([ended]), clock)
+                working_map.continue_clocks(np.array([ended]), clock)
+                return
         working_map.start_clocks(clock)
-
-    def step_clocks(
-        self, rows: Ints, step_s: Floats | float, sigma_s: Floats | float, doubts_s: Floats
-    ) -> None:
-        """Carry on some clock rows that have just been withdrawn, set forward by a step with this error.
-
-        Each step may have been up to `doubts_s` from the end of its row.
-        """
-        clocks = self._working_map.clocks[rows]
-        clocks["from_array_time_s"], clocks["fresh"] = clocks["until_array_time_s"], False
-        for name in ("from_array_time_s", "reference_array_time_s", "offset_s"):
-            clocks[name] += step_s
-        clocks["offset_sigma_s"] = np.hypot(clocks["offset_sigma_s"], sigma_s)
-        self._splice(rows, clocks, np.maximum(doubts_s, _OVERLAP_S))
-        self._working_map.start_clocks(clocks)
-
-    def _splice(self, rows: Ints, clocks: Table, overlaps_s: Floats | float = _OVERLAP_S) -> None:
-        """Record the steps from some ended clock rows to new ones, and close the gaps that receipts can."""
-        working_map, old = self._working_map, self._working_map.clocks[rows]
-        at_s = site_time_s(old, end_s := old["until_array_time_s"])
-        steps_s = array_time_s(clocks, at_s) - end_s
-        sigma_s = np.hypot(clock_sigma_s(old, end_s), clock_sigma_s(clocks, end_s + steps_s))
-        for k in np.flatnonzero(np.abs(steps_s) > _STEP_SIGMAS * sigma_s).tolist():
-            array = int(old["array"][k])
-            first_id = int(working_map.arrays["since_id"][array])
-            working_map.changes.add(array, Reason.CLOCK_STEPPED, at_s[k], first_id, step_s=steps_s[k])
-        # The moment is known only roughly, so both clocks cover it, and each report's receipt chooses.
-        plain = np.abs(steps_s) > _PLAIN_STEP_SIGMAS * working_map.radio.sigma_s
-        working_map.clocks["until_array_time_s"][rows] += plain * overlaps_s
-        clocks["from_array_time_s"][plain] = (end_s + steps_s - overlaps_s)[plain]
 
     def settle_first(self, array: int, searches: Iterable[tuple[int, Fit | Refusal]]) -> None:
         """Settle the array by the first search that succeeds in its frame, or note how far any came."""
@@ -129,7 +97,7 @@ class Amender:
         for name in ("region", "bending_covariance_m2", "crest_shift_m", "withheld"):
             placed[name] = neighbour[name]
         if newcomer := watched["placement"] == NO_ROW:
-            working_map.frame_states[frame].num_newcomers += 1
+            working_map.note_newcomers(frame, 1)
             working_map.reinstate(array)
         if watched["placement"] != NO_ROW:
             old = working_map.placements[watched["placement"]]
@@ -168,12 +136,12 @@ class Amender:
         working_map, watched = self._working_map, self._working_map.arrays[array]
         placed, clock = (
             working_map.placements[watched["placement"] :][:1],
-            working_map.clocks[watched["clock"] :][:1],
+            working_map.clocks.take([watched["clock"]]),
         )
         blur = 2 * blur_of(placed[0], clock[0])
         found = fit(case, start, FREE_PLACEMENT, blur, sigmas())
         working_map.clear_watch(array)
-        watched["review_reports"] = 0
+        working_map.cancel_review(array)
         if not refusal_of(found):
             # A short move can pass for a turn at first, and a turn for a move.
             past = working_map.placements[working_map.placements["until_s"] == placed["from_s"]]
@@ -187,12 +155,13 @@ class Amender:
             self._evidence.retime_reports(placed["id"][0], found.guess.offset_s - held.offset_s)
             self._write_placement(array, found, among_shown)
             write_clock(clock, found)
+            working_map.restate_lines(watched["clock"], clock[0])
 
     def misplaced(self, array: int, frame: int, case: Case, start: Guess) -> None:
         """Correct a placement that was never right. What it had matched would pull it back."""
-        placement = self._working_map.placements[self._working_map.arrays["placement"][array]]
-        self._evidence.forget_reports(placement["id"], -np.inf)
-        placement["provisional"] = True
+        row = self._working_map.arrays["placement"][array]
+        self._evidence.forget_reports(self._working_map.placements["id"][row], -np.inf)
+        self._working_map.unconfirm(row)
         self.correct(array, frame, case, start)
 
     def _measure_change(self, old: Table, found: Fit) -> None:
@@ -207,18 +176,22 @@ class Amender:
             self._working_map.arrays[array],
         )
         rows = np.array([watched["placement"]], np.int64)
-        placed = working_map.placements[rows[0] :][:1]
-        placed["position_m"], placed["frame_from_array"] = (
-            found.guess.position_m,
-            found.guess.frame_from_array,
+        working_map.restate_placements(
+            rows,
+            position_m=found.guess.position_m,
+            frame_from_array=found.guess.frame_from_array,
+            tilt_sigma_rad=widened[3:5].max(),
+            heading_sigma_rad=widened[5],
+            num_observations=found.support,
         )
-        placed["tilt_sigma_rad"], placed["heading_sigma_rad"] = widened[3:5].max(), widened[5]
-        placed["num_observations"] = found.support
         if widened[0]:
-            placed["position_sigma_m"], placed["height_sigma_m"] = widened[:2].max(), widened[2]
+            working_map.restate_placements(
+                rows, position_sigma_m=widened[:2].max(), height_sigma_m=widened[2]
+            )
         if found.support < YOUNG_SUPPORT:
-            watched["review_reports"] = watched["num_reports"] + len(found.verdict.scores)
-        admit(working_map, rows, np.array([True]), placed["bending_covariance_m2"], np.array([checked]))
+            working_map.plan_review(array, len(found.verdict.scores))
+        bending_m2 = working_map.placements["bending_covariance_m2"][rows]
+        admit(working_map, rows, np.array([True]), bending_m2, np.array([checked]))
         confirm(working_map, rows, found.spots.number)
 
 

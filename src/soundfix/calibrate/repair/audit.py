@@ -65,15 +65,14 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
     elif sample.run_length >= _DEAF_REPORTS and expected > _DEAF_SOUNDS and support < _DEAF_SHARE * expected:
         examined.set_aside(Reason.RESIDUALS, examined.last_match(), amender)
     elif ailing and sample.run_length < _AUDITED_REPORTS:
-        watched["due_reports"] = watched["num_reports"] + max(2, int(_PATIENCE * sample.run_length))
+        working_map.postpone(array, max(2, int(_PATIENCE * sample.run_length)))
     else:
-        watched["misfit"] = 0.0
-        watched["symptoms"] *= _ACQUITTAL
+        working_map.acquit(array, _ACQUITTAL)
 
 
 def review(array: int, working_map: WorkingMap, resector: Resector, amender: Amender) -> None:
     """Confirm a young placement or correct it, now that its array has sent more."""
-    working_map.arrays["review_reports"][array] = 0
+    working_map.cancel_review(array)
     if sample := resector.sample(array, None, _REVIEWED_REPORTS):
         _Audit(sample, working_map, resector).review(amender)
 

@@ -26,7 +26,7 @@ from soundfix.calibrate.resect.fit import Fit, expected_matches
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
-from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, site_time_s
+from soundfix.calibrate.state.working_map import PlacementState, WorkingMap, array_time_s, site_time_s
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason
@@ -168,10 +168,10 @@ class Mender:
                 self._seek(array, resector)
 
     def _plan_reviews(self) -> None:
-        arrays, placements = self._working_map.arrays, self._working_map.placements
-        doubted = np.append(placements["provisional"] & placements["shown"], False)[arrays["placement"]]
+        arrays = self._working_map.arrays
+        doubted = self._working_map.placement_states() == PlacementState.PROVISIONAL
         sent = arrays["num_reports"][unplanned := doubted & (arrays["review_reports"] == 0)]
-        arrays["review_reports"][unplanned] = sent + sent.clip(*_REVIEW_WAIT_REPORTS)
+        self._working_map.plan_review(unplanned, sent.clip(*_REVIEW_WAIT_REPORTS))
 
     def _sent(self) -> Ints:
         """Return, for each array without a clock, how many reports it has sent since it had one."""
@@ -229,7 +229,7 @@ class Mender:
         working_map, watched = self._working_map, self._working_map.arrays[array]
         sent = int(watched["num_reports"] - watched["since_reports"])
         wait = 1 if sent < PLACEMENT_REPORTS else min(int(_PATIENCE * sent), _MAX_WAIT_REPORTS)
-        watched["due_reports"] = watched["num_reports"] + wait
+        working_map.postpone(array, wait)
         sample = resector.sample(array, watched["since_id"], _SEEK_REPORTS)
         if sample is None or sample.run_length < PLACEMENT_REPORTS:
             return

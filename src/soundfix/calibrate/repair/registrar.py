@@ -56,7 +56,7 @@ class Registrar:
             self._hear_around(placed, effort)
             if effort.spent_s > stop_s:
                 break
-            arrays["due_reports"][arrays["placement"] == NO_ROW] = 0
+            self._working_map.examine_soon(arrays["placement"] == NO_ROW)
         self.behind = True
 
     def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
@@ -75,7 +75,7 @@ class Registrar:
         for array in due.tolist():
             if effort.spent_s < stop_s:
                 wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
-                arrays["due_reports"][array] = arrays["num_reports"][array] + wait
+                working_map.postpone(array, wait)
                 self._seek(array, resector, frames, thorough=False)
                 self._next_array = array + 1
         if (arrays["placement"][due] == NO_ROW).all():

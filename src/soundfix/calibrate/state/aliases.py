@@ -49,7 +49,7 @@ class Aliases:
             working_map.unplace(
                 found, float(reports["received_s"][-1]), int(reports["id"][0]), Reason.UNLINKED
             )
-        watched["second_name"] = second
+        working_map.note_second_names(second)
         if (copies := second[reports["array"]]).any():
             reports = reports.copy()
             reports["kind"][copies] = HEARTBEAT_KIND

@@ -66,9 +66,7 @@ def confirm(
     working_map: WorkingMap, rows: Ints | int, num_spots: Floats | float, unrivalled: bool = False
 ) -> None:
     """Confirm those of some placements that so many distinct spots bear out."""
-    working_map.placements["provisional"][rows] &= num_spots < (
-        CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS
-    )
+    working_map.confirm(rows, num_spots >= (CONFIRMING_SPOTS if unrivalled else PLAIN_SPOTS))
 
 
 def count_spots(paths_m: Floats, placement: Ints, num_placements: int) -> Floats:

@@ -12,7 +12,6 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND, MAX_ARRAYS, REPORT
-from soundfix.model.sensing import count_side
 from soundfix.model.tables import Recent
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
@@ -20,11 +19,9 @@ _REPORTS_PER_ARRAY, _CAPACITY = 1000, (20_000, 3_000_000)
 # In birdsong it takes this many, which are kept while unplaced arrays have sent this share of the reports.
 _STARTING_REPORTS_PER_ARRAY, _STARTING_SHARE = 2500, 0.05
 _ROOM_PER_REPORT = 50  # a name that has said little claims no more room than this for each report
-_THERMOMETER_MEMORY_S = 1800.0  # the air changes by about a degree in this time
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
 _MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
 _BACKLOG_REPORTS = 3  # a backlog counts as so many, which is enough for a search as soon as it has drained
-_REBOOTED = int(Reason.REBOOTED)
 
 
 class Intake:
@@ -53,10 +50,8 @@ class Intake:
             return
         working_map = self._working_map
         working_map.know_arrays(int(reports["array"].max()) + 1)
-        temperature_c = np.empty(len(reports))
-        rebooted = np.zeros(len(reports), bool)
         begun = self._boots.begun(reports, self.leads.tolerance_s)
-        _note(reports, begun, working_map.arrays, temperature_c, rebooted)
+        rebooted, temperature_c = working_map.note_reports(reports, begun)
         end_boots(working_map, reports["array"][rebooted], reports["received_s"][rebooted])
         working_map.note_sensing(np.unique(reports["array"]))
         self.jumps.observe(reports)
@@ -76,7 +71,7 @@ class Intake:
     def bar_shared_names(self, now_s: float) -> None:
         """Leave each name that two devices share without a place, until one of them has it alone."""
         working_map, watched, shared = self._working_map, self._working_map.arrays, self._namesakes.shared
-        watched["reason"][~shared & (watched["reason"] == Reason.SHARED_NAME)] = Reason.UNLINKED
+        working_map.note_reasons(~shared & (watched["reason"] == Reason.SHARED_NAME), Reason.UNLINKED)
         for array in np.flatnonzero(shared & ~self._barred[: len(shared)]).tolist():
             working_map.changes.add(array, Reason.SHARED_NAME, now_s)
         self._barred[: len(shared)] = shared
@@ -139,8 +134,7 @@ class Intake:
         rising = (holds["first_id"] >= first_id) & (holds["gained_s"] > LONGEST_DELAY_S / 4)
         rising &= (watched["placement"] != NO_ROW) & (watched["clock"] == NO_ROW)
         counted = watched["num_reports"] - holds["count"] + 1 - _BACKLOG_REPORTS
-        watched["since_reports"][rising] = np.maximum(watched["since_reports"], counted)[rising]
-        watched["due_reports"][rising] = 0
+        self._working_map.discount_reports(rising, counted)
 
 
 def _capacity(arrays: Table) -> int:
@@ -154,30 +148,3 @@ def _capacity(arrays: Table) -> int:
 def _bisect(column: Ints | Floats, value: float) -> int:
     """NumPy's own search would first copy the whole column."""
     return int(np.searchsorted(column, value))
-
-
-@compiled
-def _note(reports: Table, begun: Ints, arrays: Table, temperature_c: Floats, rebooted: Mask) -> None:
-    for i in range(len(reports)):
-        report, array = reports[i], arrays[reports[i]["array"]]
-        if array["num_deliveries"] == 0:
-            array["first_id"] = report["id"]
-        array["num_deliveries"] += 1
-        array["last_id"], array["last_received_s"] = report["id"], report["received_s"]
-        if begun[i] != NO_ROW:
-            rebooted[i], array["boot_id"] = array["boot"] != NO_ROW, begun[i]
-            array["stepped_array_time_s"] = -np.inf
-            array["boot"], array["clock"], array["due_reports"] = report["boot"], NO_ROW, 0
-            array["review_reports"] = 0
-            array["since_id"], array["since_reports"] = begun[i], array["num_reports"]
-            if array["placement"] != NO_ROW:
-                array["reason"] = _REBOOTED
-        if report["kind"] != HEARTBEAT_KIND:
-            array["num_reports"] += 1
-            array["since_reports"] += report["id"] < array["boot_id"]  # it is read again after a restart
-        if report["reliability"] > 0:
-            count_side(array["sides"], report["doa"][2])
-        if not np.isnan(report["temperature_c"]):
-            array["temperature_c"], array["temperature_s"] = report["temperature_c"], report["received_s"]
-        recent = report["received_s"] - array["temperature_s"] < _THERMOMETER_MEMORY_S
-        temperature_c[i] = array["temperature_c"] if recent else np.nan

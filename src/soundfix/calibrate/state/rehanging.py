@@ -32,7 +32,7 @@ def rehang(
 
     `sigmas_rad` are those of the heading and the tilt of its `axes`.
     """
-    placed = working_map.placements[[row := working_map.arrays["placement"][array]]]
+    placed = working_map.placements.take([row := working_map.arrays["placement"][array]])
     if placed["handling"] == Handling.REMEASURED:
         _face_again(row, axes, sigmas_rad, working_map)
         return
@@ -51,7 +51,9 @@ def rehang(
 def _face_again(row: int, axes: Floats, sigmas_rad: tuple[float, float], working_map: WorkingMap) -> None:
     """Correct a placement that began with its array's turn, and the record of that turn."""
     placements, placed = working_map.placements, working_map.placements[row]
-    placed["frame_from_array"], (placed["heading_sigma_rad"], placed["tilt_sigma_rad"]) = axes, sigmas_rad
+    working_map.restate_placements(
+        row, frame_from_array=axes, heading_sigma_rad=sigmas_rad[0], tilt_sigma_rad=sigmas_rad[1]
+    )
     for old in placements[
         (placements["array"] == placed["array"]) & (placements["until_s"] == placed["from_s"])
     ]:

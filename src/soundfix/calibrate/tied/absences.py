@@ -6,8 +6,6 @@ their old headings, which the locator makes each sound prove, and the map learns
 cleared when their bearings are as before, or their times fit the old layout, or they are tied anew.
 """
 
-from dataclasses import replace
-
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -93,8 +91,8 @@ class Absences:
         """
         if not (marked := _marked(working_map))[reports["array"]].any():
             return reports, reports[:0], False
-        draft = replace(working_map, placements=working_map.placements.copy())
-        draft.placements["handling"][working_map.placements["unproven"]] = Handling.TURNED
+        draft = working_map.draft()
+        draft.note_handling(working_map.placements["unproven"], Handling.TURNED)
         unaimed, aimed = (Association.of(reports, each, effort) for each in (draft, working_map))
         done = unaimed.settled(settled_s)
         self._clear(aimed.part(done).trusted(), working_map, marked, is_aimed=True)
@@ -108,14 +106,15 @@ class Absences:
 
     def _clear(self, heard: Association, working_map: WorkingMap, marked: Mask, *, is_aimed: bool) -> None:
         """Clear the arrays round each sound that bears its `marked` hearers out."""
-        seen, placements = sightings_of(heard, working_map, marked), working_map.placements
+        seen = sightings_of(heard, working_map, marked)
         for sound in np.argsort(heard.sounds["time_s"]).tolist():
             own = seen[heard.matches["sound"] == sound]
             by_times = not is_aimed and heard.sounds["log_odds"][sound] > CHANCE_LOG_ODDS
             if own["rebooted"].any() and self._bears_out(own, working_map, by_times):
                 self.confirm(near := np.flatnonzero(marked & working_map.arrays_near(own["array"], REACH_M)))
                 rows = working_map.arrays["placement"][near]
-                placements["handling"][rows], placements["unproven"][rows] = Handling.NONE, False
+                working_map.note_handling(rows, Handling.NONE)
+                working_map.note_unproven(rows, False)
 
     def _bears_out(self, own: Table, working_map: WorkingMap, by_times: bool) -> bool:
         """Return whether one sound's bearings are as before, or its times and those before fit the layout.

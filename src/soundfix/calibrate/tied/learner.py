@@ -144,11 +144,10 @@ class Learner:
     def _chart_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
         working_map = WorkingMap.resume(calibration)
         # A heading that no sound has borne out may be wrong, and would then keep every sound from showing it.
-        working_map.placements["heading_sigma_rad"][working_map.placements["num_observations"] == 0] = (
-            UNKNOWN_HEADING_RAD
-        )
+        unheard = working_map.placements["num_observations"] == 0
+        working_map.restate_placements(unheard, heading_sigma_rad=UNKNOWN_HEADING_RAD)
         if self._receipts.true_clocks:
-            working_map.clocks["reference_array_time_s"] = working_map.clocks["updated_array_time_s"] = now_s
+            working_map.restate_clocks(slice(None), reference_array_time_s=now_s, updated_array_time_s=now_s)
         return working_map
 
     def _learn_noise(self, heard: Association, calibration: Calibration) -> None:

@@ -61,9 +61,8 @@ class Group:
             known |= self._inherit(group, with_air=not known.any())
         self._admit(known, xy_m)
         for name in ("speed_mps", "wind_mps"):
-            working_map.regions[name][self.regions] = working_map.regions[name][placements["region"]].mean(
-                axis=0
-            )
+            mean = working_map.regions[name][placements["region"]].mean(axis=0)
+            working_map.restate_air(self.regions, **{name: mean})
 
     @property
     def spoiled(self) -> bool:
@@ -97,7 +96,8 @@ class Group:
             covariance[:, part] -= (covariance[:, part] @ shares)[:, None]
         clocks = self._working_map.clocks[self.rows]
         moved = _restate(clocks, array_time_s(clocks, self._time_s), step, covariance, self._nearest)
-        self._working_map.clocks[self.rows] = self._stated = clocks
+        self._working_map.restate_lines(self.rows, clocks)
+        self._stated = clocks
         both, offsets = covariance[:count, AIR], covariance[:count, :count] + _KNOWN_S**2 * np.eye(count)
         variances = (covariance[AIR, AIR] - both.T @ np.linalg.solve(offsets, both)).diagonal()
         for region in self.regions:

@@ -4,8 +4,6 @@ Each timely report that it reads is settled once: as part of a sound, or as a st
 of its sound has had time to arrive. Until then it is associated again each round.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from soundfix.calibrate.clocks.filters.filter_bank import Rivals
@@ -16,7 +14,7 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.calibrate.tracking.watch import watch
@@ -65,7 +63,7 @@ class Tracker:
     def advance(self, now_s: float, effort: Effort) -> list[Association]:
         """Settle what can be settled, and return it. Frames with fresh clocks are left to their survey."""
         working_map = self._working_map
-        followed = np.append(~working_map.clocks["fresh"], False)[working_map.arrays["clock"]]
+        followed = working_map.clock_states() > ClockState.FRESH
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
         settled = []
@@ -154,6 +152,4 @@ def learn(hearing: Association, working_map: WorkingMap, effort: Effort) -> None
     heard = hearing.part(used)
     matches["sigma"][used, 0] = np.hypot(heard.sigmas(working_map)[0], heard.clock_sigma_s(working_map))
     learned = learn_noise(hearing.reports, Sounds(hearing.sounds, matches), working_map.snapshot())
-    working_map.calibration = replace(working_map.calibration, noise=learned.noise)
-    for name in ("direction_scale", "range_scale", "clutter_hz", "retrigger_s"):
-        working_map.placements[name] = learned.placements[name]
+    working_map.restate_noise(learned)

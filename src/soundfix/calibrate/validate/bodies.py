@@ -12,7 +12,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.mapping.reassociate import Area
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, spots
-from soundfix.calibrate.state.working_map import FrameState, WorkingMap
+from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import find_rows
@@ -46,23 +46,10 @@ def rigid_bodies(placements: Table, proven: Mask, evidence: SoundReservoir) -> I
 
 def part(rows: Ints, working_map: WorkingMap, evidence: SoundReservoir, now_s: float) -> None:
     """Make some placements of one frame a frame of their own, which a survey has yet to bear out."""
-    region = np.bincount(working_map.placements["region"][rows]).argmax()
-    old = int(working_map.regions["frame"][region])
-    frame_state = FrameState(
-        working_map.frame_states[old].scale_sigma,
-        founded_s=now_s,
-        passes_due=1,
-        lateness=working_map.frame_states[old].lateness,
-    )
-    working_map.placements["region"][rows] = working_map.add_frame(frame_state, working_map.regions[[region]])
-    for name in ("shown", "withheld", "inherited"):
-        working_map.placements[name][rows] = False
-    working_map.placements["unsurveyed"][rows], working_map.placements["tie_sigma_m"][rows] = True, 0.0
+    old = working_map.part_frame(rows, now_s)
     evidence.part(working_map.placements["id"][rows], len(working_map.frame_states) - 1)
     # Nothing says which side located a landmark, so the old frame hears that ground again.
     area, left = Area.around(working_map.placements[rows], working_map.half_range_m), working_map.members(old)
     evidence.forget_landmarks(old, area.holds)
-    working_map.placements["unsurveyed"][left] |= (beside := area.holds(working_map.placements[left]))
-    working_map.frame_states[old].passes_due = max(
-        working_map.frame_states[old].passes_due, int(beside.any())
-    )
+    if len(beside := left[area.holds(working_map.placements[left])]):
+        working_map.call_for_passes(old, max(working_map.frame_states[old].passes_due, 1), beside)

@@ -31,7 +31,7 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.calibrate.validate.bending import Bending
 from soundfix.calibrate.validate.bodies import part, rigid_bodies
@@ -230,7 +230,7 @@ class Checker:
         """Rain and birds cause slumps too, but leave no array's reports steadily early or late."""
         working_map = self._working_map
         arrays = self._arrays_of(np.flatnonzero(np.isin(working_map.placements["region"], slump.regions)))
-        arrays = arrays[np.append(~working_map.clocks["fresh"], False)[working_map.arrays["clock"][arrays]]]
+        arrays = arrays[working_map.clock_states()[arrays] > ClockState.FRESH]
         changes = working_map.changes.table
         mended = np.isin(changes["array"], arrays) & (changes["time_s"] > slump.since_s - _ONSET_MARGIN_S)
         # Once the mender is finding the steps one by one, a second try would only hide the rest from it.
@@ -411,7 +411,7 @@ class Checker:
         # A map that has failed in one place may be bent in others, so what was inherited soon gives way.
         frames, placements = self._working_map.frame_of_placements(), self._working_map.placements
         inherited = placements["inherited"] & (frames == frames[rows[0]])
-        placements["num_observations"][inherited] = SHOWN_OBSERVATIONS
+        self._working_map.restate_placements(inherited, num_observations=SHOWN_OBSERVATIONS)
         self._solve_scheduler.refine_soon(int(frames[rows[0]]))
         return arrays
 

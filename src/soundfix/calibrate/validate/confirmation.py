@@ -82,4 +82,4 @@ class Confirmation:
         )
         unconfirmed = np.bincount(self._misses["array"], self._misses["nats"], len(timed)) > most_nats
         unconfirmed[self._inherited] |= heard_s[self._inherited] <= self._inherited_s
-        working_map.arrays["state"] = State.UNCONFIRMED * unconfirmed
+        working_map.note_unconfirmed(unconfirmed)

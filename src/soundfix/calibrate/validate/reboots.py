@@ -12,8 +12,6 @@ it outlives a restart, which forgets the evidence.
 | Turned, and the times have not said so  | Not at all. Its reports stay owed, and its region says so.       |
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from soundfix.calibrate.clocks.repair.queues import REACH_M
@@ -89,7 +87,7 @@ class Reboots:
             standing_in & (working_map.arrays["reason"] == Reason.REBOOTED)
         ]
         handling = working_map.placements["handling"]
-        handling[rows[handling[rows] == Handling.NONE]] = Handling.DOUBTED
+        working_map.note_handling(rows[handling[rows] == Handling.NONE], Handling.DOUBTED)
         judged = standing_in & (self._handling() != Handling.NONE)
         # A sound is not taken up while some of its hearers are about to get their stand-ins.
         coming = self._intake.of(
@@ -98,8 +96,8 @@ class Reboots:
         settled_s = min([settled_s, *(coming["received_s"][:1] - _LONE_S)])
         reports = self._new_reports(judged, settled_s)
         if len(reports) >= _LEAST_REPORTS and judged[reports["array"]].any():
-            draft = replace(working_map, placements=working_map.placements.copy())
-            draft.placements["handling"][working_map.arrays["placement"][judged]] = Handling.TURNED
+            draft = working_map.draft()
+            draft.note_handling(working_map.arrays["placement"][judged], Handling.TURNED)
             effort.spend(Task.ASSOCIATE_REPORT, _UNAIMED_COST * len(reports))
             heard = Association.of(reports, draft, effort)
             heard = heard.part(heard.settled(settled_s)).trusted()
@@ -125,12 +123,14 @@ class Reboots:
 
     def _follow_boots(self) -> Mask:
         """Forget what is past. Return the arrays that have rebooted and have had no true clock since."""
-        watched, placements = self._working_map.arrays, self._working_map.placements
+        working_map = self._working_map
+        watched, placements = working_map.arrays, working_map.placements
         waiting = (watched["placement"] != NO_ROW) & (watched["clock"] == NO_ROW)
         waiting &= (watched["reason"] == Reason.REBOOTED) | (self._handling() != Handling.NONE)
         settled = np.ones(len(placements), bool)
         settled[watched["placement"][waiting]] = False
-        placements["handling"][settled], placements["unproven"][settled] = Handling.NONE, False
+        working_map.note_handling(settled, Handling.NONE)
+        working_map.note_unproven(settled, False)
         entries = self._entries = widened(self._entries, len(watched))
         new, entries["boot_id"] = waiting & (entries["boot_id"] != watched["boot_id"]), watched["boot_id"]
         if new.any():
@@ -140,10 +140,12 @@ class Reboots:
                 placements["handling"][rows], (Handling.UNTOUCHED, Handling.REHUNG, Handling.REMEASURED)
             )
             entries["was_unproven"][new] = placements["unproven"][rows]
-            placements["handling"][rows[borne_out]], placements["unproven"][rows] = Handling.DOUBTED, True
+            working_map.note_handling(rows[borne_out], Handling.DOUBTED)
+            working_map.note_unproven(rows, True)
             # A neighbour that comes back may show that an earlier silence was a power cut too.
             unheard = np.flatnonzero(waiting & ~entries["was_unproven"] & ~entries["nats"].any(axis=1))
-            placements["unproven"][watched["placement"][unheard]] &= ~self.silences.were_brief(unheard)
+            rows = watched["placement"][unheard]
+            working_map.note_unproven(rows, placements["unproven"][rows] & ~self.silences.were_brief(unheard))
         return np.asarray(waiting)
 
     def _new_reports(self, judged: Mask, settled_s: float) -> Table:
@@ -194,10 +196,10 @@ class Reboots:
             Handling.REHUNG: as_before & (own[:, Facing.REHUNG] > 0),
             Handling.DOUBTED: as_before,
         }
-        placements["handling"][rows] = now = np.select(list(outcomes.values()), list(outcomes), was)
-        placements["unproven"][rows] = (placements["unproven"][rows] & ~in_place) | (
-            now == Handling.DISPLACED
-        )
+        now = np.select(list(outcomes.values()), list(outcomes), was)
+        unproven = (placements["unproven"][rows] & ~in_place) | (now == Handling.DISPLACED)
+        self._working_map.note_handling(rows, now)
+        self._working_map.note_unproven(rows, unproven)
         for array in arrays[in_place & np.isin(arrays, hearers)].tolist():
             self._measure(array)
 
@@ -215,13 +217,9 @@ class Reboots:
             if is_turned(axes, old_axes):
                 rehang(array, axes, _ROUGH_SIGMAS_RAD, working_map, self._intake)
             new = working_map.arrays["placement"][array]
-            working_map.clocks["placement"][
-                working_map.stand_ins() & (working_map.clocks["array"] == array)
-            ] = new
+            working_map.move_stand_in(array)
             if new != row or unknown:
-                working_map.placements["handling"][new] = (
-                    Handling.REHUNG if new == row else Handling.REMEASURED
-                )
+                working_map.note_handling(new, Handling.REHUNG if new == row else Handling.REMEASURED)
 
 
 def _are_lone(reports: Table) -> Mask:

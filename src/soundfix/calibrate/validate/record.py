@@ -87,17 +87,15 @@ class Record:
         )
         concerned = fault != Reason.NONE
         fault[back] = Reason.NONE
-        working_map.arrays["reason"][concerned] = fault[concerned]
+        working_map.note_reasons(concerned, fault[concerned])
         count = len(working_map.regions)
         sizes = np.bincount(working_map.placements["region"][usable], minlength=count)
         if len(returned := np.flatnonzero(concerned & back)):
             self._pass_on_faults(returned, sizes == 0)
         out = self.entries[fault != Reason.NONE]
         num_out = np.bincount(out["regions"].ravel(), minlength=count) / 2
-        working_map.regions["fault"][out["regions"]] = out["fault"][:, None]
-        working_map.regions["fault"][num_out < np.maximum(MIN_GROUP_ARRAYS, _FAULTY_SHARE * sizes)] = (
-            Reason.NONE
-        )
+        working_map.note_faults(out["regions"], out["fault"][:, None])
+        working_map.note_faults(num_out < np.maximum(MIN_GROUP_ARRAYS, _FAULTY_SHARE * sizes), Reason.NONE)
 
     def _pass_on_faults(self, returned: Ints, emptied: Mask) -> None:
         """An emptied region is not published, so the one in which its arrays return gives its reason."""

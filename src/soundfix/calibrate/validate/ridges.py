@@ -5,7 +5,6 @@ that cross a ridge put them back where they are. Those that cross a crack put th
 better there than where the banks stand.
 """
 
-from dataclasses import replace
 from enum import Enum
 
 import numpy as np
@@ -40,12 +39,11 @@ class Verdict(Enum):
 
 def examine(banks: Banks, first_id: int, working_map: WorkingMap, intake: Intake, effort: Effort) -> Verdict:
     """Judge by the banks' reports from this id on."""
-    draft = replace(
-        working_map, placements=working_map.placements.copy(), frame_states=list(working_map.frame_states)
-    )
-    air = working_map.regions[working_map.placements["region"][banks.smaller[:1]]]
+    draft = working_map.draft()
+    region = working_map.placements["region"][banks.smaller[0]]
+    air = working_map.regions[[region]]
     for rows in banks:
-        draft.placements["region"][rows] = draft.add_frame(FrameState(0.0), air.copy())
+        draft.split_off(rows, FrameState(0.0), region)
     guest, host = len(working_map.frame_states), len(working_map.frame_states) + 1
     listeners = draft.frame_of_arrays() >= guest
     reports = intake.of(listeners, first_id, _MOST_REPORTS * int(listeners.sum()))

@@ -73,7 +73,7 @@ class Rivals:
             new["clock_id"] = NO_ROW
             self._races = joined(self._races, new)
         present = working_map.arrays["clock"][working_map.arrays["clock"] != NO_ROW]
-        working_map.clocks["wander"][present] = _WANDERS[self._level]
+        working_map.restate_clocks(present, wander=_WANDERS[self._level])
         _align(self._races, working_map.clocks, present.astype(np.int64))
 
     def race(self, followed: Table) -> list[tuple[int, float]]:
@@ -135,11 +135,9 @@ class Rivals:
         """End the array's clock as it was before the step, and go on with the rival's."""
         working_map, race = self._working_map, self._races[array]
         rival, before = race["rivals"][_NUM_STEADY + step], race["before"][step]
-        old, new = (
-            working_map.clocks[working_map.arrays["clock"][array]],
-            working_map.clocks[working_map.arrays["clock"][[array]]],
-        )
-        old["until_array_time_s"] = new["from_array_time_s"] = rival["onset_s"]
+        row = working_map.arrays["clock"][array]
+        old, new = working_map.clocks[row].copy(), working_map.clocks.take([row])
+        new["from_array_time_s"] = rival["onset_s"]
         old["reference_array_time_s"] = old["updated_array_time_s"] = rival["onset_s"]
         old["offset_s"] = before["offset_s"] - before["drift"] * (race["array_time_s"] - rival["onset_s"])
         old["drift"] = before["drift"]
@@ -149,11 +147,8 @@ class Rivals:
         onset_s = float(rival["onset_s"] - old["offset_s"])
         step_s = float(self._steps_s()[array, step] * np.sign(_STEPS_S[step]))
         working_map.changes.add(array, Reason.CLOCK_STEPPED, onset_s, step_s=step_s)
-        watched = working_map.arrays[array].copy()
-        working_map.start_clocks(new)
-        # A small move can pass for a step, so the watch goes on.
-        for name in ("symptoms", "symptom_variances"):
-            working_map.arrays[name][array] = watched[name]
+        working_map.restate_lines(row, old)
+        working_map.split_clock(array, new)
         return onset_s
 
 

@@ -81,10 +81,8 @@ def reset_clocks(reports: Table, working_map: WorkingMap, *, lagging: bool = Fal
     If `lagging`, the links' own lags are allowed for. After a step, that will have passed for one.
     """
     arrays, newest = np.unique(reports["array"][::-1], return_index=True)
-    time_s, clocks = (
-        reports["array_time_s"][::-1][newest],
-        working_map.clocks[working_map.arrays["clock"][arrays]],
-    )
+    time_s, rows = reports["array_time_s"][::-1][newest], working_map.arrays["clock"][arrays]
+    clocks = working_map.clocks.take(rows)
     since_s, shifts_s = time_s - clocks["reference_array_time_s"], np.zeros(len(working_map.arrays))
     lags_s = lagging * working_map.radio.links.lags_s(arrays, working_map.radio.usual_s)
     offsets_s = working_map.radio.offsets_s(reports, arrays) + lags_s
@@ -97,7 +95,7 @@ def reset_clocks(reports: Table, working_map: WorkingMap, *, lagging: bool = Fal
     clocks["offset_s"] = offsets_s
     clocks["offset_sigma_s"] = np.maximum(working_map.radio.sigma_s, LAG_DOUBT * np.abs(lags_s))
     clocks["reference_array_time_s"] = clocks["updated_array_time_s"] = time_s
-    working_map.clocks[working_map.arrays["clock"][arrays]] = clocks
+    working_map.restate_lines(rows, clocks)
     return shifts_s
 
 

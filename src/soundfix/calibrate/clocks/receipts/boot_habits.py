@@ -11,8 +11,8 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import EVERY_BOOT, Refusal
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import EVERY_BOOT
 from soundfix.model.jit import compiled
 from soundfix.model.tables import widened
 
@@ -57,13 +57,9 @@ class BootHabits:
             reports["boot"][waking], reports["seq"][waking] = EVERY_BOOT, 0
         return reports
 
-    def explain(self, arrays: Table) -> Ints:
-        """Give a working map's arrays whose clocks keep starting again their `refusal`, and return them."""
-        counts = widened(self._habits["num_restarts"][: len(arrays)], len(arrays))
-        restless = counts >= _TELLING_RESTARTS
-        arrays["refusal"][arrays["refusal"] == Refusal.CLOCK_RESTARTS] = Refusal.NONE
-        arrays["refusal"][restless] = Refusal.CLOCK_RESTARTS
-        return np.flatnonzero(restless)
+    def are_restless(self, num_arrays: int) -> Mask:
+        """Return, by array, whether its clock keeps starting again."""
+        return np.asarray(widened(self._habits["num_restarts"][:num_arrays], num_arrays) >= _TELLING_RESTARTS)
 
 
 @compiled

@@ -41,7 +41,6 @@ class Boots:
 
     def __init__(self, working_map: WorkingMap) -> None:
         self._working_map, self._lower = working_map, np.zeros(0, _LOWER)
-        _update_old_clocks(working_map)
 
     def begun(self, reports: Table, tolerance_s: float) -> Ints:
         """Take `REPORT` rows in order of id. Return the first id of the boot that each shows, or NO_ROW."""
@@ -58,9 +57,8 @@ class Boots:
         working_map = self._working_map
         other = reports["boot"] != working_map.arrays["boot"][reports["array"]]
         if other.any():
-            ended = working_map.clocks[
-                (working_map.clocks["until_array_time_s"] < np.inf) & ~are_pins(working_map.clocks)
-            ]
+            clocks = working_map.clocks
+            ended = clocks.compress((clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks))
             ended["from_array_time_s"] = ended["updated_array_time_s"] - _UNFOLLOWED_S
             other[other] = ClockIndex(recast(ended, CLOCK)).read(reports[other])[0] != NO_ROW
         return np.asarray(other)
@@ -76,9 +74,7 @@ def end_boots(working_map: WorkingMap, arrays: Ints, received_s: Floats) -> None
         )
         clocks = working_map.clocks[rows]
         shown_s = array_time_s(clocks, until_s[clocks["array"]])
-        working_map.clocks["until_array_time_s"][rows] = shown_s + _END_SIGMAS * clock_sigma_s(
-            clocks, shown_s
-        )
+        working_map.end_clocks(rows, shown_s + _END_SIGMAS * clock_sigma_s(clocks, shown_s))
 
 
 def ended_clocks(working_map: WorkingMap) -> Mask:
@@ -97,14 +93,6 @@ def last_ended_clocks(working_map: WorkingMap) -> Ints:
     rows = rows[np.argsort(working_map.clocks["first_id"][rows], kind="stable")]
     last[working_map.clocks["array"][rows]] = rows
     return last
-
-
-def _update_old_clocks(working_map: WorkingMap) -> None:
-    """Fill in what release 0.4.0 did not store: which rows are stand-ins, and of the present boots."""
-    clocks, watched = working_map.clocks, working_map.arrays[working_map.clocks["array"]]
-    clocks["rough"] |= working_map.stand_ins()
-    present = (clocks["boot"] == watched["boot"]) & (clocks["until_array_time_s"] == np.inf)
-    clocks["first_id"][present] = np.maximum(clocks["first_id"], watched["boot_id"])[present]
 
 
 @compiled

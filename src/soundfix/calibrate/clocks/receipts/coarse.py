@@ -5,8 +5,8 @@ Neighbours that do so seem to hear everything at one moment, and would be mapped
 
 import numpy as np
 
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, Refusal
+from soundfix.model.arrays import Mask, Table
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import widened
 
@@ -19,13 +19,10 @@ class CoarseTimes:
     def __init__(self) -> None:
         self._runs = np.zeros(0, np.int64)
 
-    def explain(self, arrays: Table) -> Ints:
-        """Give those of the working map's arrays that are muted their `refusal`, and return them."""
+    def are_muted(self, arrays: Table) -> Mask:
+        """Return which of the working map's arrays are muted."""
         runs = widened(self._runs[: len(arrays)], len(arrays))
-        coarse = (runs >= _TELLING_REPORTS) & (arrays["placement"] == NO_ROW)
-        arrays["refusal"][arrays["refusal"] == Refusal.WHOLE_SECONDS] = Refusal.NONE
-        arrays["refusal"][coarse] = Refusal.WHOLE_SECONDS
-        return np.flatnonzero(coarse)
+        return np.asarray((runs >= _TELLING_REPORTS) & (arrays["placement"] == NO_ROW))
 
     def muted(self, reports: Table, arrays: Table) -> Table:
         """Return the reports, as heartbeats where they are of such arrays that have no place in `arrays`."""

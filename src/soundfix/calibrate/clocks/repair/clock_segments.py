@@ -38,7 +38,15 @@ from soundfix.calibrate.resect.lone import lone_shares
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, find_clock, pile_sizes
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S, TRACKED, WANDER, WorkingMap, site_time_s
+from soundfix.calibrate.state.working_map import (
+    CLOCK_MEMORY_S,
+    TRACKED,
+    WANDER,
+    ClockState,
+    PlacementState,
+    WorkingMap,
+    site_time_s,
+)
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
 from soundfix.model.tables import joined, recast
@@ -120,10 +128,8 @@ class PastRuns:
         working_map, watched = self._working_map, self._working_map.arrays
         # Older ones may only have outlived their clocks, which the epochs of their time still have.
         reports = self._intake.since(self._intake.first_id_after(now_s - CLOCK_MEMORY_S))
-        settled = np.append(working_map.placements["shown"], False)[watched["placement"]]
-        settled &= ~np.append(working_map.clocks["fresh"] | working_map.clocks["rough"], False)[
-            watched["clock"]
-        ]
+        settled = working_map.placement_states() > PlacementState.ROUGH
+        settled &= ~np.isin(working_map.clock_states(), (ClockState.FRESH, ClockState.UNANCHORED))
         # The reports before this id are of another run, though they may be of the present boot.
         first_ids = np.append(working_map.clocks["first_id"], 0)[watched["clock"]]
         first_ids[working_map.clocks["array"][ended_clocks(working_map)]] = 0

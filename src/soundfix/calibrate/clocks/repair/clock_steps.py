@@ -20,7 +20,6 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.filters.receipts import reset_clocks
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
-from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.fit import EARSHOT
@@ -107,7 +106,6 @@ class StepFinder:
 
     def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
-        self._amender = Amender(working_map, evidence)
         self._common, self._common_at_s = _Step(), -np.inf
         """The last step that a group took, and when its latest array took it."""
         self._whole_at_s = -np.inf
@@ -120,7 +118,7 @@ class StepFinder:
         running, timed = jumps.rows["score"] > 0, working_map.arrays["clock"] != NO_ROW
         self._restart_untimed(np.flatnonzero(running & ~timed))
         # Where site time is only a guess from a backlog, the first live deliveries are no step.
-        guessed = np.append(working_map.clocks["rough"], False)[working_map.arrays["clock"]]
+        guessed = working_map.are_unanchored()
         jumps.accept(np.flatnonzero(running & guessed))
         arrays = np.flatnonzero(running & timed & ~guessed)
         early_s, error_s = self._earliness_s(arrays)
@@ -174,7 +172,7 @@ class StepFinder:
         working_map.withdraw_clocks(arrays, until_s, first_ids, unfit, Reason.CLOCK_STEPPED)
         working_map.note_steps(arrays, shown_s)
         self._intake.leads.follow_steps(arrays, first_ids)
-        self._amender.step_clocks(ended, steps_s, working_map.radio.sigma_s, np.zeros(len(arrays)))
+        working_map.step_clocks(ended, steps_s, working_map.radio.sigma_s)
         reset_clocks(reports, working_map)
         jumps.accept(arrays[running])
         for frame in np.unique(working_map.frame_of_arrays()[arrays]).tolist():
@@ -250,7 +248,7 @@ class StepFinder:
         # After a restart the step is seen again, and the stand-in may already be of the run after it.
         former = np.abs(holds["lead_s"] - working_map.clocks["offset_s"][rows]) > _UNUSABLE_S / 2
         until_s = array_time_s(working_map.clocks[rows], holds["first_received_s"])
-        working_map.clocks["until_array_time_s"][rows[former]] = until_s[former]
+        working_map.end_clocks(rows[former], until_s[former])
 
     def _follow_common_step(self, arrays: Ints) -> Mask:
         """Return whose runs are of the last common step's size, and may have begun about when it did."""
@@ -355,7 +353,7 @@ class StepFinder:
         self._intake.leads.follow_steps(arrays, rows["first_id"])
         # If the step is longer than the silence, both clocks can cover all of it without a doubt.
         doubts_s = np.where(np.abs(steps_s) > silences_s, cut_off * silences_s, 0.0)
-        self._amender.step_clocks(ended[alike], step.size_s, step.sigma_s, doubts_s[alike])
+        working_map.step_clocks(ended[alike], step.size_s, step.sigma_s, doubts_s[alike])
         self._intake.jumps.accept(arrays)
         return until_s
 
@@ -412,7 +410,7 @@ class StepFinder:
         """Have each run examined once against the tracker's sounds. End the usable ones that have lasted."""
         watched, jumps = self._working_map.arrays, self._intake.jumps
         new = suspects[~jumps.rows["audited"][suspects] & (watched["misfit"][suspects] <= MISFIT_ALARM)]
-        watched["misfit"][new], watched["since_id"][new] = 2 * MISFIT_ALARM, jumps.rows["first_id"][new]
+        self._working_map.suspect(new, 2 * MISFIT_ALARM, jumps.rows["first_id"][new])
         jumps.rows["audited"][suspects] = True
         span_s = jumps.rows["last_received_s"][suspects] - jumps.rows["first_received_s"][suspects]
         heard = jumps.are_slight(suspects) | (jumps.rows["num_sounded"][suspects] >= _VOTING_REPORTS)

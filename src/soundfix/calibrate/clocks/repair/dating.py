@@ -256,9 +256,8 @@ class StepDater:
         from_s = min(from_s, max(float(new["from_array_time_s"]), until_s + step.size_s))
         first_id = int(reports["id"][cut:].min(initial=reports["id"].max() + 1))
         if abs(from_s - new["from_array_time_s"]) + abs(until_s - old["until_array_time_s"]) > _TICK_S * 100:
-            old["until_array_time_s"], new["from_array_time_s"], new["first_id"] = until_s, from_s, first_id
+            working_map.redate_step(step.old, step.new, until_s, from_s, first_id)
             array = int(new["array"])
-            working_map.note_steps(np.array([array]), np.array([from_s]))
             since_id = int(reports["id"].min())
             working_map.changes.add(array, Reason.CLOCK_STEPPED, moment_s, since_id, step.size_s, again=True)
 

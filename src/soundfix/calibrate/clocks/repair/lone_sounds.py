@@ -9,8 +9,6 @@ Invariant: such a report is read at its receipt, whatever else becomes of its ar
 misread it, it gets a pin. Where the present clock misreads its array's last delivery, that has stepped.
 """
 
-from dataclasses import replace
-
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -21,7 +19,7 @@ from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.working_map import TRACKED, WANDER, WorkingMap
+from soundfix.calibrate.state.working_map import TRACKED, WANDER, ClockState, PlacementState, WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.report import REPORT
@@ -89,15 +87,9 @@ class LoneSounds:
     def _are_mapped(self, reports: Table) -> Mask:
         """Return the reports from the present placements, but for a frame whose time is not yet known."""
         working_map, watched = self._working_map, self._working_map.arrays
-        mapped = np.append(working_map.placements["shown"], False)[watched["placement"]]
-        frames, guessed = (
-            working_map.frame_of_arrays(),
-            np.append(working_map.clocks["rough"], False)[watched["clock"]],
-        )
-        mapped &= (
-            ~np.isin(frames, frames[guessed])
-            & ~np.append(working_map.clocks["fresh"], False)[watched["clock"]]
-        )
+        frames, mapped = working_map.frame_of_arrays(), working_map.placement_states() > PlacementState.ROUGH
+        mapped &= ~np.isin(frames, frames[working_map.are_unanchored()])
+        mapped &= working_map.clock_states() != ClockState.FRESH
         since_s = np.where(
             mapped, np.append(working_map.placements["from_s"], 0)[watched["placement"]], np.inf
         )
@@ -162,12 +154,10 @@ class LoneSounds:
         """Associate reports as if each had come after the usual delay."""
         working_map, reports = self._working_map, reports.copy()
         reports["array_time_s"], reports["boot"] = reports["received_s"], 0
-        draft = replace(working_map, arrays=working_map.arrays.copy())
         arrays = np.flatnonzero(working_map.arrays["placement"] != NO_ROW)
-        clocks = draft.clocks = self._rough_clocks(arrays)
+        clocks = self._rough_clocks(arrays)
         clocks["from_array_time_s"], clocks["until_array_time_s"] = -np.inf, np.inf
-        draft.arrays["boot"], draft.arrays["clock"][arrays] = 0, np.arange(len(arrays))
-        return Association.of(reports, draft, effort).trusted()
+        return Association.of(reports, working_map.draft_with_clocks(clocks), effort).trusted()
 
     def _rough_clocks(self, arrays: Ints) -> Table:
         working_map, clocks = self._working_map, np.zeros(len(arrays), TRACKED)

@@ -4,8 +4,6 @@ The arrays are still where they were, and a live report's receipt tells its cloc
 Nothing here is kept but the sounds: each clock must still be found from them, by the usual tests.
 """
 
-from dataclasses import replace
-
 import numpy as np
 from scipy import ndimage
 
@@ -43,7 +41,7 @@ def district_landmarks(
     clocks = clocks[np.isin(clocks["array"], own["array"])]
     # Before a step, the old clock holds.
     clocks["from_array_time_s"] = ndimage.minimum(own["array_time_s"], own["array"], clocks["array"])
-    draft = replace(working_map, arrays=working_map.arrays.copy())
+    draft = working_map.draft()
     draft.start_clocks(clocks)
     reports = intake.of(near & (draft.arrays["clock"] != NO_ROW), first_id, most)
     sigmas_s = [max(share * working_map.radio.sigma_s, _LEAST_SIGMA_S) for share in _SIGMA_SHARES]
@@ -59,8 +57,8 @@ def inherit_doubt(retimed: Ints, shared_s: float, working_map: WorkingMap) -> No
             rows[working_map.nearest(retimed, np.flatnonzero(rows != NO_ROW), _NEIGHBOURS)]
         ]
         usual_s = np.median(clock_sigma_s(near, near["updated_array_time_s"]), axis=1)
-        sigmas_s = working_map.clocks["offset_sigma_s"]
-        sigmas_s[rows[retimed]] = np.maximum(sigmas_s[rows[retimed]], usual_s.clip(shared_s))
+        sigmas_s = np.maximum(working_map.clocks["offset_sigma_s"][rows[retimed]], usual_s.clip(shared_s))
+        working_map.restate_clocks(rows[retimed], offset_sigma_s=sigmas_s)
 
 
 def has_interior(waiting: Ints, working_map: WorkingMap) -> bool:

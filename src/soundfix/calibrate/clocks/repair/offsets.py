@@ -40,12 +40,12 @@ def sharpen(
     """
     steps_s = np.zeros(len(rows))
     for sigma_s in sigmas_s:
-        draft.clocks["offset_sigma_s"][rows] = sigma_s
+        draft.restate_clocks(rows, offset_sigma_s=sigma_s)
         hearing = Association.of(reports, draft, effort).trusted()
         landmarks = hearing.landmarks(draft)
         effort.spend(Task.LEARN_REPORT, _REWEIGHTINGS * len(hearing.reports))
         more_s, errors_s = _solve(hearing, landmarks, draft, rows, steps_s, sigmas_s[0])
-        draft.clocks["offset_s"][rows] += more_s
+        draft.shift_clocks(rows, more_s)
         steps_s = steps_s + more_s
     # Judging the sounds moves them to where the final clocks put them.
     _linearised(hearing, landmarks, draft)

@@ -10,7 +10,6 @@ import numpy as np
 
 from soundfix.calibrate.clocks.repair.offsets import sharpen
 from soundfix.calibrate.clocks.repair.queues import REACH_M
-from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.resect.search import pile_sizes
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
@@ -40,11 +39,11 @@ class Resync:
         near = working_map.arrays_near(arrays, REACH_M) & (working_map.arrays["clock"] != NO_ROW)
         reports = intake.of(near, intake.first_id_after(since_s), _MOST_REPORTS * int(near.sum()))
         self.reports = reports[int(_DOUBTFUL_SHARE * len(reports)) :]
-        self.draft = replace(working_map, clocks=working_map.clocks.copy())
+        self.draft = working_map.draft()
         self._found = sharpen(self.reports, self.draft, rows, _SIGMAS_S, effort)
         for _ in range(_GATHERINGS):
             self._gather(effort)
-        self.draft.clocks["offset_sigma_s"] = working_map.clocks["offset_sigma_s"]
+        self.draft.restate_clocks(rows, offset_sigma_s=working_map.clocks["offset_sigma_s"][rows])
         self._known, self._anchored = self._found.sigmas_s < _LEAST_STEP_S, near.sum() > len(arrays)
 
     def _gather(self, effort: Effort) -> None:
@@ -57,7 +56,7 @@ class Resync:
         if common_s:
             nearest_s = np.array(common_s)[np.abs(steps_s[:, None] - common_s).argmin(axis=1)]
             start_s = np.where(np.abs(steps_s - nearest_s) < _LEAST_STEP_S, nearest_s, steps_s)
-            self.draft.clocks["offset_s"][self._rows] += start_s - steps_s
+            self.draft.shift_clocks(self._rows, start_s - steps_s)
             more_s = sharpen(self.reports, self.draft, self._rows, (_ALIKE_S,), effort).steps_s
             self._found = replace(self._found, steps_s=start_s + more_s)
 
@@ -80,7 +79,7 @@ class Resync:
         working_map.withdraw_clocks(
             arrays, self._since_s, first_id, self._intake.since(first_id), Reason.CLOCK_STEPPED
         )
-        Amender(working_map, evidence).step_clocks(self._rows, steps_s, sigmas_s, np.zeros(len(arrays)))
+        working_map.step_clocks(self._rows, steps_s, sigmas_s)
         evidence.forget_reports(
             working_map.placements["id"][working_map.arrays["placement"][arrays]], self._since_s
         )

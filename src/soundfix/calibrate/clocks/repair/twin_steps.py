@@ -14,13 +14,12 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.repair.queues import REACH_M
 from soundfix.calibrate.mapping.reassociate import Area
-from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.resect.search import pile_sizes
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Reason
 
@@ -128,9 +127,8 @@ class TwinSteps:
 
     def _timed(self, frame: int) -> Mask:
         """Return, by array, whether it is in this frame with a clock that the tracker follows."""
-        working_map, clocks = self._working_map, self._working_map.clocks
-        followed = np.append(~clocks["fresh"] & ~clocks["rough"], False)[working_map.arrays["clock"]]
-        return np.asarray(followed & (working_map.frame_of_arrays() == frame))
+        followed = self._working_map.clock_states() == ClockState.TRACKED
+        return np.asarray(followed & (self._working_map.frame_of_arrays() == frame))
 
     def _reports_near(self, arrays: Ints, frame: int, first_id: int) -> Table:
         near = self._working_map.arrays_near(arrays, REACH_M) & self._timed(frame)
@@ -208,9 +206,7 @@ class TwinSteps:
         clock_ids = working_map.clocks["id"]
         self.ended_ids = np.union1d(np.intersect1d(self.ended_ids, clock_ids), clock_ids[rows])
         working_map.withdraw_clocks(arrays, step.time_s, first_id, unfit, Reason.CLOCK_STEPPED)
-        Amender(working_map, self._evidence).step_clocks(
-            rows, step.size_s, _STEP_SIGMA_S, np.zeros(len(rows))
-        )
+        working_map.step_clocks(rows, step.size_s, _STEP_SIGMA_S)
         # What these clocks have located since is a second copy, which would bear the old clocks out.
         area = Area.around(
             working_map.placements[working_map.arrays["placement"][arrays]], working_map.half_range_m

@@ -36,8 +36,9 @@ def anchor(arrays: Ints, first_id: int, working_map: WorkingMap, intake: Intake)
     # An older row might read the same reports, and hide how far out these are.
     linked = replace(working_map, clocks=working_map.clocks[rows])
     if (shift_s := live_lag_s(chosen, reports, linked, intake)) is None:
-        shift_s, working_map.clocks["rough"][rows] = lag_s(reports, linked, first=True), True
-    working_map.clocks["offset_s"][rows] -= shift_s
+        shift_s = lag_s(reports, linked, first=True)
+        working_map.guess_time(rows)
+    working_map.shift_clocks(rows, -shift_s)
 
 
 def live_lag_s(
