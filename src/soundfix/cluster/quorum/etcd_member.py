@@ -57,8 +57,8 @@ _USABLE_VERSION = re.compile(r"etcd Version: 3\.(4\.|5\.(?![012]\b)|6\.)")
 _VERSIONS = "etcd 3.4, 3.5.3 or a later 3.5, or 3.6"
 # Settings of Go's runtime, which the node's own environment overrides.
 _GO_RUNTIME = {
-    # The largest site needs a third of a core, and further threads only wake each other.
-    "GOMAXPROCS": "1",
+    # With one thread, each sync holds up the network for a moment. More than two only wake each other.
+    "GOMAXPROCS": "2",
     # A member always holds its last 5,000 entries, and Go would let the heap grow to twice their size.
     "GOMEMLIMIT": "1536MiB",
 }
