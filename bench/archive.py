@@ -20,6 +20,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.packing import pack
+from soundfix.site.storage.history import Revision
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_events import revisions_of
@@ -133,7 +134,7 @@ def an_hour(state, draw):
 def packed(lines):
     batches = itertools.groupby(lines, lambda line: (line.epoch, line.published))
     return PackedLines.join(
-        [pack(own := list(group), [[]] * len(own), {}, *stamps) for stamps, group in batches]
+        [pack([Revision(line, []) for line in group], (), *stamps) for stamps, group in batches]
     )
 
 

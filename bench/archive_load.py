@@ -66,10 +66,7 @@ class Load:
                 state.cursor + len(revisions) + 1,
                 self.places_m[draw.integers(len(self.places_m))],
             )
-            labels = [
-                (f"a{array:06}", 3, seq)
-                for array, seq in draw.integers(0, len(self.places_m), (20, 2)).tolist()
-            ]
+            labels = draw.integers(0, (len(self.places_m), 6, 50_000), (20, 3))
             ids, time_s = np.sort(draw.integers(0, 2**18, 20)).tolist(), round(now_s - draw.random(), 4)
             for revision, count in enumerate((9, 18, 20)[: 2 + (draw.random() < 0.2)], 1):
                 x_m, y_m = (place_m + draw.normal(0, 3, 2)).round(2).tolist()
@@ -91,10 +88,9 @@ class Load:
                     time=time_s,
                     published=now_s,
                     heard_by=count,
-                    reports=labels[:count],
                     cursor=str(first + revision - 1),
                 )
-                revisions.append(Revision(line, ids[:count]))
+                revisions.append(Revision(line, ids[:count], labels[:count].tobytes()))
         steps = list(encode_steps(Batch(0, now_s, revisions), self.ledger.roster))
         assert self.ledger.apply(1, Feed(1, state.seats[LEADER].sequence, steps, origin=1)).taken
         return self.ledger.take_changes()

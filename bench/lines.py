@@ -48,7 +48,7 @@ def timing(name):
 def lead(reports, roster, calibration, step_s):
     """Return a leader's batches."""
     history, batches = MemoryHistory(reports), []
-    site = Site(roster, history, Never())
+    site = Site(roster, history, Never(), names_reports=False)
     frames = tuple(replace(frame, origin_lat_lon=ORIGIN) for frame in calibration.frames)
     site.adopt(1, replace(calibration, frames=frames))
     site.lead()
@@ -64,7 +64,7 @@ def lead(reports, roster, calibration, step_s):
 
 
 def commit(batches, roster, path):
-    """Return the bytes that the batches' lines take in the log."""
+    """Return the bytes that the batches' lines take in the log, and the lines as the archive gives them."""
     create_archive(path)
     writer, ledger = ArchiveWriter(path), Ledger(Archive(path))
     ledger.state.stored_epoch = 1
@@ -84,19 +84,19 @@ def commit(batches, roster, path):
                 if num_writes % 2:
                     standby.age()
                     standby.recall(written_s)
+    writer.write(ledger.take_changes())
     writer.close()
-    return size
+    return size, Archive(path).lines(range(1, ledger.state.cursor + 1)).json(roster.arrays.names)
 
 
 def report(reports, roster, calibration, step_s):
     warm_up()
     gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
     batches = lead(reports, roster, calibration, step_s)
-    lines = [revision for batch in batches for revision in batch.revisions]
     with tempfile.TemporaryDirectory() as folder:
-        size = commit(batches, roster, Path(folder) / "archive")
+        size, lines = commit(batches, roster, Path(folder) / "archive")
     print(f"{len(lines)} lines in {len(batches)} batches, with the digest", end=" ")
-    print(hashlib.sha256(msgspec.json.encode(lines).replace(b":-0.0,", b":0.0,")).hexdigest()[:12])
+    print(hashlib.sha256(b"".join(lines)).hexdigest()[:12])
     print(f"{size / len(lines):6.0f} bytes a line in the log")
     for name, total_s in spent_s.items():
         print(f"{1e6 * total_s / len(lines):6.1f} µs a line  {name}")

@@ -5,6 +5,7 @@ import numpy as np
 
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.feed.packed.packing import pack
+from soundfix.site.storage.history import Revision
 from soundfix.store.feed.steps import NewLines, Step
 
 SPACING_M = 274.0
@@ -21,19 +22,15 @@ class Script:
     """Its lines name arrays by their numbers, so the roster must have as many if an admin reads them."""
 
     def __init__(self, num_arrays, seed=1):
-        draw, lines, ids = np.random.default_rng(seed), [], []
+        draw, lines = np.random.default_rng(seed), []
         self.side_m = SPACING_M * num_arrays**0.5
         for place_m in draw.uniform(0, self.side_m, (_EVENTS, 2)):
             kind = str(draw.choice(["other", "gunshot", "chainsaw"], p=(0.8, 0.1, 0.1)))
             for revision, count in enumerate(NUM_REPORTS, 1):
-                lines.append(
-                    _line(
-                        draw, place_m, kind, revision, draw.integers(1, (num_arrays, 6, 50_000), (count, 3))
-                    )
-                )
-                ids.append(np.sort(10**9 + draw.choice(num_arrays, count, replace=False)).tolist())
-        numbers = {name: int(name) for line in lines for name, _, _ in line.reports}
-        self._lines = pack(lines, ids, numbers, 0, _WRITTEN_S)
+                ids = np.sort(10**9 + draw.choice(num_arrays, count, replace=False)).tolist()
+                labels = draw.integers(1, (num_arrays, 6, 50_000), (count, 3)).tobytes()
+                lines.append(Revision(_line(draw, place_m, kind, revision, count), ids, labels))
+        self._lines = pack(lines, (), 0, _WRITTEN_S)
         self._first = None
 
     def step(self, cursor, count, now_s, epoch=0):
@@ -48,7 +45,7 @@ class Script:
         return msgspec.msgpack.encode(Step(epoch, now_s, lines=NewLines(cursor, *lines.encode())))
 
 
-def _line(draw, place_m, kind, revision, labels):
+def _line(draw, place_m, kind, revision, count):
     x_m, y_m, z_m = (np.append(place_m, 5.0) + draw.normal(0, 3, 3)).round(2).tolist()
     time_s = round(_WRITTEN_S - 2 * draw.random(), 4)
     major_m, minor_m, azimuth_deg = draw.uniform((9, 4, 0), (20, 9, 180)).round(2).tolist()
@@ -56,7 +53,7 @@ def _line(draw, place_m, kind, revision, labels):
         event="e1", revision=revision, epoch=0, solved_epoch=0, status="located", delayed=False, kind=kind,
         incident="i1", time=time_s, time_earliest=round(time_s - 2.6, 2), time_latest=round(time_s + 0.3, 2),
         published=_WRITTEN_S, frame="f1", region=f"r{int(x_m // 4000) * 40 + int(y_m // 4000)}",
-        x=x_m, y=y_m, z=z_m + 0.0, ellipse=Ellipse(major_m, minor_m, round(azimuth_deg, 1)),
+        x=x_m + 0.0, y=y_m + 0.0, z=z_m + 0.0, ellipse=Ellipse(major_m, minor_m, round(azimuth_deg, 1)),
         lat=round(ORIGIN[0] + y_m / METRES_A_DEGREE, 7), lon=round(ORIGIN[1] + x_m / METRES_A_DEGREE, 7),
-        heard_by=len(labels), reports=[(str(array), *rest) for array, *rest in labels.tolist()], cursor="1",
+        heard_by=count, cursor="1",
     )  # fmt: skip

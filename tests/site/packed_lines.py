@@ -4,12 +4,15 @@ import msgspec
 
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.packing import pack
+from soundfix.site.storage.history import Revision
 from soundfix.store.feed.stretch import Stretch
 
 
 def stretch_of(locations, count=None):
     """Return the last `count` of some lines as a stretch, with the others as earlier revisions."""
-    revisions = PackedLines.join([pack([line], [[]], {}, line.epoch, line.published) for line in locations])
+    revisions = PackedLines.join(
+        [pack([Revision(line, [])], (), line.epoch, line.published) for line in locations]
+    )
     return Stretch(revisions[-(count or len(locations)) :], lambda _: revisions, [])
 
 

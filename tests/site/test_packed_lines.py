@@ -15,6 +15,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.site.feed.packed.layout import PIECED, PIECES, STATUS_BITS, STATUSES
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.packing import JsonLine, keep_json, pack
+from soundfix.site.storage.history import Revision
 from soundfix.store.segments.lines import unpack_lines
 
 NAMES = ["a1", "70b3d57ed0051234", 'the "old" fig\\tree', "épicéa", *(f"b{number}" for number in range(3000))]
@@ -72,9 +73,17 @@ def odd_line(rng, cursor, now_s=NOW_S):
     return replace(line, **odd), rng.sample(ids, len(ids))
 
 
+def labelled(line, ids):
+    """Return a line as a node's core writes it, or a replay's, if its reports can be given by number."""
+    numbers = [(NUMBERS[name], *rest) for name, *rest in line.reports or () if name in NUMBERS]
+    if not ids or len(numbers) != len(ids):
+        return Revision(line, ids)
+    return Revision(line if len(ids) % 2 else replace(line, reports=None), ids, np.array(numbers).tobytes())
+
+
 def packed(lines, now_s=NOW_S):
     """Return lines as another node has them from the log."""
-    written = pack(*zip(*lines, strict=True), NUMBERS, EPOCH, now_s)
+    written = pack([labelled(*each) for each in lines], NAMES, EPOCH, now_s)
     return PackedLines.decode(*written.encode(), FIRST, EPOCH, now_s)
 
 

@@ -98,9 +98,7 @@ class Draft:
         self.view.take(self.lines[-1])
 
     def packed(self):
-        return pack(
-            *zip(*((each.location, each.report_ids) for each in self.lines), strict=True), {}, 0, self.now_s
-        )
+        return pack(self.lines, (), 0, self.now_s)
 
     def step(self, epoch=0):
         return encode_deals(Batch(epoch, self.now_s, self.lines), self.deals, Roster())

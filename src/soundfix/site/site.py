@@ -73,11 +73,12 @@ class Site:
         *,
         workers: Workers | None = None,
         instant: bool = False,
+        names_reports: bool = True,
     ) -> None:
         """`executor` runs the backfill's reading and association, which it may share among `workers`.
 
         With `instant`, deciding takes no time: a line is stamped with the moment its evidence came,
-        so that a replay may hand over many reports at once.
+        so that a replay may hand over many reports at once. For `names_reports`, see `Labels.are_named`.
         """
         head = history.head()
         self._roster = roster
@@ -93,7 +94,7 @@ class Site:
         self._parts = Parts() if parts is None else parts
         self._published = Published(history)
         self._followed_s = -math.inf
-        self._labels = Labels(roster, history)
+        self._labels = Labels(roster, history, are_named=names_reports)
         guidance = _guidance(head.checkpoint)
         self._spans = LiveSpans(roster, guidance.lags_s, guidance.unseen_s, guidance.good_ages)
         self._reachability = Reachability(guidance)

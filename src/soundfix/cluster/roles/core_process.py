@@ -68,7 +68,7 @@ class CoreHost:
         self._parts = Parts(most_parts, threads.map, name=begin.node)
         self._parts.peers = begin.status.peers
         backfill = Held(executor) if begin.holds_backfill else executor
-        self._site = Site(self._roster, self._history, backfill, self._parts)
+        self._site = Site(self._roster, self._history, backfill, self._parts, names_reports=False)
         self._status = begin.status
         self._epoch = 0
         self._preparing: Future[Prepared] | None = None

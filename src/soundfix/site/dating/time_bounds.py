@@ -5,7 +5,9 @@ sound fit each other, so their clocks share whatever error they have, and each o
 The calibration's own reading is always among those covered.
 """
 
+import itertools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -55,35 +57,101 @@ class Onsets(NamedTuple):
     lasted_s: float = 0.0
     """For a source that goes on sounding: how long before `time_s` the first of these sounds was made."""
 
-    @classmethod
-    def of(cls, proposal: Proposal, ellipse: Ellipse | None, reports: Table, solved: Epoch) -> "Onsets":
-        """`reports` are the proposal's `REPORT` rows."""
-        calibration, fix, time_s = solved.calibration, proposal.fix, proposal.time_s
-        rows, onsets_s = solved.clock_index.read(reports)
-        if not (fix and ellipse):
-            return cls(time_s, _UNLOCATED_WAY_S, reports, onsets_s)
-        speed_mps, source_m = (
-            float(calibration.regions["speed_mps"][proposal.region]),
-            (fix.x_m, fix.y_m, fix.z_m),
-        )
-        ways_s = _ways_s(source_m, speed_mps, rows, calibration.clocks, calibration.placements)
-        error_s = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m
-        if proposal.sort == Sort.BANG:
-            # A past sound may have been read by the clocks of its own time, which were not this epoch's.
-            return cls(time_s, error_s, reports, time_s + ways_s)
-        return cls(
-            time_s, error_s, reports, onsets_s, float(np.fmax.reduce(time_s + ways_s - onsets_s, initial=0.0))
-        )
-
     def bounds(self, spans: LiveSpans) -> Bounds:
         """Return the bounds by the deliveries so far. The spans learn what they say of the arrays' links."""
-        usual_s, tolerance_s = spans.radio.usual_s, spans.radio.tolerance_s
-        before_s, after_s, is_open = _errors_s(
-            self.reports, self.onsets_s, self.time_s, spans.rows, usual_s, tolerance_s
+        radio = spans.radio.usual_s, spans.radio.tolerance_s
+        times_s = float(self.time_s), float(self.error_s), float(self.lasted_s)
+        return Bounds(*_bounds(*times_s, self.reports, self.onsets_s, spans.rows, *radio))
+
+
+class Dated:
+    """The bounds of several proposals of one epoch, as if each had been given to `Onsets.bounds` in turn."""
+
+    def __init__(
+        self,
+        sounds: Sequence[tuple[Proposal, Ellipse | None]],
+        reports: Table,
+        solved: Epoch,
+        spans: LiveSpans,
+    ) -> None:
+        """`reports` are the `REPORT` rows of one proposal after another."""
+        calibration, index, self._reports = solved.calibration, solved.clock_index, reports
+        self.edges = [0, *itertools.accumulate(len(proposal.report_ids) for proposal, _ in sounds)]
+        """Where each one's reports begin, and then where the last one's end."""
+        speeds_mps = calibration.regions["speed_mps"]
+        self._sounds = np.array([_sound(proposal, ellipse, speeds_mps) for proposal, ellipse in sounds])
+        clock_rows, self._onsets_s = index.read(reports)
+        self._results = _date(
+            self._sounds, np.array(self.edges), reports, clock_rows, self._onsets_s, calibration.clocks,
+            calibration.placements, spans.rows, spans.radio.usual_s, spans.radio.tolerance_s,
+        )  # fmt: skip
+        self.bounds = [
+            Bounds(first_s, last_s, is_open > 0) for first_s, last_s, is_open, _ in self._results.tolist()
+        ]
+
+    def onsets(self, row: int) -> Onsets:
+        """Return what gives a proposal's bounds again, after further deliveries."""
+        own, (time_s, error_s) = slice(*self.edges[row : row + 2]), self._sounds[row, :2].tolist()
+        lasted_s = float(self._results[row, -1])
+        return Onsets(time_s, error_s, self._reports[own].copy(), self._onsets_s[own].copy(), lasted_s)
+
+
+def _sound(proposal: Proposal, ellipse: Ellipse | None, speeds_mps: Floats) -> tuple[float, ...]:
+    """Return its time, that time's error, its place or NaN, the speed of sound, and whether it is a bang."""
+    if not ((fix := proposal.fix) and ellipse):
+        return proposal.time_s, _UNLOCATED_WAY_S, *[math.nan] * 5
+    error_s, is_bang = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m, float(proposal.sort == Sort.BANG)
+    return proposal.time_s, error_s, fix.x_m, fix.y_m, fix.z_m, speeds_mps.item(proposal.region), is_bang
+
+
+@compiled
+def _date(
+    sounds: Floats,
+    edges: Ints,
+    reports: Table,
+    clock_rows: Ints,
+    onsets_s: Floats,
+    clocks: Table,
+    placements: Table,
+    spans: Table,
+    usual_s: float,
+    tolerance_s: float,
+) -> Floats:
+    """Return a row for each `_sound`: its `Bounds`, and `Onsets.lasted_s`. It replaces a bang's onsets."""
+    results = np.empty((len(sounds), 4))
+    for row in range(len(sounds)):
+        time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang = sounds[row]
+        first, stop, lasted_s = edges[row], edges[row + 1], 0.0
+        if not np.isnan(x_m):
+            ways_s = _ways_s((x_m, y_m, z_m), speed_mps, clock_rows[first:stop], clocks, placements)
+            for report in range(first, stop):
+                if is_bang:
+                    # A past sound may have been read by the clocks of its own time, not this epoch's.
+                    onsets_s[report] = time_s + ways_s[report - first]
+                else:
+                    lasted_s = np.fmax(lasted_s, time_s + ways_s[report - first] - onsets_s[report])
+        results[row, 0], results[row, 1], results[row, 2] = _bounds(
+            time_s, error_s, lasted_s, reports[first:stop], onsets_s[first:stop], spans, usual_s, tolerance_s
         )
-        earliest_s = self.time_s - self.lasted_s - before_s - self.error_s - _HIDDEN_DELAY_S - usual_s
-        latest_s = self.time_s + after_s + self.error_s
-        return Bounds(math.floor(earliest_s * 100) / 100, math.ceil(latest_s * 100) / 100, is_open)
+        results[row, 3] = lasted_s
+    return results
+
+
+@compiled
+def _bounds(
+    time_s: float,
+    error_s: float,
+    lasted_s: float,
+    reports: Table,
+    onsets_s: Floats,
+    spans: Table,
+    usual_s: float,
+    tolerance_s: float,
+) -> tuple[float, float, bool]:
+    """Return the fields of `Bounds`, from those of `Onsets`."""
+    before_s, after_s, is_open = _errors_s(reports, onsets_s, time_s, spans, usual_s, tolerance_s)
+    earliest_s = time_s - lasted_s - before_s - error_s - _HIDDEN_DELAY_S - usual_s
+    return np.floor(earliest_s * 100) / 100, np.ceil((time_s + after_s + error_s) * 100) / 100, is_open
 
 
 @compiled
@@ -107,7 +175,7 @@ def _errors_s(
 ) -> tuple[float, float, bool]:
     """Return how much earlier and how much later than they are read some reports may have been made."""
     count, num_refuting, num_in_breaks, is_open = len(reports), 0, 0, False
-    befores_s, afters_s, delays_s, lags_s = np.empty(count), np.empty(count), np.empty(count), np.empty(count)
+    befores_s, afters_s, delays_s, lags_s, room = np.empty((5, count))
     for i in range(count):
         report, onset_s = reports[i], time_s if np.isnan(onsets_s[i]) else onsets_s[i]
         row = rows[report["array"]]
@@ -122,13 +190,24 @@ def _errors_s(
     # If most of them refute the reading, it may rest on the rest, and those may be of other sounds.
     strays = min(_STRAYS, count - 1)
     rank = count // 2 if 2 * num_refuting >= count else max(strays, int(num_in_breaks / _BREAKS_A_STRAY))
-    before_s = max(np.sort(befores_s)[rank], -np.sort(delays_s)[strays])
-    shared_s = np.sort(lags_s)[strays]
+    before_s = max(_ranked(befores_s, rank, room), -_ranked(delays_s, strays, room))
+    shared_s = _ranked(lags_s, strays, room)
     for i in range(count):
         link = rows[reports[i]["array"]]["link"]
         if max(link["fell_before_s"], link["raised_s"]) <= reports[i]["received_s"] <= link["heard_s"]:
             heed_sound(link, time_s, delays_s[i] - usual_s + before_s, shared_s, tolerance_s)
-    return before_s, np.sort(afters_s)[rank], is_open
+    return before_s, _ranked(afters_s, rank, room), is_open
+
+
+@kernel
+def _ranked(values: Floats, rank: int, room: Floats) -> float:
+    """Return `np.sort(values)[rank]`, for a low rank. `room` holds the least values so far, in order."""
+    for count in range(len(values)):
+        place = min(count, rank + 1)
+        while place > 0 and (values[count] < room[place - 1] or np.isnan(room[place - 1])):
+            room[place], place = room[place - 1], place - 1
+        room[place] = values[count]
+    return float(room[rank])
 
 
 @kernel

@@ -9,20 +9,22 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import force_setattr
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal
+from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Roster
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import Outages
-from soundfix.site.dating.time_bounds import Bounds, Onsets
+from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.published import Published
 from soundfix.site.health.regions import UNPLACED, region_boxes
 from soundfix.site.storage.history import Head, Revision
-from soundfix.site.storage.labels import Labels
+from soundfix.site.storage.labels import LABEL_BYTES, Labels, numbered
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
@@ -60,9 +62,27 @@ class FeedWriter:
         self.degraded: Set[str] = frozenset()
         """The names of the degraded regions."""
         self.outages = Outages(Epoch(0, Calibration()), [])
-        self.written: list[Revision] = []
-        self.wide: dict[str, tuple[Revision, Onsets]] = {}
+        self._written: list[Revision] = []
+        self._wide: dict[str, tuple[Revision, Onsets]] = {}
+        self._undated: list[tuple[Proposal, Location, Epoch]] = []
+        """The newest lines, which lack their bounds on time and their labels. Those are quicker to find for
+        many lines at once, and the arbiter needs neither."""
+
+    @property
+    def written(self) -> list[Revision]:
+        """The lines that have not been taken."""
+        self._date()
+        return self._written
+
+    @written.setter
+    def written(self, lines: list[Revision]) -> None:
+        self._written = lines
+
+    @property
+    def wide(self) -> dict[str, tuple[Revision, Onsets]]:
         """By event, oldest first: the standing lines whose bounds on time may yet be narrowed."""
+        self._date()
+        return self._wide
 
     @property
     def cursor(self) -> int:
@@ -94,9 +114,8 @@ class FeedWriter:
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
-        reports = self._labels.reports(proposal.report_ids)
-        onsets = Onsets.of(proposal, ellipse, reports, solved)
-        bounds = onsets.bounds(self._spans)
+        ids = proposal.report_ids
+        is_doubted = fix and frame.is_surveyed and solved.doubts_ties(self._labels.reports(ids)["array"])
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -108,8 +127,6 @@ class FeedWriter:
             incident=old.incident if old and not fix else None,
             sort=SORT_NAMES[proposal.sort],
             time=time_s,
-            time_earliest=bounds.earliest_s,
-            time_latest=bounds.latest_s,
             published=self.now_s,
             frame=frame.name,
             region=region,
@@ -117,22 +134,27 @@ class FeedWriter:
             y=y_m,
             z=z_m,
             z_unsure=(fix is not None and frame.z_unsure) or None,
-            unconfirmed=(fix is not None and frame.is_surveyed and solved.doubts_ties(reports["array"]))
-            or None,
+            unconfirmed=True if is_doubted else None,
             lat=lat,
             lon=lon,
             ellipse=ellipse,
             region_bbox_m=box_m,
             region_bbox=box,
             heard_by=len(proposal.report_ids),
-            reports=self._labels.of(reports),
             cursor=str(self._cursor),
         )
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
-            location = msgspec.structs.replace(location, incident=name or make_id("i", self._cursor))
-        self._commit_bounded(Revision(location, proposal.report_ids), onsets, bounds)
+            force_setattr(location, "incident", name or make_id("i", self._cursor))
+        self._published.record(Revision(location, ids))
+        # Older reports are at hand for one line at a time.
+        is_alone = not self._labels.are_recent(ids)
+        if self._undated and (is_alone or solved is not self._undated[0][2]):
+            self._date()
+        self._undated.append((proposal, location, solved))
+        if is_alone:
+            self._date()
         return event
 
     def narrow(self, standing: Revision, onsets: Onsets, bounds: Bounds) -> None:
@@ -147,10 +169,13 @@ class FeedWriter:
             published=self.now_s,
             cursor=str(self._cursor),
         )
-        self._commit_bounded(Revision(location, standing.report_ids), onsets, bounds)
+        self._commit(revision := msgspec.structs.replace(standing, location=location))
+        if _is_wide(location, bounds):
+            self._note_wide(revision, onsets)
 
     def write_unlocated(self, sound: Unlocated, previous: Revision | None, incident: str | None) -> None:
         """Publish a `delayed` line that belongs to no frame. With no `incident`, it begins one."""
+        self._date()
         self._cursor += 1
         old, time_s = previous.location if previous else None, round(sound.time_s, 4)
         reports = self._labels.reports(sound.report_ids)
@@ -172,10 +197,9 @@ class FeedWriter:
             region=UNPLACED,
             region_bbox=sound.area,
             heard_by=len(sound.report_ids),
-            reports=self._labels.of(reports),
             cursor=str(self._cursor),
         )
-        self._commit(Revision(location, sound.report_ids))
+        self._commit(Revision(self._named(location, reports), sound.report_ids, numbered(reports)))
 
     def arrays_of(self, report_ids: list[int]) -> set[str]:
         """Return the names of the arrays that made these reports."""
@@ -207,15 +231,39 @@ class FeedWriter:
         from_before_restore = int(old.cursor) <= self._head.floor_cursor
         return max(old.revision, self._head.revision_floor if from_before_restore else 0) + 1
 
-    def _commit_bounded(self, revision: Revision, onsets: Onsets, bounds: Bounds) -> None:
-        self._commit(revision)
-        is_wide = bounds.is_open and bounds.latest_s - bounds.earliest_s > _WIDE_S
-        if is_wide and revision.location.status == "located":
-            self.wide[revision.location.event] = revision, onsets
-            if len(self.wide) > _MOST_WIDE:
-                del self.wide[next(iter(self.wide))]
+    def _date(self) -> None:
+        """Complete the undated lines. That is done in place, since `Published` has them already."""
+        if not (undated := self._undated):
+            return
+        self._undated, sounds = [], [(proposal, location.ellipse) for proposal, location, _ in undated]
+        reports = self._labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
+        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), numbered(reports)
+        for row, ((proposal, location, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
+            force_setattr(location, "time_earliest", bounds.earliest_s)
+            force_setattr(location, "time_latest", bounds.latest_s)
+            first, stop = dated.edges[row], dated.edges[row + 1]
+            own_labels = labels[first * LABEL_BYTES : stop * LABEL_BYTES]
+            revision = Revision(self._named(location, reports, first, stop), proposal.report_ids, own_labels)
+            self._written.append(revision)
+            self._wide.pop(location.event, None)
+            if _is_wide(location, bounds):
+                self._note_wide(revision, dated.onsets(row))
+
+    def _named(self, location: Location, reports: Table, first: int = 0, stop: int | None = None) -> Location:
+        if not self._labels.are_named:
+            return location
+        return msgspec.structs.replace(location, reports=self._labels.of(reports[first:stop]))
+
+    def _note_wide(self, revision: Revision, onsets: Onsets) -> None:
+        self._wide[revision.location.event] = revision, onsets
+        if len(self._wide) > _MOST_WIDE:
+            del self._wide[next(iter(self._wide))]
 
     def _commit(self, revision: Revision) -> None:
         self.wide.pop(revision.location.event, None)
         self._published.record(revision.outline())
         self.written.append(revision)
+
+
+def _is_wide(line: Location, bounds: Bounds) -> bool:
+    return bounds.is_open and bounds.latest_s - bounds.earliest_s > _WIDE_S and line.status == "located"

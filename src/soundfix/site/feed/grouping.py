@@ -123,7 +123,7 @@ class _Place(msgspec.Struct, frozen=True, gc=False):
 _Cell = tuple[str | None, int, int]
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Spot:
     """Where and when an incident has been heard, in one frame."""
 

@@ -51,7 +51,5 @@ class LonePairs:
 
 def _may_be_copies(one: Revision, other: Revision) -> bool:
     lines = one.location, other.location
-    first, second = ({array for array, _, _ in line.reports or ()} for line in lines)
-    return (
-        first.isdisjoint(second) and math.dist(*((line.x or 0.0, line.y or 0.0) for line in lines)) < _APART_M
-    )
+    apart_m = math.dist(*((line.x or 0.0, line.y or 0.0) for line in lines))
+    return one.arrays.isdisjoint(other.arrays) and apart_m < _APART_M

@@ -29,6 +29,13 @@ class Revision(msgspec.Struct, frozen=True, gc=False):
 
     location: Location
     report_ids: list[int]
+    labels: bytes = b""
+    """A newly written line has its reports' labels here: array, boot and seq, each of 8 bytes."""
+
+    @property
+    def arrays(self) -> set[int]:
+        """The arrays among its `labels`."""
+        return set(np.frombuffer(self.labels, np.int64)[::3].tolist())
 
     def outline(self) -> "Revision":
         """Return it without the names of its reports, which are most of its memory. The core goes by ids."""

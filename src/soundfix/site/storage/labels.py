@@ -11,6 +11,7 @@ from soundfix.site.feed.refit import read_reports
 from soundfix.site.storage.history import History
 
 Label = tuple[str, int, int]
+LABEL_BYTES = 24
 
 _KEEP_S = 30.0  # longer than any track stays open; older reports are read from history
 _FIRST_ROOM = 1024
@@ -19,7 +20,9 @@ _FIRST_ROOM = 1024
 class Labels:
     """Holds the recent reports, whose ids are consecutive, in a ring. A standby makes no tuples."""
 
-    def __init__(self, roster: Roster, history: History) -> None:
+    def __init__(self, roster: Roster, history: History, *, are_named: bool = True) -> None:
+        self.are_named = are_named
+        """Whether new lines get `reports`. The log needs only `Revision.labels`, which cost far less."""
         self._roster = roster
         self._history = history
         self._ring = np.zeros(_FIRST_ROOM, REPORT)
@@ -55,11 +58,14 @@ class Labels:
         self._recalled = reports
         self._recalled_rows = {each: row for row, each in enumerate(reports["id"].tolist())}
 
+    def are_recent(self, report_ids: list[int]) -> bool:
+        """Return whether the ring has the reports with these ids, which rise."""
+        return self._first_id <= report_ids[0] and report_ids[-1] < self._next_id
+
     def reports(self, report_ids: list[int]) -> Table:
-        """Return the `REPORT` rows of these ids, which rise."""
-        if self._first_id <= report_ids[0] and report_ids[-1] < self._next_id:
-            size = len(self._ring)
-            return self._ring.take([each % size for each in report_ids])
+        """Return the `REPORT` rows of these ids, which rise unless all are recent."""
+        if self.are_recent(report_ids):
+            return rows_of(self._ring, np.array(report_ids) % len(self._ring))
         if all(map(self._recalled_rows.__contains__, report_ids)):
             return self._recalled.take([self._recalled_rows[each] for each in report_ids])
         return read_reports(report_ids, self._history)
@@ -68,3 +74,8 @@ class Labels:
         """Return the labels of some `REPORT` rows."""
         names = map(self._roster.arrays.names.__getitem__, reports["array"].tolist())
         return list(zip(names, reports["boot"].tolist(), reports["seq"].tolist(), strict=True))
+
+
+def numbered(reports: Table) -> bytes:
+    """Return the labels of some `REPORT` rows as `Revision.labels` has them, each in LABEL_BYTES."""
+    return np.array([reports["array"], reports["boot"], reports["seq"]], np.int64).T.tobytes()

@@ -60,7 +60,7 @@ decode_step = msgspec.msgpack.Decoder(Step).decode
 def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
     """Yield a batch in steps of about PART_BYTES. Regions and checkpoint take effect with the last.
 
-    A line takes several times the room if it names an array that is not in the site's `roster`.
+    The `roster` is needed if any line has `labels`.
 
     Raises `msgspec.ValidationError` for what no node could read back, such as NaN in a line. In the log,
     that would stop every node for good.
@@ -84,13 +84,7 @@ def encode_deals(batch: Batch, deals: Deals, roster: Roster) -> bytes:
 
 def _packed(batch: Batch, roster: Roster | None) -> PackedLines:
     assert math.isfinite(batch.published_s), "a batch has no time"
-    return pack(
-        [revision.location for revision in batch.revisions],
-        [revision.report_ids for revision in batch.revisions],
-        roster.arrays.index if roster else {},
-        batch.epoch,
-        batch.published_s,
-    )
+    return pack(batch.revisions, roster.arrays.names if roster else (), batch.epoch, batch.published_s)
 
 
 def _split(batch: Batch, lines: PackedLines) -> Iterator[Step]:

@@ -1,7 +1,7 @@
 """Packs lines. Nothing is rounded here: a line is `PIECED` only if that gives its JSON back byte for byte."""
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -38,12 +38,12 @@ from soundfix.site.feed.packed.layout import (
 )
 from soundfix.site.feed.packed.lines import LABELS_MARK, REPORTS_FIELD, PackedLines
 from soundfix.site.feed.packed.rendering import LETTER_A, LINE_END, MINUS, POINT, ZERO, put_pieces, written_s
+from soundfix.site.storage.history import Revision
+from soundfix.site.storage.labels import LABEL_BYTES
 
 _EXACT_BELOW = 10**15  # A float holds any number of so many digits exactly.
 _LARGEST_ID = 2**56  # One more digit of base 36 then still fits 62 bits.
 _EARLIEST_S = 2.0**29  # A time before this, in 1987, may have more decimals than are written from a head.
-_NO_ARRAY = -1
-_NO_LABEL = ("", 0, 0)
 _BACKSLASH = ord("\\")
 _STATUS_NUMBERS = {status: number for number, status in enumerate(STATUSES)}
 _SHAPE = np.dtype([("version", "i8"), ("status", "i8"), ("num_reports", "i8"), ("has_labels", "i8")])
@@ -60,31 +60,28 @@ class JsonLine(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 def pack(
-    lines: Sequence[Location],
-    report_ids: Sequence[list[int]],
-    array_numbers: Mapping[str, int],
-    epoch: int,
-    published_s: float,
+    revisions: Sequence[Revision], array_names: Sequence[str], epoch: int, published_s: float
 ) -> PackedLines:
-    """Return new lines packed, given the ids of each one's reports, and the stamps of their batch.
+    """Return new lines packed, given the names in the roster and the stamps of their batch.
 
-    Raises `msgspec.ValidationError` for a line that could not be read back, such as one with NaN.
+    A line that has `reports` but no `labels` is `SPELT`. Raises `msgspec.ValidationError` for one that
+    could not be read back, such as one with NaN.
     """
-    labels, texts, rows = list[tuple[str, int, int]](), [], []
-    for line, ids in zip(lines, report_ids, strict=True):
-        own = line.reports if line.reports and len(line.reports) == len(ids) else None
-        labels += own or [_NO_LABEL] * len(ids)
-        texts.append(_json.encode(msgspec.structs.replace(line, reports=None) if own else line))
-        rows.append((layout.PIECED, _STATUS_NUMBERS[line.status], len(ids), own is not None))
-    names, boots, seqs = zip(*labels, strict=True) if labels else ((), (), ())
-    arrays = map(array_numbers.get, names, itertools.repeat(_NO_ARRAY))
-    reports = np.fromiter(itertools.chain(*report_ids, arrays, boots, seqs), np.int64).reshape(4, -1)
-    heads, shapes = np.zeros(len(lines), HEAD), np.array(rows, _SHAPE)
+    ids, labels, texts, rows = list[int](), [], [], list[int]()
+    for each in revisions:
+        line, count = each.location, len(each.report_ids)
+        ids += each.report_ids
+        labels.append(each.labels or bytes(LABEL_BYTES * count))
+        texts.append(_json.encode(each.outline().location if each.labels and line.reports else line))
+        rows += layout.PIECED, _STATUS_NUMBERS[line.status], count, len(each.labels)
+    reports = np.empty((4, len(ids)), np.int64)
+    reports[0], reports[1:] = ids, np.frombuffer(b"".join(labels), np.int64).reshape(-1, 3).T
+    heads, shapes = np.zeros(len(revisions), HEAD), np.array(rows, np.int64).view(_SHAPE)
     heads["epoch"], heads["published_s"] = epoch, published_s
     bodies, unfit = _pack(_end_to_end(texts), shapes, reports, heads)
     if len(unfit):
         for row in unfit.tolist():
-            decode_location(_json.encode(line := lines[row]))
+            decode_location(_json.encode(line := _with_names(revisions[row], array_names)))
             texts[row], shapes["version"][row] = _spell(line, epoch, published_s), layout.SPELT
             heads[row] = _head_of(line, epoch, published_s)
         bodies, _ = _pack(_end_to_end(texts), shapes, reports, heads)
@@ -122,6 +119,12 @@ def _cut_at_reports(line: bytes) -> tuple[bytes, bytes, bytes]:
         return line, b"", b""
     stop = line.rindex(b"]") + 1
     return line[:start], line[start:stop], line[stop:]
+
+
+def _with_names(revision: Revision, array_names: Sequence[str]) -> Location:
+    labels = np.frombuffer(revision.labels, np.int64).reshape(-1, 3).tolist()
+    named = [(array_names[array], boot, seq) for array, boot, seq in labels]
+    return msgspec.structs.replace(revision.location, reports=named) if named else revision.location
 
 
 def _spell(line: Location, epoch: int, published_s: float) -> bytes:
@@ -268,8 +271,6 @@ def _pack(text: Bytes, shapes: Table, reports: Ints, heads: Table) -> tuple[Byte
             at = put_bytes(bodies, put_varint(bodies, at, mask ^ USUAL_MASK), scratch, 0, size)
             size = put_pieces(scratch, 0, head, bodies, values, False)
             fits = size == end - start and has_bytes(scratch, 0, text, start, end)
-            for report in range(first, labelled):
-                fits &= reports[1, report] != _NO_ARRAY
             unfit[num_unfit], num_unfit = row, num_unfit + (not fits)
         head["size"], start, first = at - head["start"], end + 1, stop
     return bodies[:at], unfit[:num_unfit]
