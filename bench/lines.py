@@ -22,6 +22,7 @@ import msgspec
 from bench.core_ceiling import Never, make_park
 from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.simulator.truth import true_calibration
+from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.leader import Leader
 from soundfix.site.site import Site
@@ -40,9 +41,9 @@ spent_s = Counter()
 
 @contextlib.contextmanager
 def timing(name):
-    before_s = time.thread_time()
+    before_s = time.thread_time() - spent_s.total()
     yield
-    spent_s[name] += time.thread_time() - before_s
+    spent_s[name] += time.thread_time() - spent_s.total() - before_s
 
 
 def lead(reports, roster, calibration, step_s):
@@ -53,7 +54,10 @@ def lead(reports, roster, calibration, step_s):
     site.adopt(1, replace(calibration, frames=frames))
     site.lead()
     now_s, end_s = reports["received_s"][[0, -1]].tolist()
-    with mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)):
+    with (
+        mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
+        mock.patch.object(FeedWriter, "_date", timing("leader: date and label")(FeedWriter._date)),
+    ):
         while now_s < end_s:
             site.receive(history.receive_until(now_s))
             if batch := site.decide(now_s):

@@ -5,11 +5,14 @@ import numpy as np
 from soundfix.calibrate.signs import Signs
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
-from soundfix.locate.proposal import Sort
+from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
-from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT
+from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT, Names, Roster
+from soundfix.site.dating import time_bounds
+from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed import grouping
 from soundfix.site.feed.packed import packing, rendering
 from soundfix.site.feed.packed.lines import warm_up_reading
 from soundfix.site.health.reachability import Reachability
@@ -24,6 +27,9 @@ ENTRY_POINTS = {
         stream.read_again,
         packing._pack,
         rendering.render,
+        grouping._learn_and_choose,
+        time_bounds._date,
+        time_bounds._bounds,
     )
 }
 """The core's large compiled functions, with the slowest to compile first."""
@@ -41,6 +47,11 @@ def warm_up() -> None:
     Signs().read(reports)
     packing.warm_up_packing()
     warm_up_reading()
+    incidents = grouping.Incidents()
+    incidents.awaits_engine("", 0.0, 0.0, 0.0)
+    incidents.sweep()
+    spans, proposal = LiveSpans(Roster(Names([""])), {}, {}), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
+    time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))

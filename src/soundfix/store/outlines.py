@@ -17,8 +17,8 @@ from soundfix.model.calibration import Frame
 from soundfix.model.ids import number_of
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.epochs.restating import Passage, Points, Similarity
-from soundfix.site.feed.grouping import SAW
 from soundfix.site.feed.incidents import Incident
+from soundfix.site.feed.places import SAW
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import lines_at
 from soundfix.store.archive_search import find_members

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.location import Ellipse, Location
-from soundfix.site.feed.grouping import SAW
+from soundfix.site.feed.places import SAW
 
 ALERT_KINDS = ("gunshot", "chainsaw")
 """Other kinds calibrate the site but alert no one by default."""

@@ -97,10 +97,13 @@ class Published:
         if not self._buckets or self._followed_cursor - after > MOST_LINES_FOLLOWED:
             self._buckets, self.events, self.owners, self._stretches = {}, {}, {}, {}
             return
-        for revision in self._history.lines_between(after, self._followed_cursor):
-            if old := self.events.get(revision.location.event):
-                self._drop(old)
-            if math.floor((revision.location.time or 0.0) / _BUCKET_S) in self._buckets:
+        lines = self._history.lines_between(after, self._followed_cursor)
+        newest = {revision.location.event: revision for revision in lines}
+        for old in filter(None, map(self.events.get, newest)):
+            self._drop(old)
+        for revision in lines:
+            at = revision.location
+            if revision is newest[at.event] and math.floor((at.time or 0.0) / _BUCKET_S) in self._buckets:
                 self._keep(revision)
             else:
                 self.incidents.learn(revision.location)
