@@ -14,7 +14,7 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
 from soundfix.model.tables import widened
@@ -213,7 +213,7 @@ def _is_near_sections(wanted: Record, line: Record) -> bool:
     return bool(max(box[1] - line["lat"], line["lat"] - box[3], across_deg) <= reach_deg)
 
 
-@compiled
+@brief
 def _candidates(
     filters: Table, meanings: Table, lines: Table, norths: Floats, orders: Ints
 ) -> tuple[Ints, Ints, Ints]:
@@ -247,7 +247,7 @@ def _candidates(
     return np.array(slots)[1:], np.array(rows)[1:], np.array(unsure)[1:]
 
 
-@compiled
+@brief
 def _pass_later_lines(slots: Ints, rows: Ints, events: Ints, by_event: Ints, count: int) -> Ints:
     """Return slot * count + line, once each, for the lines that are matching revisions or come after one.
 

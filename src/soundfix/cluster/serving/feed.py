@@ -1,6 +1,5 @@
 """The committed feed on one node: handed to listeners as it comes, and read from a cursor."""
 
-import bisect
 import re
 from collections.abc import Sequence
 from typing import Protocol
@@ -48,7 +47,7 @@ class FeedTail:
         self._state = replica.ledger.state
         self._metrics = metrics
         self._presence = presence
-        self._lines = replica.ledger.feed.lines
+        self._feed = replica.ledger.feed
         self._array_names = replica.ledger.roster.arrays.names
         replica.observers.append(self._observe)
 
@@ -77,14 +76,14 @@ class FeedTail:
             elif cursor < start:
                 last = min(last, start)
         last = min(last, cursor + limit)
-        if cursor >= min(last, self._lines.forgotten):
-            return self._stretch(self._lines.between(cursor, last))
+        if cursor >= min(last, self._feed.lines.forgotten):
+            return self._stretch(self._feed.lines.between(cursor, last))
         archiver = self._replica.archiver
         return await archiver.read(lines_between, cursor, min(last, archiver.stored.cursor))
 
     async def newest(self, event: str) -> Line | None:
         """Return an event's newest revision."""
-        if lines := self._lines.newest(number_of(event)):
+        if lines := self._feed.lines.newest(number_of(event)):
             return unpack(lines, self._array_names)[0]
         revisions = await self._replica.archiver.read(revisions_of, [event])
         return revisions[event][-1] if event in revisions else None
@@ -106,11 +105,8 @@ class FeedTail:
             self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:
-        return Stretch(lines, self._lines.with_earlier, self._array_names)
+        return Stretch(lines, self._feed.lines.with_earlier, self._array_names)
 
     def _forget(self) -> None:
         last = min(self._state.cursor - _RECENT_LINES, self._replica.archiver.stored.cursor)
-        if last > self._lines.forgotten:
-            times_s = self._lines.kept.heads["published_s"]
-            num_old = bisect.bisect_right(times_s, self._state.published_s - _RECENT_S)
-            self._lines.forget(min(last, self._lines.forgotten + num_old))
+        self._feed.lines.forget(last, self._state.published_s - _RECENT_S)

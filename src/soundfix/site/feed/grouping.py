@@ -15,7 +15,7 @@ import numpy as np
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.ids import make_id, number_of
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.location import Location
 from soundfix.site.feed.places import (
     APART_Q,
@@ -135,7 +135,7 @@ class Incidents:
         )
 
 
-@compiled
+@brief
 def _learn_and_choose(
     rows: Table, chains: Ints, size: Ints, places: Table, num_learnt: int, own: int, was_unplaced: bool
 ) -> int:
@@ -165,7 +165,7 @@ def _learn_and_choose(
     return incident
 
 
-@compiled
+@brief
 def _awaits_engine(spots: Spots, places: Table) -> bool:
     place, near = places[0], np.empty(spots.size[0], np.int64)
     for each in range(around(spots, place, _MAX_APART_M, near)):

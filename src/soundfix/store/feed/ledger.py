@@ -34,7 +34,7 @@ class FeedLedger:
     """It changes the feed's fields of the ledger's state. Fencing the records is the caller's business."""
 
     def __init__(self, archive: Archive, state: State) -> None:
-        self._state = state
+        self._archive, self._state = archive, state
         self.lines = RecentLines(archive, state.cursor)
         self._taken_cursor = state.cursor
         self._in_force: list[tuple[int, int, float]] = []
@@ -42,7 +42,8 @@ class FeedLedger:
 
     def found(self, cursor_base: int) -> None:
         """Begin a new site's feed, whose first line will have the next cursor."""
-        self._state.cursor_base = self._state.cursor = self._taken_cursor = self.lines.forgotten = cursor_base
+        self._state.cursor_base = self._state.cursor = self._taken_cursor = cursor_base
+        self.lines = RecentLines(self._archive, cursor_base)
 
     def add(self, steps: Sequence[bytes]) -> Added:
         """Apply the steps of a record."""

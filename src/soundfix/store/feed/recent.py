@@ -1,122 +1,137 @@
 """All of a site's lines: the newest in memory, because the archive lags, and the rest from the archive."""
 
+import bisect
+import itertools
+
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.site.feed.packed.layout import HEAD
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines, copy_lines
 from soundfix.store.archive import Archive
 from soundfix.store.event_index import rows_of_events
 
-_LEAST_ROOM_LINES = 1024
-_LEAST_ROOM_BYTES = 128 * _LEAST_ROOM_LINES
-# The columns of a line's links. Each is a distance in lines, so that it holds wherever the lines are moved.
+_PAGE_LINES = 16_384  # That is under a second of the largest site, so a revision's past is on a few pages.
+_PAGE_BYTES = 128 * _PAGE_LINES
+# The columns of a line's links. Each is a distance in lines, so that it holds wherever the links are moved.
 _BACK = 0  # This leads to the previous line of its event, and is 0 if there is none.
 _FORWARD = 1  # In an event's first line, this is one more than the distance to its newest.
 
 
 class RecentLines:
-    """Invariant: every line up to `forgotten` is in the archive, and all later ones are here."""
+    """Invariant: every line up to `forgotten` is in the archive, and all later ones are here.
+
+    Lines are kept in pages, and are never moved. To move the largest site's would stall its node for 0.1 s.
+    """
 
     def __init__(self, archive: Archive, cursor: int) -> None:
         self._archive = archive
-        self.forgotten = cursor
-        self._room, self._links = NO_LINES, np.zeros((0, 2), np.int32)
-        self._start = self._stop = self._num_bytes = 0
-        """The lines are `_room[_start:_stop]`, and their bodies end at `_num_bytes`."""
+        self.forgotten = self._cursor = self._unlinked = cursor
+        self._pages, self._befores = [NO_LINES], [cursor]
+        """The lines of each page, and the cursor before its first."""
+        self._room, self._num_bytes = NO_LINES, 0
+        """The whole of the last page's arrays, and how many bytes of its bodies are in use."""
+        self._links = np.zeros((0, 2), np.int32)
+        """The first row is for the line after the cursor `_unlinked`."""
         # The compiled code is loaded now, so that the first line does not wait for it.
         self.add(NO_LINES)
         self.with_earlier(NO_LINES)
 
-    @property
-    def kept(self) -> PackedLines:
-        """The lines that are in memory."""
-        return self._room[self._start : self._stop]
-
     def add(self, lines: PackedLines) -> None:
         """Take the next lines, which share their bodies with no others."""
-        room, stop = self._room, self._stop + len(lines)
-        if stop > len(room) or self._num_bytes + len(lines.bodies) > len(room.bodies):
-            self._move(len(lines), len(lines.bodies))
-        room, start, self._stop = self._room, self._stop, self._stop + len(lines)
+        room, start = self._room, len(self._pages[-1])
+        if start + len(lines) > len(room) or self._num_bytes + len(lines.bodies) > len(room.bodies):
+            bodies = np.empty(max(len(lines.bodies), _PAGE_BYTES), np.uint8)
+            room = self._room = PackedLines(np.empty(max(len(lines), _PAGE_LINES), HEAD), bodies)
+            self._pages.append(NO_LINES)
+            self._befores.append(self._cursor)
+            start = self._num_bytes = 0
         self._num_bytes = copy_lines(
             lines.heads, lines.bodies, room.heads[start:], room.bodies, self._num_bytes
         )
-        _link(room.heads, self._links, start, self._stop)
+        self._pages[-1] = room[: start + len(lines)]
+        if self._cursor + len(lines) - self._unlinked > len(self._links):
+            kept = self._links[self.forgotten - self._unlinked : self._cursor - self._unlinked]
+            self._links = np.zeros((2 * len(kept) + len(lines) + _PAGE_LINES, 2), np.int32)
+            self._links[: len(kept)], self._unlinked = kept, self.forgotten
+        _link(lines.heads, self._links, self._unlinked)
+        self._cursor += len(lines)
 
-    def forget(self, cursor: int) -> None:
-        """Drop the lines up to this cursor, which the archive now has."""
-        if cursor > self.forgotten:
-            self._start, self.forgotten = self._row_after(cursor), cursor
+    def forget(self, cursor: int, published_s: float = np.inf) -> None:
+        """Drop the lines up to a cursor, which the archive now has, but for any published after a time."""
+        while self.forgotten < cursor:
+            times_s = self._pages[0].heads["published_s"]
+            last = min(cursor, self._befores[0] + bisect.bisect_right(times_s, published_s))
+            self.forgotten = max(self.forgotten, last)
+            if self._befores[1:2] != [self.forgotten]:
+                return
+            del self._pages[0], self._befores[0]
 
     def between(self, after: int, last: int) -> PackedLines:
         """Return the lines with after < cursor <= last. The feed may have no hole there."""
-        start, stop = (self._row_after(max(cursor, self.forgotten)) for cursor in (after, last))
-        if after >= self.forgotten:
-            return self._room[start:stop]
-        older = self._archive.lines(np.arange(after, min(last, self.forgotten)) + 1)
-        return PackedLines.join([older, self._room[start:stop]])
+        if after >= max(before := self._befores[-1], self.forgotten):
+            return self._pages[-1][after - before : max(last - before, 0)]
+        return self._at(np.arange(after, last) + 1)
 
     def newest(self, event: int) -> PackedLines:
         """Return an event's newest line, or none if that is not in memory."""
-        lines = self.kept[max(event - self.forgotten - 1, 0) :]
-        return lines.take(np.flatnonzero(lines.heads["event"] == event)[-1:])
+        return self._at(self._search(np.array([event]))[-1:])
 
     def with_earlier(self, lines: PackedLines) -> PackedLines:
         """Return some consecutive lines of the feed, after all the earlier lines of their events."""
-        after = int(lines.heads["cursor"][0]) - 1 if len(lines) else self.forgotten
-        start, events = self._row_after(after), lines.heads["event"]
-        if after >= self.forgotten:
-            rows, events = _follow_links(
-                self._room.heads, self._links, start, start + len(lines), self.forgotten
-            )
-            rows.sort()
-            lines = self._room.take(rows)
-        if not len(events):
-            return lines
-        # These events began before the lines in memory, so they have no links.
-        archived = rows_of_events(self._archive, events, min(after, self.forgotten))["cursor"]
-        before = self._room[self._start : max(start, 0)]
-        kept = before.take(np.flatnonzero(np.isin(before.heads["event"], events)))
-        lines = PackedLines.join([self._archive.lines(archived), kept, lines])
-        return lines.take(np.argsort(lines.heads["cursor"]))
+        cursors, events = _follow_links(lines.heads, self._links, self._unlinked, self.forgotten)
+        if len(events):
+            # These events began before the lines in memory, so they have no links.
+            after, kept = int(lines.heads["cursor"][0]) - 1, self._search(events)
+            archived = rows_of_events(self._archive, events, min(after, self.forgotten))["cursor"]
+            cursors = np.concatenate([cursors, archived, kept[kept <= after]])
+        return PackedLines.join([*self._parts_at(np.sort(cursors)), lines]) if len(cursors) else lines
 
-    def _row_after(self, cursor: int) -> int:
-        return self._start + cursor - self.forgotten
+    def _search(self, events: Ints) -> Ints:
+        """Return the cursors of these events' lines in memory."""
+        heads = (page.heads for page in self._pages)
+        cursors: Ints = np.concatenate([each["cursor"][np.isin(each["event"], events)] for each in heads])
+        return cursors[cursors > self.forgotten]
 
-    def _move(self, more_lines: int, more_bytes: int) -> None:
-        """Move to new arrays with room for more. Lines that were handed out go on using the old ones."""
-        kept, links = self.kept, self._links[self._start : self._stop]
-        num_lines = 2 * (len(kept) + more_lines) + _LEAST_ROOM_LINES
-        num_bytes = 2 * (int(kept.heads["size"].sum()) + more_bytes) + _LEAST_ROOM_BYTES
-        room = self._room = PackedLines(np.empty(num_lines, HEAD), np.empty(num_bytes, np.uint8))
-        self._num_bytes = copy_lines(kept.heads, kept.bodies, room.heads, room.bodies, 0)
-        self._links, self._start, self._stop = np.zeros((num_lines, 2), np.int32), 0, len(kept)
-        self._links[: len(kept)] = links
+    def _at(self, cursors: Ints) -> PackedLines:
+        return PackedLines.join(self._parts_at(cursors))
+
+    def _parts_at(self, cursors: Ints) -> list[PackedLines]:
+        """Return the lines with some rising cursors: those of the archive, and then those of each page."""
+        befores = [max(before, self.forgotten) for before in self._befores]
+        edges = [*cursors.searchsorted(befores, "right").tolist(), len(cursors)]
+        parts = [self._archive.lines(cursors[: edges[0]])] if edges[0] else []
+        for page, before, (start, stop) in zip(
+            self._pages, self._befores, itertools.pairwise(edges), strict=True
+        ):
+            if start < stop:
+                parts.append(page.take(cursors[start:stop] - (before + 1)))
+        return parts
 
 
-@compiled
-def _link(heads: Table, links: Table, start: int, stop: int) -> None:
-    """Link the new lines in some rows to the earlier lines of their events."""
-    for row in range(start, stop):
-        first = row - (heads[row]["cursor"] - heads[row]["event"])
+@brief
+def _link(heads: Table, links: Table, unlinked: int) -> None:
+    """Link new lines to the earlier lines of their events."""
+    for head in heads:
+        first, row = head["event"] - unlinked - 1, head["cursor"] - unlinked - 1
         if 0 <= first <= row:
             if links[first, _FORWARD]:
                 links[row, _BACK] = row - (first + links[first, _FORWARD] - 1)
             links[first, _FORWARD] = row - first + 1
 
 
-@compiled
-def _follow_links(heads: Table, links: Table, start: int, stop: int, forgotten: int) -> tuple[Ints, Ints]:
-    """Return some rows with the earlier rows of their events, and the events that have no links."""
-    rows, unlinked, num_unlinked = list(range(start, stop)), np.empty(stop - start, np.int64), 0
-    for row in range(start, stop):
-        if not forgotten < heads[row]["event"] <= heads[row]["cursor"]:
-            unlinked[num_unlinked], num_unlinked = heads[row]["event"], num_unlinked + 1
-        elif row - links[row, _BACK] < start:
-            earlier = row
-            while links[earlier, _BACK]:
-                earlier -= links[earlier, _BACK]
-                rows.append(earlier)
-    return np.array(rows), unlinked[:num_unlinked]
+@brief
+def _follow_links(heads: Table, links: Table, unlinked: int, forgotten: int) -> tuple[Ints, Ints]:
+    """Return the cursors of the earlier lines of some lines' events, and the events that have no links."""
+    # The list begins with an item that is dropped at the end, which tells the compiler its type.
+    cursors, events, num_events = [0], np.empty(len(heads), np.int64), 0
+    for head in heads:
+        cursor = head["cursor"]
+        if not forgotten < head["event"] <= cursor:
+            events[num_events], num_events = head["event"], num_events + 1
+        elif cursor - links[cursor - unlinked - 1, _BACK] < heads[0]["cursor"]:
+            while links[cursor - unlinked - 1, _BACK]:
+                cursor -= links[cursor - unlinked - 1, _BACK]
+                cursors.append(cursor)
+    return np.array(cursors)[1:], events[:num_events]

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.location import Location
 from soundfix.site.feed.packed.integers import (
     MOST_VARINT_BYTES,
@@ -54,7 +54,7 @@ class PackedLines:
     def join(cls, parts: Sequence["PackedLines"]) -> "PackedLines":
         """Return a copy of some lines, end to end, that shares no memory with them."""
         heads = np.empty(sum(map(len, parts)), HEAD)
-        bodies = np.empty(sum(int(part.heads["size"].sum()) for part in parts), np.uint8)
+        bodies = np.empty(sum(_num_bytes(part.heads) for part in parts), np.uint8)
         row = at = 0
         for part in parts:
             at, row = copy_lines(part.heads, part.bodies, heads[row:], bodies, at), row + len(part)
@@ -125,7 +125,15 @@ def warm_up_reading() -> None:
     lines.json([])
 
 
-@compiled
+@brief
+def _num_bytes(heads: Table) -> int:
+    size = 0
+    for head in heads:
+        size += int(head["size"])
+    return size
+
+
+@brief
 def copy_lines(heads: Table, bodies: Bytes, new_heads: Table, new_bodies: Bytes, at: int) -> int:
     """Copy lines to the first of some heads, and to a place among some bodies. Return the next place."""
     for row in range(len(heads)):
@@ -136,14 +144,12 @@ def copy_lines(heads: Table, bodies: Bytes, new_heads: Table, new_bodies: Bytes,
     return at
 
 
-@compiled
+@brief
 def _encode(heads: Table, bodies: Bytes) -> tuple[Bytes, Bytes]:
     """An id is near its line's cursor, so the distance is stored. That skips 0, which stands for none."""
-    size = at = body_at = 0
-    for head in heads:
-        size += int(head["size"])
+    at = body_at = 0
     data = np.empty(_NUMBERS_A_HEAD * MOST_VARINT_BYTES * len(heads), np.uint8)
-    own_bodies = np.empty(size, np.uint8)
+    own_bodies = np.empty(_num_bytes(heads), np.uint8)
     for head in heads:
         at = put_varint(data, at, int(head["size"]))
         for number in (head["event"], head["incident"], head["merged_into"]):
@@ -153,7 +159,7 @@ def _encode(heads: Table, bodies: Bytes) -> tuple[Bytes, Bytes]:
     return data[:at], own_bodies
 
 
-@compiled
+@brief
 def _decode_heads(data: Bytes, first: int, epoch: int, published_s: float, heads: Table) -> int:
     """Fill the first of some heads, and return how many there are."""
     at = row = start = 0

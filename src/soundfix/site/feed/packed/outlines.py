@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.location import Location
 from soundfix.site.feed.packed.integers import Bytes, get_varint, has_bytes
 from soundfix.site.feed.packed.layout import (
@@ -90,7 +90,7 @@ def _word(bodies: Bytes, at: int, spans: Ints, num_spans: int) -> tuple[int, int
     return len(_OWN_KIND_MASKS) + span, max(num_spans, span + 1)
 
 
-@compiled
+@brief
 def _read(heads: Table, bodies: Bytes, rows: Table) -> tuple[Ints, Ints]:
     """Fill the rows of the `PIECED` lines. Return the span of each further word, and the other rows."""
     values, spans = np.empty(NUM_PIECES, np.int64), np.empty((2 * len(heads), 2), np.int64)

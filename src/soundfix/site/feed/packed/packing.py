@@ -10,7 +10,7 @@ import numpy as np
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.ids import number_of
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.location import Location
 from soundfix.site.feed.packed import layout
 from soundfix.site.feed.packed.integers import (
@@ -246,7 +246,7 @@ def _put_ids(bodies: Bytes, at: int, ids: Ints, steps: Ints) -> int:
     return put_column(bodies, put_signed(bodies, at, ids[0]), steps[1 : len(ids)])
 
 
-@compiled
+@brief
 def _pack(text: Bytes, shapes: Table, reports: Ints, heads: Table) -> tuple[Bytes, Ints]:
     """Return the bodies of some lines of text, and the rows that cannot be `PIECED`. It completes the heads.
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.site.feed.packed import layout
 from soundfix.site.feed.packed.integers import (
     Bytes,
@@ -159,7 +159,7 @@ def _put_spelt(text: Bytes, at: int, head: Record, bodies: Bytes, whole: bool) -
     return at
 
 
-@compiled
+@brief
 def render(heads: Table, bodies: Bytes, whole: bool) -> Bytes:
     """Return the lines' JSON, each with a line end. See `put_pieces` for `whole`."""
     size = at = 0
@@ -175,7 +175,7 @@ def render(heads: Table, bodies: Bytes, whole: bool) -> Bytes:
     return text[:at]
 
 
-@compiled
+@brief
 def read_reports(heads: Table, bodies: Bytes, labels: bool) -> tuple[Ints, Ints]:
     """Return where each line's reports begin among all, with one edge more for the end, and columns of them.
 

@@ -1,0 +1,47 @@
+"""A stretch of the feed is the same whether its lines and their past are in memory or archived."""
+
+import contextlib
+import random
+
+import pytest
+
+from soundfix.model.ids import number_of
+from soundfix.site.storage.history import Batch, Revision
+from soundfix.store.archive_events import lines_between
+from soundfix.store.feed import recent
+from soundfix.store.feed.stretch import Stretch
+from soundfix.store.records import LEADER, Feed
+from tests.site.packed_lines import steps_of_formats_1_and_2
+from tests.store.ledgers import BASE, START_S, Store, location
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_line_comes_with_exactly_the_earlier_revisions_of_its_event(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(recent, "_PAGE_LINES", 8)
+    monkeypatch.setattr(recent, "_PAGE_BYTES", 200)
+    rng, feed = random.Random(seed), []
+    with contextlib.closing(Store(tmp_path / "archive")) as store:
+        for _ in range(120):
+            count = rng.randint(1, 10)
+            for _ in range(count):
+                old = rng.choice([None, None, *feed[-6:], *rng.sample(feed, min(len(feed), 1))])
+                feed.append(location(BASE + len(feed) + 1, old and number_of(old.event)))
+            if rng.random() < 0.2:
+                batch = Batch(0, START_S, [Revision(line, []) for line in feed[-count:]])
+                assert store.apply(Feed(*store._fence(LEADER), steps_of_formats_1_and_2(batch))).taken
+            else:
+                assert store.apply(store.feed_of(feed[-count:])).taken
+            lines, start = store.ledger.feed.lines, max(len(feed) - rng.choice([count, 20, 90]), 0)
+            stop = rng.randint(start + 1, len(feed))
+            stretches = [Stretch(lines.between(BASE + start, BASE + stop), lines.with_earlier, [])]
+            if rng.random() < 0.2:
+                store.flush()
+                lines.forget(store.state.cursor - rng.randrange(40))
+                stretches.append(lines_between(store.archive, BASE + start, BASE + stop))
+            expected = [
+                [at for at in feed[: row + 1] if at.event == feed[row].event] for row in range(start, stop)
+            ]
+            for stretch in stretches:
+                assert [[*line.earlier, line.location] for line in stretch] == expected
+            kept = [at for at in feed[lines.forgotten - BASE :] if at.event == feed[start].event]
+            assert lines.newest(number_of(feed[start].event)).locations() == kept[-1:]
