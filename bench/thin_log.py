@@ -25,6 +25,7 @@ import uvloop
 
 from bench.replicas import replicas
 from bench.scripted_lines import Script
+from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.service import Service, ServiceOptions
@@ -219,8 +220,12 @@ async def measure(options, service, relay, pipe):
     while (now_s := time.time()) < start_s + WARM_UP_S + options.duration:
         if began is None and now_s > start_s + WARM_UP_S:
             began, pauses_s = (time.process_time(), time.thread_time(), service._state.next_report_id), []
-        while bodies and bodies[-1][0] < now_s:
-            answers.append(service.submit_soon(parse_reports(bodies.pop()[1].splitlines())[0], Sender("own")))
+        with contextlib.suppress(Overloaded, Unavailable):  # The rest are offered again at the next tick.
+            while bodies and bodies[-1][0] < now_s:
+                with service.expecting(REQUEST_REPORTS):
+                    answers.append(
+                        service.submit_soon(parse_reports(bodies.pop()[1].splitlines())[0], Sender("own"))
+                    )
         slept_s, worked_s = time.time(), time.thread_time()
         await asyncio.sleep(TICK_S)
         pauses_s.append((time.time() - slept_s - TICK_S, time.thread_time() - worked_s))

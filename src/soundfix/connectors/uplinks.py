@@ -97,7 +97,7 @@ class Uplinks:
         heard_s = time.monotonic()
         if found.stamped_s is not None:
             heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s)
-        if (battery := found.battery_percent) is None:
+        if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)
 

@@ -151,7 +151,7 @@ class Intake:
 
     def _enqueue(self, lane: Lane, request: Request, reports: Sequence[Report]) -> None:
         now_s = time.monotonic()
-        if lane is not self._live or len(reports) > _FEW_REPORTS:
+        if lane is not self._live:
             # The others' reports are stored even so, lest one array behind a gateway make them all late.
             request.flooding |= self._recorder.gate.waiting(
                 reports, lane is self._backlog, self._clock(), now_s
