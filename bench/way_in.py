@@ -7,19 +7,15 @@
 One node has a real log, ledger, archive and port, and no core. Its entries are 12 ms apart, as those of three
 nodes are. Another process sends uneven traffic over TLS, with a token for each gateway. A gateway keeps one
 request open and batches behind it. A radio server sends each uplink alone, and only once. Every report must
-be stored. The file also runs in a checkout of an earlier release, for every way but `stream`.
+be stored. With broker.py, it also runs in a checkout of an earlier release, but not for `stream`.
 """
 
 import argparse
 import asyncio
 import base64
 import contextlib
-import getpass
 import multiprocessing
-import shutil
-import socket
 import ssl
-import subprocess
 import tempfile
 import time
 from datetime import UTC, datetime
@@ -29,7 +25,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from bench.replicas import tools_path
+from bench.broker import running_broker
 from soundfix.cluster import connections
 from soundfix.cluster import service as services
 from soundfix.cluster.files.keys import tls_context
@@ -165,15 +161,9 @@ def run_player(*arguments):
 
 
 def start_broker(folder, own, tls, stack):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    rules = (
-        f"user {getpass.getuser()}\nmax_queued_messages 0\nlistener {port} 127.0.0.1\nallow_anonymous true\n"
+    port = stack.enter_context(
+        running_broker(folder, f"certfile {own.certificate}\nkeyfile {own.key}\n" * tls)
     )
-    (folder / "broker.conf").write_text(rules + f"certfile {own.certificate}\nkeyfile {own.key}\n" * tls)
-    command = [shutil.which("mosquitto", path=tools_path()), "-c", folder / "broker.conf"]
-    stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
-    time.sleep(0.3)
     return MqttSettings(
         name="radio", server="chirpstack", host="127.0.0.1", port=port, tls=tls, ca=own.authority
     )

@@ -89,8 +89,6 @@ def main():
     size = {"num_arrays": options.arrays, "duration_s": options.duration}
     scenario = replace(scenario, **size, uneven=options.uneven, framed=options.via in UPLINK_WAYS)
     if options.command == "local":
-        if options.via == "mqtt":
-            raise SystemExit("`local` starts no broker: for --via mqtt, use `play` and `record`")
         return local.run(options, scenario)
     if options.command == "calibrate":
         return calibrated.store(options.node_dir, scenario, options.seed, options.start, options.cache)

@@ -11,6 +11,7 @@ import tempfile
 import time
 from urllib.parse import urlsplit
 
+from bench.broker import running_broker
 from bench.live import SOUNDFIX, Cluster
 from bench.park import usage
 from soundfix.client import Client
@@ -56,13 +57,20 @@ def run(options, scenario):
             stack.callback(end, process)
             return process
 
+        urls = cluster.urls
+        if options.via == "mqtt":
+            urls = [f"mqtt://127.0.0.1:{(port := stack.enter_context(running_broker(folder)))}"]
+            with (folder / "cluster/soundfix.toml").open("a") as settings:
+                settings.write(
+                    f'[[mqtt]]\nname="radio"\nserver="chirpstack"\nhost="127.0.0.1"\nport={port}\ntls=false\n'
+                )
         for number, node in enumerate(cluster.nodes):
             cores = [(number * options.cores + each) % os.cpu_count() for each in range(options.cores)]
             confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
             node["process"] = start(*confined, *node["command"], log=f"{node['name']}.log")
             start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
         for shard in range(options.players):
-            sharing = [f"--shard={shard}/{options.players}", "--to", *cluster.urls]
+            sharing = [f"--shard={shard}/{options.players}", "--to", *urls]
             traffic = "--uneven" if scenario.uneven else "--even"
             start(*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
