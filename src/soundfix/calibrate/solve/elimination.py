@@ -20,7 +20,7 @@ from soundfix.calibrate.solve.measurement import (
     Singles,
 )
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
-from soundfix.locate.kernels.inverse import invert
+from soundfix.compiler.small_matrices import invert
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.jit import compiled

@@ -13,7 +13,7 @@ from soundfix.calibrate.resect.fit import linearise
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.estimates import clock_covariance
-from soundfix.locate.kernels.inverse import invert
+from soundfix.compiler.small_matrices import invert
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled

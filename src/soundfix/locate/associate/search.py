@@ -229,16 +229,19 @@ def _choose_starts(scene: Scene, memory: Memory, new: Record, num_partners: int,
     scratch, agrees = memory.scratch, memory.scratch["partner_agrees"]
     for k in range(MAX_STARTS):
         scratch["start_merit"][k] = 0.0
+    speed_mps, onset_sigma_s = scene.regions[new["region"]]["speed_mps"], scene.laws["widest_onset_sigma_s"]
     for j in range(num_partners):
-        near = j < _NEAR_PARTNERS
+        first, near, count = at(memory.heard, scratch["partners"][j]), j < _NEAR_PARTNERS, 0
         for k in range(j if near or agrees[j] else 0):
-            if near or agrees[k]:
-                first, second = (
-                    at(memory.heard, scratch["partners"][j]),
-                    at(memory.heard, scratch["partners"][k]),
-                )
-                agreeing = int(agrees[j]) + int(agrees[k])
-                _try_triple(scene, memory, (new, first, second), agreeing, num_partners, crowded)
+            second, tried = at(memory.heard, scratch["partners"][k]), near | bool(agrees[k])
+            var_m2 = timing_var_m2(first, second, onset_sigma_s, speed_mps)
+            timely = can_share_sound(first, second, var_m2, speed_mps)
+            scratch["work"] += tried * TRIPLE_WORK
+            scratch["seconds"][count] = k
+            count += tried & timely & (first["array"] != second["array"])
+        for k in scratch["seconds"][:count]:
+            triple = new, first, at(memory.heard, scratch["partners"][k])
+            _try_triple(scene, memory, triple, int(agrees[j] > 0) + int(agrees[k] > 0), num_partners, crowded)
 
 
 @kernel
@@ -247,11 +250,8 @@ def _try_triple(
 ) -> None:
     """Start where the rays cross if they mostly agree, and where the times fit unless all three do."""
     new, first, second = triple
-    memory.scratch["work"] += TRIPLE_WORK
     laws, speed_mps = scene.laws, scene.regions[new["region"]]["speed_mps"]
     var_m2 = timing_var_m2(first, second, laws["widest_onset_sigma_s"], speed_mps)
-    if first["array"] == second["array"] or not can_share_sound(first, second, var_m2, speed_mps):
-        return
     if agreeing != 1:
         slant_m2 = pair_slant_var_m2(laws) if crowded else 0.0
         agreeing += int(_may_agree(first, second, var_m2 + slant_m2, speed_mps))
@@ -269,9 +269,11 @@ def _try_triple(
                 merit *= _FOURTH_WORTH
             _keep_start(memory.scratch, merit, first, second, x_m, y_m)
     if agreeing > 0 and agreeing + aimed < 6:
-        for x_m, y_m in cross_times(new, first, second, speed_mps):
-            if math.isnan(x_m) or count_astray(triple, x_m, y_m, var_m2, reach_m) >= 2:
-                continue
+        one, other = cross_times(new, first, second, speed_mps)
+        one_fits = count_astray(triple, one[0], one[1], var_m2, reach_m) < 2
+        other_fits = count_astray(triple, other[0], other[1], var_m2, reach_m) < 2
+        for k in range(1 - int(one_fits), 1 + int(other_fits)):
+            x_m, y_m = other if k else one
             merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
             if merit > 0 and aimed < 2:
                 merit *= _backing(memory, new, num_partners, x_m, y_m, var_m2, speed_mps)

@@ -90,13 +90,13 @@ def cross_rays(a: Record, b: Record, c: Record, usual_range_m: float) -> tuple[f
     return (yy * x_sum - xy * y_sum) / determinant, (xx * y_sum - xy * x_sum) / determinant
 
 
-@kernel
+@inlined
 def count_astray(
     reports: tuple[Record, Record, Record], x_m: float, y_m: float, var_m2: float, reach_m: float
 ) -> int:
     """Return how many of the reports point clearly away from a point, whose own variance is given.
 
-    If it is out of reach of any of them, all count.
+    If it is NaN, or out of reach of any of them, all count.
     """
     astray = 0
     for heard in reports:
@@ -104,7 +104,7 @@ def count_astray(
         ahead_m = heard["east"] * east_m + heard["north"] * north_m
         range_m2 = east_m**2 + north_m**2
         wide_m2 = range_m2 - max(ahead_m, 0.0) ** 2
-        astray += 3 * (range_m2 > reach_m**2)
+        astray += 3 * (not range_m2 <= reach_m**2)
         astray += heard["aimed"] & (wide_m2 > _ASTRAY_SIGMAS**2 * (heard["bearing_var"] * range_m2 + var_m2))
     return min(astray, 3)
 

@@ -6,6 +6,7 @@ These kernels change only the track that they are given, so they serve drafts to
 
 import math
 
+from soundfix.compiler.small_matrices import add_multiple, invert
 from soundfix.locate.associate.volleys import judge_gap
 from soundfix.locate.fit.hills import guess_rise_m, height_var_m2, highest_hill_m
 from soundfix.locate.fit.measure import (
@@ -20,7 +21,6 @@ from soundfix.locate.fit.measure import (
     robust_weights,
     spread,
 )
-from soundfix.locate.kernels.inverse import invert
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import FAMILIES, Scene
@@ -298,13 +298,10 @@ def accumulate_by(
     time_precision = time_weight / seen.time.variance
     azimuth_precision = direction_weight / seen.azimuth.variance
     elevation_precision = direction_weight / seen.elevation.variance
+    add_multiple(gradient, time_precision * seen.time.residual, time)
+    add_multiple(gradient, azimuth_precision * seen.azimuth.residual, azimuth)
+    add_multiple(gradient, elevation_precision * seen.elevation.residual, elevation)
     for i in range(len(time)):
-        by_time, by_azimuth = time[i] * time_precision, azimuth[i] * azimuth_precision
-        by_elevation = elevation[i] * elevation_precision
-        gradient[i] += (
-            by_time * seen.time.residual
-            + by_azimuth * seen.azimuth.residual
-            + by_elevation * seen.elevation.residual
-        )
-        for j in range(len(time)):
-            information[i, j] += by_time * time[j] + by_azimuth * azimuth[j] + by_elevation * elevation[j]
+        add_multiple(information[i], time_precision * time[i], time)
+        add_multiple(information[i], azimuth_precision * azimuth[i], azimuth)
+        add_multiple(information[i], elevation_precision * elevation[i], elevation)

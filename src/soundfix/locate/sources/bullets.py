@@ -7,9 +7,9 @@ So each report is compared with a stand-in, a draft that is put at the muzzle or
 
 import math
 
+from soundfix.compiler.small_matrices import invert
 from soundfix.locate.fit.fuse import accumulate, accumulate_by
 from soundfix.locate.fit.measure import Comparison, Row, compare, log_odds, robust_weights
-from soundfix.locate.kernels.inverse import invert
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import SHOT_STATE, STAND_IN, Memory, at
 from soundfix.locate.state.scene import Scene

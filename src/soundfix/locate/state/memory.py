@@ -327,6 +327,7 @@ SCRATCH = np.dtype(
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
+        ("seconds", "i8", MAX_PARTNERS),  # the places of the partners that suit one other
         ("pool", "i8", 2 * MAX_MEMBERS),  # reports being dealt to two sources, and the side of each
         ("sides", "i8", 2 * MAX_MEMBERS),
         ("losers", "i8", MAX_MEMBERS),

@@ -6,11 +6,11 @@ sort's evidence is a Gaussian integral.
 
 import math
 
+from soundfix.compiler.small_matrices import invert
 from soundfix.locate.beams import place_for, swerve_var
 from soundfix.locate.fit.fuse import settle
 from soundfix.locate.fit.hills import height_var_m2
 from soundfix.locate.fit.measure import Row, compare, foreseen, robust_weights
-from soundfix.locate.kernels.inverse import invert
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import Scene

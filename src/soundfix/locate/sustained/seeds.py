@@ -7,13 +7,14 @@ import math
 
 from soundfix.locate.beams import USUAL_HZ
 from soundfix.locate.fit.measure import bearing_odds
-from soundfix.locate.kernels.ahead import WHOLE_LINES, fetch_reports, fetch_rings
+from soundfix.locate.kernels.ahead import WHOLE_LINES, fetch_rings
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import MAX_CANDIDATES, RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import REACH, Scene, find_near
 from soundfix.locate.sustained.listen import chance_hz, is_loose
 from soundfix.locate.sustained.workspace import STEPS
+from soundfix.model.arrays import Ints
 
 # A run that has just begun is sought among the reports of the first span, and a faint one of the second.
 BRIEF_S, LONG_S = 3.0, 8.0
@@ -70,20 +71,10 @@ def guess_range_m(
     num_near = find_near(
         scene, seed["frame"], point, _NEIGHBOURS, (0.0, REACH * half_range_m), scratch["near"]
     )
-    fetch_rings(scene, memory, num_near, scratch["now_s"] - span_s)
-    fetch_reports(scene, memory, num_near, scratch["now_s"] - span_s, 1)
-    rays, count = work["rays"], 0
-    for index in range(num_near):
-        array = scene.posts[scratch["near"][index]]["array"]
-        listener = memory.listeners[array]
-        for place in heard_between(listener, scratch["now_s"] - span_s, math.inf):
-            serial = listener["heard"][place % RECENT]
-            other = at(memory.heard, serial)
-            if other["family"] != seed["family"] or array == seed["array"] or count == len(rays):
-                continue
-            if is_loose(other, serial, seed["frame"]) and _may_meet(seed, other, _MEETING * half_range_m):
-                fetch(other, WHOLE_LINES)
-                rays[count], count = serial, count + 1
+    rays, count = (
+        work["rays"],
+        _gather_rays(scene, memory, work["rays"], seed, num_near, scratch["now_s"] - span_s),
+    )
     if count < _LEAST_RAYS:
         return 0.0
     step_m = _FIRST_STEP * half_range_m
@@ -109,6 +100,31 @@ def guess_range_m(
         silent += (post["x_m"] - x_m) ** 2 + (post["y_m"] - y_m) ** 2 < (_SURE_RANGE * half_range_m) ** 2
     hushed = math.exp(-_SILENCE_HZ * min(span_s, LONG_S) * max(silent, 0))
     return float(range_m) if votes[best] * hushed > _LEAST_VOTES else 0.0
+
+
+@kernel
+def _gather_rays(scene: Scene, memory: Memory, rays: Ints, seed: Record, num_near: int, from_s: float) -> int:
+    """Fill `rays` with the near arrays' loose reports that may meet a seed's ray, and return their number."""
+    candidates, num_recent, num_alike, count = memory.scratch["candidates"], 0, 0, 0
+    fetch_rings(scene, memory, num_near, from_s)
+    for index in range(num_near):
+        array = scene.posts[memory.scratch["near"][index]]["array"]
+        listener = memory.listeners[array]
+        for place in heard_between(listener, math.inf if array == seed["array"] else from_s, math.inf):
+            serial = candidates[num_recent]["serial"] = listener["heard"][place % RECENT]
+            num_recent = min(num_recent + 1, MAX_CANDIDATES - 1)
+            fetch(at(memory.heard, serial), 1)
+    for index in range(num_recent):
+        serial = candidates[num_alike]["serial"] = candidates[index]["serial"]
+        other = at(memory.heard, serial)
+        num_alike += (other["family"] == seed["family"]) & is_loose(other, serial, seed["frame"])
+    reach_m = _MEETING * scene.laws["half_range_m"][seed["family"]]
+    for index in range(num_alike):
+        other = at(memory.heard, candidates[index]["serial"])
+        if count < len(rays) and _may_meet(seed, other, reach_m):
+            fetch(other, WHOLE_LINES)
+            rays[count], count = other["serial"], count + 1
+    return count
 
 
 @kernel
