@@ -26,6 +26,7 @@ from soundfix.locate.associate.rivals import is_contested
 from soundfix.locate.associate.threshold import odds_to_publish
 from soundfix.locate.associate.volleys import is_on_quiet_site, may_mix_shots
 from soundfix.locate.fit.beyond import allow_for_distance
+from soundfix.locate.fit.compared import compare_members
 from soundfix.locate.fit.ellipse import honest_covariance
 from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
 from soundfix.locate.fit.mirror import allow_for_mirror
@@ -226,6 +227,7 @@ def _drop_doubtful(scene: Scene, memory: Memory, line: Record) -> None:
     if 3 < line["count"] <= _FEW:
         # The chance that a stranger fits grows with the rate of sounds there.
         sure += crowding(scene, memory, line)
+        compare_members(scene, memory, line)
     while 3 < line["count"] <= _FEW and count_aimed(memory, line) >= 3:
         weakest = weigh_members(scene, memory, line)
         if line["gains"][weakest] >= sure:

@@ -9,8 +9,9 @@ import math
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.clutter.rain import count_missing, is_in_rain
 from soundfix.locate.clutter.singers import chorus
+from soundfix.locate.fit.compared import compared
 from soundfix.locate.fit.fuse import ground_row
-from soundfix.locate.fit.measure import Row, arrival, compare, cue_density, detection, log_odds, spread
+from soundfix.locate.fit.measure import Row, arrival, cue_density, detection, log_odds, spread
 from soundfix.locate.kernels.ahead import fetch_rings, fetch_tracks
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.revs import revs_hz_per_m2
@@ -127,12 +128,12 @@ def count_aimed(memory: Memory, track: Record) -> int:
 
 @kernel
 def agreement(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return a fitted track's log odds before any silence is counted, which can only lower them."""
+    """Return the log odds of the track last fitted, before any silence is counted, which can only lower them."""
     laws = scene.laws
     odds = 0.0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
-        odds += log_odds(laws, track, heard, compare(laws, track, heard))
+        odds += log_odds(laws, track, heard, compared(memory, k))
     ground = ground_row(track)
     odds -= (ground.residual**2 / ground.variance + math.log(2 * math.pi * ground.variance)) / 2
     track["sounds_hz_per_m2"] = _sounds_hz_per_m2(scene, memory, track)

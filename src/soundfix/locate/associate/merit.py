@@ -44,9 +44,12 @@ class _Sight(NamedTuple):
 
 @kernel
 def weigh_start(
-    scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float
+    scene: Scene, memory: Memory, triple: Triple, x_m: float, y_m: float, least: float
 ) -> tuple[float, float, float]:
-    """Return the odds on a sound near a point, net of what tracks would lose, and a better point."""
+    """Return the odds on a sound near a point, net of what tracks would lose, and a better point.
+
+    Odds under `least` may be given as zero.
+    """
     laws, region = scene.laws, scene.regions[triple[0]["region"]]
     family, speed_mps = _likeliest_family(laws, triple), region["speed_mps"]
     var_m2 = (laws["onset_sigma_s"][family] * speed_mps) ** 2 + _ROUGH_M**2
@@ -65,17 +68,25 @@ def weigh_start(
         merit += revs_hz_per_m2(scene, memory, triple[0]["array"], family, x_m + east_m, y_m + north_m)
     merit *= laws["kind_share"][family] * area_m2
     merit *= speed_mps**2 / (math.tau * math.sqrt(3) * var_m2) / (1 + misfit / 4) ** 3
+    most_cued = 1.0
     for k in range(3):
         heard, sight = triple[k], sights[k]
         relative_range = sight.range_m / (laws["half_range_m"][family] * heard["range_scale"])
-        direct = detection(laws, relative_range / heard["reach"]) * label_odds(laws, family, heard["family"])
+        direct = label_odds(laws, family, heard["family"])
         chance_hz = heard["clutter_hz"] + heard["echo_hz"] + heard["lasting_hz"] / _USUAL_CUES
         # Nearer arrays would have spoken first.
-        direct /= chance_hz * heard["cue_chance"] * (1 + 4 * relative_range**2)
-        merit *= direct * cue_density(laws, heard, relative_range)
+        merit *= direct / (chance_hz * heard["cue_chance"] * (1 + 4 * relative_range**2))
+        for cue in range(2):
+            most_cued *= 1.0 if math.isnan(heard["cues"][cue]) else laws["cue_peak"][cue]
         if heard["aimed"]:
             q = (sight.across_m + sight.y * east_m - sight.x * north_m) ** 2 / sight.across_var
             merit *= WILD_DIRECTION_SHARE + bearing_odds(q, sight.across_var / sight.range_m**2)
+    if merit * most_cued < least:
+        return 0.0, x_m, y_m
+    for k in range(3):
+        heard = triple[k]
+        relative_range = sights[k].range_m / (laws["half_range_m"][family] * heard["range_scale"])
+        merit *= detection(laws, relative_range / heard["reach"]) * cue_density(laws, heard, relative_range)
     return merit * math.exp(-_worth(memory, triple)), x_m + east_m, y_m + north_m
 
 

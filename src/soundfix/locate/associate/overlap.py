@@ -15,6 +15,7 @@ from soundfix.locate.associate.evidence import (
     pass_verdict,
     place_of_array,
 )
+from soundfix.locate.fit.compared import compare_members
 from soundfix.locate.fit.fuse import fit, weigh_members
 from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -108,7 +109,7 @@ def deal_anew(scene: Scene, memory: Memory, track: Record, other: Record) -> boo
         memory.drafts[DEAL], memory.drafts[DEAL + 1] = track, other
         if not _improve(scene, memory, count):
             continue
-        agreed = (agreement(scene, memory, first), agreement(scene, memory, second))
+        agreed = (_agreement_anew(scene, memory, first), _agreement_anew(scene, memory, second))
         # Silence can only lower the odds.
         if agreed[0] + agreed[1] > to_beat:
             support = _support(scene, memory, first, agreed[0]) + _support(scene, memory, second, agreed[1])
@@ -131,6 +132,12 @@ def _first_side(track: Record, heard: Record, way: int) -> bool:
         return bool(heard["track"] != track["serial"])
     east_m, north_m = heard["x_m"] - track["source"][0], heard["y_m"] - track["source"][1]
     return bool(east_m * math.cos(math.pi * way / _LINES) > north_m * math.sin(math.pi * way / _LINES))
+
+
+@kernel
+def _agreement_anew(scene: Scene, memory: Memory, draft: Record) -> float:
+    compare_members(scene, memory, draft)
+    return agreement(scene, memory, draft)
 
 
 @kernel

@@ -263,8 +263,9 @@ def _try_triple(
     if agreeing >= 2 and aimed >= 2:
         x_m, y_m = cross_rays(new, first, second, laws["typical_half_range_m"] / 2)
         if count_astray(triple, x_m, y_m, var_m2, reach_m) < 2:
-            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
-            hopeful = crowded and merit * _FOURTH_WORTH > _LEAST_MERIT
+            least = _LEAST_MERIT / _FOURTH_WORTH if crowded else _LEAST_MERIT
+            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m, least)
+            hopeful = crowded and merit > least
             if hopeful and find_fourth(scene, memory, triple, num_partners, x_m, y_m) != NOBODY:
                 merit *= _FOURTH_WORTH
             _keep_start(memory.scratch, merit, first, second, x_m, y_m)
@@ -274,7 +275,7 @@ def _try_triple(
         other_fits = count_astray(triple, other[0], other[1], var_m2, reach_m) < 2
         for k in range(1 - int(one_fits), 1 + int(other_fits)):
             x_m, y_m = other if k else one
-            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m)
+            merit, x_m, y_m = weigh_start(scene, memory, triple, x_m, y_m, 0.0 if aimed < 2 else _LEAST_MERIT)
             if merit > 0 and aimed < 2:
                 merit *= _backing(memory, new, num_partners, x_m, y_m, var_m2, speed_mps)
             _keep_start(memory.scratch, merit, first, second, x_m, y_m)

@@ -8,6 +8,7 @@ import math
 
 from soundfix.compiler.small_matrices import add_multiple, invert
 from soundfix.locate.associate.volleys import judge_gap
+from soundfix.locate.fit.compared import compare_members, compared
 from soundfix.locate.fit.hills import guess_rise_m, height_var_m2, highest_hill_m
 from soundfix.locate.fit.measure import (
     Comparison,
@@ -94,11 +95,11 @@ def _descend(scene: Scene, memory: Memory, track: Record, converged: float) -> N
 
 @kernel
 def weigh_members(scene: Scene, memory: Memory, track: Record) -> int:
-    """Set each member's gain, judged by the others, and return the place of the least."""
+    """Set each gain of the track last fitted, judged by the others, and return the place of the least."""
     weakest = 0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
-        seen = held_out(scene.laws, track, compare(scene.laws, track, heard))
+        seen = held_out(scene.laws, track, compared(memory, k))
         track["gains"][k] = log_odds(scene.laws, track, heard, seen)
         if track["gains"][k] < track["gains"][weakest]:
             weakest = k
@@ -252,8 +253,9 @@ def _linearise(scene: Scene, memory: Memory, track: Record, trust_times: bool) -
             information[i, j] = ground.slopes[i] * ground.slopes[j] / ground.variance
     information[0, 0] += 1 / _DAMPING_M**2
     information[1, 1] += 1 / _DAMPING_M**2
+    compare_members(scene, memory, track)
     for k in range(track["count"]):
-        seen = compare(scene.laws, track, at(memory.heard, track["members"][k]))
+        seen = compared(memory, k)
         time_weight, direction_weight = robust_weights(scene.laws, seen)
         accumulate(information, gradient, seen, time_weight if trust_times else 1.0, direction_weight)
     track["log_volume"] = 2 * math.log(2 * math.pi) - math.log(invert(information, 4)) / 2

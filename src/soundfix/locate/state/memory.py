@@ -334,6 +334,7 @@ SCRATCH = np.dtype(
         ("start_merit", "f8", MAX_STARTS),
         ("start_at", "f8", (MAX_STARTS, 2)),
         ("start_partners", "i8", (MAX_STARTS, 2)),
+        ("compared", [("range_m", "f8"), ("rows", "f8", (3, 6))], MAX_MEMBERS),  # see fit/compared.py
         ("point", "f8", 4),
         ("shot", _SHOT),
         ("front", "f8", 4),

@@ -82,6 +82,7 @@ LAWS = np.dtype(
         ("label_odds", "f8", (2, FAMILIES)),  # of each label, wrong and then right, against a chance report's
         ("label_worth", "f8"),  # how much likelier a label is from its own family than from another
         ("time_peak", "f8"),  # the density of the unit Student-t law at zero
+        ("cue_peak", "f8", 2),  # the highest density that each cue has at any range
         ("typical_half_range_m", "f8"),
         ("widest_onset_sigma_s", "f8"),
         ("cell_m", "f8"),
@@ -214,6 +215,7 @@ def _tabulate_laws(noise: Noise) -> Record:
     laws["label_odds"], laws["label_worth"] = np.outer([mistaken, right], 1 / by_chance), right / mistaken
     dof = laws["time_dof"]
     laws["time_peak"] = math.exp(math.lgamma((dof + 1) / 2) - math.lgamma(dof / 2)) / math.sqrt(dof * math.pi)
+    laws["cue_peak"] = 1 / laws["cue_sigma"].min(axis=1)
     laws["typical_half_range_m"] = share @ laws["half_range_m"]
     laws["widest_onset_sigma_s"] = laws["onset_sigma_s"][share >= _COMMON_SHARE].max()
     return laws

@@ -57,7 +57,7 @@ NEVER = (math.inf, math.inf)
 @kernel
 def is_loose(heard: Record, serial: int, frame: int) -> bool:
     """Return whether a report has a direction, and belongs to no bang."""
-    return bool(heard["track"] == NOBODY and heard["aimed"]) and is_readable(heard, serial, frame)
+    return bool((heard["track"] == NOBODY) & heard["aimed"] & is_readable(heard, serial, frame))
 
 
 @kernel
