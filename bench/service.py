@@ -38,6 +38,7 @@ from soundfix.cluster.files.settings import LOOPBACK
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.parts.duty import HANDOVER_S
 
 VARIANTS = "bench.alternatives.node_variant"
 WARM_UP_S = 5.0  # of the run, left out of the figures
@@ -59,6 +60,7 @@ def parse_arguments():
     parser.add_argument("--cores", type=int, help="confine each node to this many of its own")
     parser.add_argument("--gather-ms", type=float, default=1.0, help="reports due this close share a request")
     parser.add_argument("--variant", default="chosen", help=f"see {VARIANTS}")
+    parser.add_argument("--twice", action="store_true", help="fail the next leader once the first is back")
     parser.add_argument("--fault", choices=("kill", "pause"))
     parser.add_argument("--slow-disk-ms", type=int, help="added to each sync on n1; needs strace")
     parser.add_argument(
@@ -233,9 +235,15 @@ class Run:
                         return
             await asyncio.sleep(0.05)
 
-    async def break_leaders(self, fault, until_s):
-        while time.time() + FAULT_EVERY_S + 2 * DOWN_S < until_s:
-            await asyncio.sleep(FAULT_EVERY_S - DOWN_S)
+    async def break_leaders(self, fault, until_s, twice):
+        # Between two pairs of faults, the spare core has time to go cold.
+        every_s = FAULT_EVERY_S + twice * HANDOVER_S
+        for gap_s in itertools.cycle([every_s, DOWN_S if twice else every_s]):
+            while twice and len(self.restarts_s) < len(self.faults_s) and time.time() < until_s:
+                await asyncio.sleep(0.05)
+            if time.time() + gap_s + 2 * DOWN_S >= until_s:
+                break
+            await asyncio.sleep(gap_s - DOWN_S)
             node = None
             while node is None:
                 node = next(iter([n for n in self.site.nodes if (await self.metrics(n))["leading"]]), None)
@@ -305,7 +313,7 @@ async def measure(site, arguments, requests, due_of, start_s, crowd):
         if arguments.disturb:
             followers.append(asyncio.create_task(run.disturb(arguments.disturb, site.nodes[0]["url"])))
         if arguments.fault:
-            await run.break_leaders(arguments.fault, span_s[1])
+            await run.break_leaders(arguments.fault, span_s[1], arguments.twice)
         since_s, before = (
             time.time(),
             {key: (child, sum(child.cpu_times()[:2])) for key, child in site.processes()},

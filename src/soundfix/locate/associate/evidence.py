@@ -128,7 +128,7 @@ def count_aimed(memory: Memory, track: Record) -> int:
 
 @kernel
 def agreement(scene: Scene, memory: Memory, track: Record) -> float:
-    """Return the log odds of the track last fitted, before any silence is counted, which can only lower them."""
+    """Return the log odds of the track last fitted, before silence, which can only lower them."""
     laws = scene.laws
     odds = 0.0
     for k in range(track["count"]):

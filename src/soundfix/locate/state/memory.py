@@ -13,6 +13,7 @@ from soundfix.locate.clutter.retriggers import CHAINS
 from soundfix.locate.kernels.cache import in_lines, zeros_on_lines
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.heard import HEARD
+from soundfix.locate.state.proposed import EVENT, PROPOSED
 from soundfix.locate.state.scene import FAMILIES, MAX_NEAR
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import inlined
@@ -120,26 +121,6 @@ RUN = extended(
     ("confirmed", "?"),  # it has lasted, so no chance or single sound made it
 )
 
-# A name in proposals, and its newest line.
-EVENT = np.dtype(
-    [
-        ("number", "i8"),
-        ("track", "i8"),  # the serial of its bearer; NOBODY for an orphan; a run's with its sign turned
-        ("line", "i8"),  # a serial; NOBODY once it is retracted
-        ("born_s", "f8"),
-        ("orphaned_until_s", "f8"),
-        ("source", "f8", 4),
-        ("xx", "f8"),  # this and the next two are its covariance as published
-        ("xy", "f8"),
-        ("yy", "f8"),
-        ("spread", "f8"),  # the trace of the fit's own horizontal covariance
-        ("count", "i4"),
-        ("kind", "i4"),
-        ("region", "i4"),
-    ],
-    align=True,
-)
-
 # One array's recent past: two rings, each kept in order of time.
 LISTENER = in_lines(
     [
@@ -198,28 +179,6 @@ HABITS = (
     *("counts", "counted_s", "listening_s", "sounds", "carried", "sounded_s"),
 )
 """What is learned of an array."""
-
-PROPOSED = np.dtype(
-    [
-        ("track", "i8"),
-        ("decided_s", "f8"),
-        ("first", "i8"),  # its reports are proposed_ids[first:stop]
-        ("stop", "i8"),
-        ("kind", "i8"),
-        ("time_s", "f8"),
-        ("region", "i8"),
-        ("x_m", "f8"),
-        ("y_m", "f8"),
-        ("z_m", "f8"),
-        ("xx", "f8"),
-        ("xy", "f8"),
-        ("yy", "f8"),
-        ("log_odds", "f8"),
-        ("merged_into", "i8"),
-        ("sort", "i8"),
-        ("num_kin", "i8"),  # they follow its reports
-    ]
-)
 
 DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
 """`track` is a serial, or an orphaned event's number with its sign turned."""
