@@ -239,8 +239,6 @@ class Run:
         # Between two pairs of faults, the spare core has time to go cold.
         every_s = FAULT_EVERY_S + twice * HANDOVER_S
         for gap_s in itertools.cycle([every_s, DOWN_S if twice else every_s]):
-            while twice and len(self.restarts_s) < len(self.faults_s) and time.time() < until_s:
-                await asyncio.sleep(0.05)
             if time.time() + gap_s + 2 * DOWN_S >= until_s:
                 break
             await asyncio.sleep(gap_s - DOWN_S)

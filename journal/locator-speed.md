@@ -37,3 +37,44 @@ Its merged rings and its sieve of arrays were left out. The sieve gained nothing
 It gains most when other work empties the cache. It takes 0.72 to 0.9 of 0.5.0's time on the large world, where 0.65 was the target. The proposals are the same bit for bit before and after, on all six worlds.
 The last four rows also have a bullet's sines kept from one report to the next, and its sums made a row at a time, which were not timed apart.
 The profile is now flat: no function has over 4%.
+
+## By instruction
+
+The variants ran in turns of 0.15 s on one core, so that all met the same neighbours. Even so a figure moves by about 5% between runs, and each gain is from one run.
+Profiles are from `perf`, by the clock, since the machine has no counters. Every change kept gave the same reports in the same proposals on all the worlds timed. The last bits of positions differ.
+
+**The roofline.** One comparison of a report with a source is a chain of three roots and four divisions, about 200 cycles by its listing, and the processor overlaps few of them.
+Comparisons are a tenth of the time on the park, the search a quarter, and the fits of bullets a fifth. None of it is limited by bandwidth: the samples fall after divisions, after
+branches that cannot be foretold, and on first reads of a report. Much under 25 µs therefore needs fewer fits, or eight fits side by side in vector lanes.
+
+| Change, each on top of the last | `camps` | `rain` | Park |
+|---|---|---|---|
+| Kernels are private to their entry point, and the tuples that they share are known not to change; products and sums may fuse, and divisions become reciprocals | 21% | 31% | 15% |
+| Fewer divisions in a chain; partners and aircraft's rays are sieved without branches; a blast adds only its own four unknowns | 4% | 14% | 7% |
+| Small matrices are summed and inverted a row at a time, in vector instructions | 2% | none | 6% |
+| Triples and seeds are sieved without branches | 4% | 5% | 1% |
+| A track is judged by its fit's own last comparisons, and a start that no cues could save is dropped early | 7% | 4% | 3% |
+
+The first row is from runs side by side on separate cores, which are far noisier. The later runs against 0.5.0 suggest about half of it.
+
+| µs a report, two runs of the last or last but one | 0.5.0 | Now | Ratio |
+|---|---|---|---|
+| Uneven park of 9,000 arrays (8101), with a live site's own calibration | 66.5, 57.7 | 37.1, 33.5 | 0.56, 0.58 |
+| `rain` | 36.8, 44.6 | 28.0, 31.4 | 0.76, 0.70 |
+| `camps` | 52.6, 50.2 | 43.9, 38.8 | 0.83, 0.77 |
+| `fernmoor` | 32.0, 35.3 | 25.2, 32.0 | 0.79, 0.91 |
+
+The target of 0.65 is met on the park, on a crowded machine, where prefetching gains most. It is missed on the small worlds.
+
+**Why `fastmath` had failed.** It was once given up because fresh code and its cached copy rounded differently. The profile showed a likely cause: kernels were weak symbols, so `advance` called
+the copies in whichever entry point had been loaded first. With private copies, fresh and cached code gave the same bytes. Sums are still not reordered.
+
+| Tried | Outcome |
+|---|---|
+| LLVM's own vectoriser of straight code | No gain. Its listing for small matrices was not read, but rows of one record may overlap for all that it knows. |
+| No vectorising of loops | No change. |
+| Inverting with a choice for the pivot's column, to help that vectoriser | The choices became branches. |
+| Giving up a bullet's fit early | Not built: it would change answers, for an estimated 3%. |
+
+**The wait is not the locator's speed.** With no service at all, 1% of that park's sounds wait 433 ms or more after their third report, and 5% wait 161 ms, for a fourth report or for silence to tell.
+A p99 of 400 ms there needs a bolder locator, which is a trade against ghosts.
