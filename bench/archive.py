@@ -145,7 +145,7 @@ def time_reads(path, days):
             work(archive)
             return round(1000 * (time.perf_counter() - started_s), 1)
 
-    end_s = START_S + days * 86_400
+    end_s, size = START_S + days * 86_400, sum(each.stat().st_size for each in path.parent.rglob("*"))
     night = Query(since_s=end_s - 12 * 3600, until_s=end_s, kinds=("gunshot",))
     reads = {
         "check": lambda _: check_archive(path),
@@ -156,7 +156,7 @@ def time_reads(path, days):
         "old repeat": lambda archive: archive.holds(archive.reports_by_id(5, 6)),
     }
     print(
-        f"{days} days, {path.stat().st_size / 1e9:.2f} GB, ms:",
+        f"{days} days, {size / 1e9:.2f} GB, ms:",
         {name: ms(read) for name, read in reads.items()},
         flush=True,
     )
@@ -166,12 +166,14 @@ def grow(days, folder):
     path, state, draw = folder / "archive", State(cursor_base=BASE, cursor=BASE), np.random.default_rng(1)
     create_archive(path)
     writer, repeats = ArchiveWriter(path), Repeats()
+    writer.write(Changes(state, [f"a{number}" for number in range(800)]))
     for day in range(1, days + 1):
         for _ in range(24):
             changes = an_hour(state, draw)
             repeats.note(changes.reports)
             changes.marks = state.next_report_id, repeats.marks(800)
             writer.write(changes)
+            writer.seal_all()
         if day in (1, 7, 30, 100, days):
             time_reads(path, day)
 

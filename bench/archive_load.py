@@ -20,6 +20,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.simulator.truth import make_world
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import archive_bytes
 from soundfix.store.archive_search import find_events, find_incidents
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.feed.steps import encode_steps
@@ -119,8 +120,11 @@ def write(path, series, num_arrays, seconds):
             if step % 10 == 9:
                 writer.seal_all()
             spent.update(cpu_s=time.process_time(), bytes=written_bytes())
+        ((free,),) = archive.select(
+            "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+        )
+        kept = archive_bytes(archive) - free
     count = load.ledger.state.next_report_id or load.ledger.state.num_lines
-    kept = sum(each.stat().st_size for each in path.parent.rglob("*"))
     print(
         f"{count / seconds:,.0f} {series} a second: {spent['cpu_s'] / seconds:.3f} cores, "
         f"{1e6 * spent['cpu_s'] / count:.2f} µs and {kept / count:.1f} bytes each; "

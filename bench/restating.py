@@ -188,6 +188,7 @@ def long_history(path, days, copies=1, epochs_an_hour=110):
             if hour == 24 * days - 1:
                 add_epoch(changes, dataclasses.replace(calibration, frames=(Frame("f2", (0.0, 0.0)),)))
             writer.write(changes)
+            writer.seal_all()
 
 
 def time_searches(path, days):

@@ -1,5 +1,7 @@
 # The archive: 19 bytes a report, and a year that costs nothing at start-up
 
+This describes formats 1 and 2. [Segments](segments.md) have since replaced the single file and its indexes, and kept the blocks.
+
 ## The problem
 
 A year is 630 million reports and 95 million lines. The budget is 32 bytes a report with `time` exact, and neither
