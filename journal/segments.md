@@ -37,7 +37,8 @@ It needs a second block format, so I left it. The other 0.23 µs are the sort, t
 | Segments, with the index still made from Python objects | 9.6 | 0.201 | 246 |
 | With packed lines too (under a profiler) | 3.7 | 0.078 | 161 |
 
-The bytes include SQLite's free pages, which are a quarter of so short a run. Archiving now takes 0.15 cores, against 0.39.
+The bytes include SQLite's free pages, which are a quarter of so short a run. Without those, a report takes 19.8 bytes and a line 123.
+A last run gave 0.44 and 3.5 µs, so archiving now takes 0.16 cores, against 0.39.
 
 **Writes are still 2.8 times what is kept,** 18 MB/s against 27 before. A block goes to SQLite's write-ahead file, to its main file, and to its segment. For reports alone that is
 worse than before: 10.6 MB/s against 7.8. Appending blocks straight to an open file would give 1 times. But each commit would then wait for a sync of that file, and a copy of the
