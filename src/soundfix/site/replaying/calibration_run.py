@@ -25,7 +25,9 @@ from soundfix.site.recording import Recording
 from soundfix.site.replaying.cursor import Cursor
 from soundfix.site.replaying.district_runs import Finished, Host, Step
 
-_STEP_S = 2.0  # The planner looks this often, while anything happens.
+_STEP_S = 2.0  # The planner looks this often, while anything happens and the site is not cut.
+# Hosts wait for each other after each step, so it must be as long as a solve for several to run side by side.
+_CUT_STEP_S = 15.0
 _STITCH_PIECE_S = 0.03  # One piece costs the stitcher this much, when its map is fitted too.
 
 MakePlanner = Callable[[Roster], Planner]
@@ -100,9 +102,7 @@ class CalibrationRun:
         now_s = due_s = cursor.start_s
         while now_s <= cursor.end_s or due_s < math.inf:
             self._plan(now_s)
-            cursor.signs_until(now_s)
-            has_news = self._new_ties is not None or any(self._orders) or self._next_plan
-            until_s = max(now_s, min(due_s, cursor.next_sign_s()) * (not has_news)) + _STEP_S
+            until_s = self._step_end_s(now_s, due_s)
             steps = [(Step(now_s, until_s, orders, self._new_ties),) for orders in self._orders]
             self._orders, self._new_ties = [None] * len(steps), None
             replies = self._workers.call(Host.step, steps)
@@ -110,6 +110,16 @@ class CalibrationRun:
             now_s, due_s = until_s, min(next_s for _, next_s in replies)
             yield from self._take_effect(now_s)
         yield from self._take_effect(math.inf)
+
+    def _step_end_s(self, now_s: float, due_s: float) -> float:
+        """Return when the next step ends, given when the next round is due. Quiet time passes in one step."""
+        step_s = _CUT_STEP_S if len(self.plans[-1].districts) > 1 else _STEP_S
+        if self._next_plan:
+            return max(now_s + _STEP_S, min(self._planned_s, now_s + step_s))
+        if self._new_ties is not None or any(self._orders):
+            return now_s + step_s
+        self._cursor.signs_until(now_s)
+        return max(now_s, min(due_s, self._cursor.next_sign_s(), self._cursor.end_s)) + step_s
 
     def _plan(self, now_s: float) -> None:
         """Let the planner look, and put a plan that it has finished into force."""
