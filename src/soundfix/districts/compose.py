@@ -15,7 +15,7 @@ from soundfix.districts.plan import Plan
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import reprojection
 from soundfix.districts.stitching.stitch import Alignment, Stitch, between_grid_m2
-from soundfix.districts.version import REGIONS_A_DISTRICT, Version
+from soundfix.districts.version import Version
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, Calibration, Frame
 from soundfix.model.noise import Noise
@@ -44,7 +44,7 @@ def compose(plan: Plan, stitch: Stitch, versions: Sequence[Version]) -> Calibrat
     delays_s = [each.radio_delays_s for each in excerpts if each.radio_delays_s]
     return replace(
         whole,
-        frames=stitch.frames,
+        frames=_with_surveyed_regions(stitch, versions),
         arrays=arrays,
         noise=noise,
         last_numbers=stitch.last_numbers,
@@ -56,13 +56,29 @@ def compose(plan: Plan, stitch: Stitch, versions: Sequence[Version]) -> Calibrat
     )
 
 
+def _with_surveyed_regions(stitch: Stitch, versions: Sequence[Version]) -> tuple[Frame, ...]:
+    """Return the stitch's frames. One from sounds is told of any maps from ties that it holds."""
+    frames = list(stitch.frames)
+    for version in versions:
+        for piece in version.pieces:
+            row, numbers = stitch.alignments[piece.key].frame, version.site_region_numbers().tolist()
+            if piece.frame.is_surveyed and not stitch.frames[row].is_surveyed:
+                frames[row] = replace(
+                    frames[row],
+                    surveyed_regions=(*frames[row].surveyed_regions, *numbers),
+                    air_lasts_s=piece.frame.air_lasts_s,
+                    by_receipts=piece.frame.by_receipts,
+                )
+    return tuple(frames)
+
+
 def _in_site_frames(version: Version, stitch: Stitch, noise: Noise) -> Calibration:
     """Return a version's calibration as the site has it. A region of no piece has NO_ROW for a frame."""
     found = version.calibration
     placements, clocks, regions = found.placements.copy(), found.clocks.copy(), found.regions.copy()
     changes, sounds = found.changes.copy(), found.kept_sounds.copy()
     changes["number"], regions["frame"] = version.site_change_numbers(), NO_ROW
-    regions["number"] += version.district * REGIONS_A_DISTRICT
+    regions["number"] = version.site_region_numbers()
     for piece in version.pieces:
         alignment, in_regions = stitch.alignments[piece.key], found.regions["frame"] == piece.index
         motion, rows = alignment.site_from_district, in_regions[placements["region"]]

@@ -19,7 +19,18 @@ from soundfix.districts.stitching.site_ties import reprojection
 from soundfix.districts.version import REGIONS_A_DISTRICT, Version
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints, Mask
-from soundfix.model.calibration import GAP, NO_ROW, REGION_LETTER, Calibration, Reason, State, last_numbers
+from soundfix.model.calibration import (
+    GAP,
+    NO_ROW,
+    REGION_LETTER,
+    SURVEY_LETTER,
+    Calibration,
+    Frame,
+    Reason,
+    State,
+    frames_of_regions,
+    last_numbers,
+)
 from soundfix.model.numbering import Numbering
 from soundfix.model.tables import joined
 
@@ -60,7 +71,9 @@ class Seeder:
         """Return what a district starts from, in place of its last version. It has no pieces yet."""
         site, read = self._site, assignment.read(self._num_arrays)
         # A calibrator carries on either a map from ties or maps from sounds, so the commoner kind is taken.
-        surveyed = np.array([frame.is_surveyed for frame in site.frames], bool)[self._frames]
+        surveyed = np.array([frame.is_surveyed for frame in frames_of_regions(site)], bool)[
+            site.placements["region"]
+        ]
         own = assignment.owns(site.placements["array"])
         seen = site.sightings[np.isin(site.sightings["array"], read)]
         site = replace(site, sightings=seen[np.bincount(seen["sound"])[seen["sound"]] >= _LEAST_SIGHTINGS])
@@ -69,11 +82,14 @@ class Seeder:
         if not len(found.placements):
             empty = Calibration(last_numbers=numbers)
             return Version(assignment.district, calibration=empty, seed_plan=assignment.plan)
-        frames, found.regions["frame"] = np.unique(found.regions["frame"], return_inverse=True)
+        frames = frames_of_regions(found)
+        _, firsts, found.regions["frame"] = np.unique(
+            found.regions["frame"], return_index=True, return_inverse=True
+        )
         homes, found.regions["number"] = np.divmod(found.regions["number"], REGIONS_A_DISTRICT)
         foreign = homes != assignment.district
         found.regions["number"][foreign] = numbers[REGION_LETTER] + 1 + np.arange(foreign.sum())
-        found = replace(found, frames=tuple(site.frames[each] for each in frames), last_numbers=numbers)
+        found = replace(found, frames=tuple(_unstitched(frames[row]) for row in firsts), last_numbers=numbers)
         if found.frames[0].is_surveyed:
             found = _about_own_origin(found)
         else:
@@ -90,6 +106,19 @@ class Seeder:
             return np.zeros(len(read), bool)
         nearest = self._tree.query(self._tree.data[is_read], range(2, _NEIGHBOURS + 2))[1]
         return np.isin(read, arrays[is_read][~is_read[nearest].any(axis=1)])
+
+
+def _unstitched(frame: Frame) -> Frame:
+    """Return a site's frame as a calibrator knows it, for which a map from ties must be named as one."""
+    if not frame.surveyed_regions:
+        return frame
+    return Frame(
+        f"{SURVEY_LETTER}0",
+        frame.origin_lat_lon,
+        mirrored=frame.mirrored,
+        air_lasts_s=frame.air_lasts_s,
+        by_receipts=frame.by_receipts,
+    )
 
 
 def _pasts(calibration: Calibration, num_arrays: int) -> Floats:

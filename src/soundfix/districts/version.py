@@ -39,6 +39,10 @@ class Version:
         """What names it among its district's versions. A later one is greater."""
         return self.plan, self.number
 
+    def site_region_numbers(self) -> Ints:
+        """Return the number that each region has in the site."""
+        return np.asarray(self.district * REGIONS_A_DISTRICT + self.calibration.regions["number"])
+
     def site_change_numbers(self) -> Ints:
         """Return the number that each change has in the site. An inherited change keeps its own."""
         numbers = self.calibration.changes["number"]

@@ -11,7 +11,7 @@ changed in place between epochs where possible, because epochs are stored as dif
 """
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from typing import Any
 
@@ -302,11 +302,20 @@ class Frame:
     """Of an untied map that was laid out from the reflection of mirrored ties. It is no real place."""
     num_joins: int = 0
     """Of a stitched frame: how often it has taken in another published frame, and kept its own axes."""
+    surveyed_regions: tuple[int, ...] = ()
+    """Of a stitched frame from sounds: the numbers of the regions whose districts have maps from ties.
+    `air_lasts_s` and `by_receipts` then speak of those regions alone."""
+
+    def in_region(self, number: int) -> "Frame":
+        """Return the frame as it holds in one of its regions."""
+        if not self.surveyed_regions or number in self.surveyed_regions:
+            return self
+        return replace(self, surveyed_regions=(), air_lasts_s=0.0, by_receipts=False)
 
     @property
     def is_surveyed(self) -> bool:
-        """Whether a survey gave its placements, and not sounds."""
-        return self.name.startswith(SURVEY_LETTER)
+        """Whether a survey gave its placements, or some of them, and not sounds."""
+        return self.name.startswith(SURVEY_LETTER) or bool(self.surveyed_regions)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -339,6 +348,12 @@ class Calibration:
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
     forgotten: tuple[str, ...] = ()
     """The ids of the withdrawals whose places have been forgotten."""
+
+
+def frames_of_regions(calibration: Calibration) -> list[Frame]:
+    """Return each region's frame, as it holds in that region."""
+    regions = calibration.regions[["frame", "number"]].tolist()
+    return [calibration.frames[row].in_region(number) for row, number in regions]
 
 
 def last_numbers(calibration: Calibration) -> dict[str, int]:

@@ -49,10 +49,11 @@ class Continuity:
     def frames_of(self, pieces: Sequence[Piece]) -> list[Frame]:
         """Return the earlier frames of their own kind that some pieces were in, the commonest first."""
         return [
-            each for each in self._all_frames_of(pieces) if each.is_surveyed == pieces[0].frame.is_surveyed
+            each for each in self.all_frames_of(pieces) if each.is_surveyed == pieces[0].frame.is_surveyed
         ]
 
-    def _all_frames_of(self, pieces: Sequence[Piece]) -> list[Frame]:
+    def all_frames_of(self, pieces: Sequence[Piece]) -> list[Frame]:
+        """Return those of either kind: from ties, or from sounds."""
         votes = Counter[int]()
         for piece in pieces:
             for frame, count in Counter(self._find(piece)[0].tolist()).items():
@@ -84,7 +85,7 @@ class Continuity:
             moved_m = np.quantile(np.abs(now_m - then_m)[:, :2].max(axis=1), _MOVED_QUANTILE)
             has_moved = old.origin_lat_lon is not None and moved_m > SAME_AXES_M
             if old.name not in taken and old.origin_lat_lon == stated.origin_lat_lon and not has_moved:
-                has_joined = len(self._all_frames_of(pieces)) > 1
+                has_joined = len(self.all_frames_of(pieces)) > 1
                 stated = replace(stated, name=old.name, num_joins=old.num_joins + has_joined)
                 self._frames.append(stated if has_joined or frames_differ(old, stated) else old)
                 return len(self._frames) - 1

@@ -64,6 +64,11 @@ class TiedNetwork:
             self.network = network.straightened(self._fixes(self.tie_fit.fit))
             self.tie_fit = self._fit_ties()
 
+    def refuse_fewer_ties_than(self, count: int, cause: str) -> None:
+        """Leave it untied, for this cause, if it is tied by fewer than so many."""
+        if self.tie_fit.fit and len(self._ties) - len(self.tie_fit.refused) < count:
+            self.tie_fit = TieFit(refused=tuple((index, cause) for index in range(len(self._ties))))
+
     def frame(self, site_from_network: Sim3) -> Frame:
         """Return how its frame is stated in these axes, as yet without a name."""
         frames, fit = [piece.frame for piece in self.network.pieces], self.tie_fit.fit

@@ -86,7 +86,9 @@ def fit_times(
     nothing = np.zeros(len(pieces))
     rough_s = _solve(times, centres_m, [_FREE_SHIFT_SIGMA_S], nothing)[:, 0]
     rough_s -= _median(rough_s, np.array([piece.num_own for piece in pieces]))
-    slope = _NO_SLOPE_SIGMA_S_PER_M if pieces[0].frame.is_surveyed else _SLOPE_SIGMA_S_PER_M
+    slope = np.where(
+        [each.frame.is_surveyed for each in pieces], _NO_SLOPE_SIGMA_S_PER_M, _SLOPE_SIGMA_S_PER_M
+    )
     gross_s = np.where(np.abs(rough_s) > _SHIFT_SIGMA_S, rough_s, 0.0)
     planes = _solve(times, centres_m, [_SHIFT_SIGMA_S, slope, slope], gross_s).tolist()
     faster = _solve(rates, centres_m, [_RATE_SIGMA], nothing)[:, 0].tolist()
@@ -109,19 +111,22 @@ def _trimmed(found: _Differences) -> _Differences:
     return _Differences(found.ends, found.xy_m[kept], found.values[kept], excess * found.sigmas[kept])
 
 
-def _solve(borders: list[_Differences], centres_m: Floats, sigmas: list[float], expected: Floats) -> Floats:
+def _solve(
+    borders: list[_Differences], centres_m: Floats, priors: list[float | Floats], expected: Floats
+) -> Floats:
     """Return (pieces, terms): what to add to each piece, so that the differences vanish.
 
-    The terms are a constant, and with three `sigmas` its slopes along x and y. Each has a Gaussian prior,
+    The terms are a constant, and with three `priors` its slopes along x and y. Each prior is a sigma,
     about `expected` for the constant and about zero for a slope.
     """
-    span = np.arange(len(centres_m) * len(sigmas)).reshape(-1, len(sigmas))
+    sigmas = np.column_stack([np.broadcast_to(each, len(centres_m)) for each in priors])
+    span = np.arange(sigmas.size).reshape(sigmas.shape)
     normal, gradient = np.eye(span.size), np.zeros(span.size)
-    gradient[span[:, 0]] = expected / sigmas[0]
+    gradient[span[:, 0]] = expected / sigmas[:, 0]
     for ends, xy_m, values, errors in borders:
-        first, second = (np.insert(xy_m - centres_m[end], 0, 1.0, axis=1)[:, : len(sigmas)] for end in ends)
+        first, second = (np.insert(xy_m - centres_m[end], 0, 1.0, axis=1)[:, : len(priors)] for end in ends)
         design, columns = (
-            np.hstack([first * sigmas, -second * sigmas]) / errors[:, None],
+            np.hstack([first * sigmas[ends[0]], -second * sigmas[ends[1]]]) / errors[:, None],
             span[list(ends)].ravel(),
         )
         normal[np.ix_(columns, columns)] += design.T @ design

@@ -135,7 +135,7 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     regions = recast(calibration.regions, _SCALED_REGION)
     placements = with_doubts(with_defaults(calibration.placements, noise))
     for region in regions:
-        frame = calibration.frames[region["frame"]]
+        frame = calibration.frames[region["frame"]].in_region(region["number"])
         region["stretch_sigma"], region["middle_m"] = frame.stretch_sigma, frame.middle_m
         region["air_lasts_s"], region["by_receipts"] = frame.air_lasts_s, frame.by_receipts
         region["is_surveyed"] = frame.is_surveyed

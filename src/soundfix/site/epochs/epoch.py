@@ -6,7 +6,16 @@ import numpy as np
 
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Mask
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, ClockIndex, Frame, Reason, State
+from soundfix.model.calibration import (
+    MAP_FAULTS,
+    NO_ROW,
+    Calibration,
+    ClockIndex,
+    Frame,
+    Reason,
+    State,
+    frames_of_regions,
+)
 from soundfix.model.orientation import is_reoriented
 
 
@@ -20,7 +29,7 @@ class Epoch:
         self.region_names = [f"r{number}" for number in calibration.regions["number"].tolist()]
         self.frame_names = {frame.name for frame in calibration.frames}
         """A frame keeps its name, and positions in it stay good, when only its errors are restated."""
-        self.region_frames = [calibration.frames[row] for row in calibration.regions["frame"].tolist()]
+        self.region_frames = frames_of_regions(calibration)
         self._shifts_m: list[float] = (_FRAME_SPACING_M * calibration.regions["frame"]).tolist()
 
     @cached_property

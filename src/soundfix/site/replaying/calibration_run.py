@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+import numpy as np
+
 from soundfix.calibrate.calibrator import CalibratorOptions, Round
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.districts.assignment import assign
@@ -17,9 +19,12 @@ from soundfix.districts.epochs import EpochMaker, SiteEpoch
 from soundfix.districts.handover import Order, hand_over, with_homes_kept
 from soundfix.districts.plan import WHOLE_SITE, Plan, Planner
 from soundfix.districts.version import Version
-from soundfix.model.calibration import Calibration
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.known_sound import KnownSound
+from soundfix.model.numbering import unknown_arrays
 from soundfix.model.report import Roster
+from soundfix.model.tables import joined, widened
 from soundfix.model.tie import Tie
 from soundfix.site.recording import Recording
 from soundfix.site.replaying.cursor import Cursor
@@ -87,6 +92,8 @@ class CalibrationRun:
         self.epochs = EpochMaker(options, SiteEpoch(), ())
         self.epochs.follow(0, WHOLE_SITE.districts, self._cursor.start_s)
         self._site = Calibration()
+        self._boots: Table = np.zeros(0, np.int64)
+        """By array: that of its last report."""
         self._finished: list[Finished] = []
         self._stitched: Adopted | None = None
         """These two hold what has been worked out, and has yet to take effect."""
@@ -125,7 +132,9 @@ class CalibrationRun:
         """Let the planner look, and put a plan that it has finished into force."""
         if self._planner is None or now_s > self._cursor.end_s:
             return
-        self._planner.observe(self._cursor.receive_until(now_s))
+        self._planner.observe(reports := self._cursor.receive_until(now_s))
+        self._boots = widened(self._boots, len(self._cursor.roster.arrays))
+        self._boots[reports["array"]] = reports["boot"]
         if self._next_plan is None and now_s >= self._planned_s:
             self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._site)
             self._planned_s = now_s + delay_s
@@ -187,4 +196,10 @@ class CalibrationRun:
     def _make_epoch(self, now_s: float) -> Calibration:
         epoch = self.epochs.advance(now_s)
         self._site = compose(self.plans[epoch.plan], epoch.stitch, list(self.epochs.versions.values()))
+        if epoch.plan:
+            # An array that has no home yet is still listed, as one that is calibrating.
+            rows, count = self._site.arrays, len(self._boots)
+            rows = joined(rows, unknown_arrays(max(count - len(rows), 0)))
+            np.copyto(rows["boot"][:count], self._boots, where=rows["boot"][:count] == NO_ROW)
+            self._site = replace(self._site, arrays=rows)
         return self._site
