@@ -107,6 +107,14 @@ def test_a_districts_own_axes_and_time_make_no_difference(site):
     assert np.ptp(now_s - then_s) < 1e-3 and abs(np.mean(now_s - then_s)) < 0.1
 
 
+def test_the_sites_time_does_not_jump_when_a_district_sets_its_own(site):
+    clocks = site.versions[2].calibration.clocks.copy()
+    clocks["offset_s"] -= 0.16
+    after = site.composed(site.maker(), site.altered(2, clocks=clocks))
+    then_s, now_s = (readings(each, timed(after), site.now_s)[1] for each in (site.whole, after))
+    assert np.abs(now_s - then_s).max() < 2e-3
+
+
 def test_a_district_that_does_not_fit_is_a_frame_of_its_own_until_it_does(site):
     placements, maker = site.versions[3].calibration.placements.copy(), site.maker()
     placements["position_m"][:, 0] += 150 * np.sin(placements["position_m"][:, 1] / 300)

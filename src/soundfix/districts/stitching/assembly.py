@@ -81,11 +81,14 @@ def _earlier_origin(pieces: Sequence[Piece], continuity: Continuity) -> tuple[fl
 
 
 def _levelled_with(survey: Assembly, found: Assembly) -> Assembly | None:
-    """Return a map from sounds at the height of a map from ties, if they meet and agree."""
+    """Return a map from sounds at the height of a map from ties, or None unless they agree."""
     axes = {(each.stated.origin_lat_lon, each.stated.mirrored) for each in (survey, found)}
     (arrays, surveyed_m), (found_arrays, found_m) = survey.compared(), found.compared()
-    if len(axes) > 1 or (rows := shared_rows([arrays, found_arrays]).get((0, 1))) is None:
+    if len(axes) > 1:
         return None
+    if (rows := shared_rows([arrays, found_arrays]).get((0, 1))) is None:
+        # A seed has only its own kind of map, so for a while after one nothing but the ties joins the two.
+        return found if sum(each.verdicts.count("") for each in found.alignments) >= CHECKED_TIES else None
     apart_m = surveyed_m[rows[:, 0]] - found_m[rows[:, 1]]
     if np.median(np.linalg.norm(apart_m[:, :2], axis=1)) > _AGREEING_M:
         return None

@@ -1,7 +1,7 @@
 """Makes a stitch from the districts' pieces. It has no state, so any node can take the work over."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -11,7 +11,10 @@ from soundfix.districts.stitching.assembly import assemble
 from soundfix.districts.stitching.continuity import Continuity
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.stitch import Alignment, Stitch
-from soundfix.districts.stitching.times import fit_times
+from soundfix.districts.stitching.times import fit_times, steadying_s
+from soundfix.model.arrays import Table
+from soundfix.model.calibration import CLOCK
+from soundfix.model.tables import joined
 
 _REFIT_S = 60.0  # Fitting the largest site takes seconds, so slight changes of its maps wait this long.
 
@@ -31,7 +34,7 @@ def stitch(
         maps = earlier
     else:
         maps = replace(earlier, outdated_s=min(earlier.outdated_s, now_s))
-    return _stitch_times(pieces, maps, now_s)
+    return _stitch_times(pieces, maps, _site_clocks(earlier_pieces, earlier.alignments), now_s)
 
 
 def _stitch_maps(pieces: Sequence[Piece], continuity: Continuity, options: CalibratorOptions) -> Stitch:
@@ -43,7 +46,8 @@ def _stitch_maps(pieces: Sequence[Piece], continuity: Continuity, options: Calib
     return continuity.conclude(pieces, alignments)
 
 
-def _stitch_times(pieces: Sequence[Piece], maps: Stitch, now_s: float) -> Stitch:
+def _stitch_times(pieces: Sequence[Piece], maps: Stitch, published: Table, now_s: float) -> Stitch:
+    """`published` has the clocks on the borders, on the site's time as it was in the last epoch."""
     alignments, frames = dict(maps.alignments), defaultdict[int, list[Piece]](list)
     for piece in pieces:
         frames[alignments[piece.key].frame].append(piece)
@@ -53,4 +57,19 @@ def _stitch_times(pieces: Sequence[Piece], maps: Stitch, now_s: float) -> Stitch
         centres_m = np.array([motion.apply(piece.middle_m) for piece, motion in laid])
         for piece, shift in zip(members, fit_times(members, compared_m, centres_m, now_s), strict=True):
             alignments[piece.key] = replace(alignments[piece.key], time=shift)
+        back_s = steadying_s(_site_clocks(members, alignments), published, now_s)
+        for piece in members:
+            shift = alignments[piece.key].time
+            alignments[piece.key] = replace(
+                alignments[piece.key], time=replace(shift, shift_s=shift.shift_s + back_s)
+            )
     return replace(maps, alignments=alignments)
+
+
+def _site_clocks(pieces: Sequence[Piece], alignments: Mapping[tuple[int, int], Alignment]) -> Table:
+    """Return some pieces' clocks on the site's time."""
+    tables = [np.zeros(0, CLOCK)]
+    for piece in pieces:
+        alignment, own_m = alignments[piece.key], piece.compared["position_m"][piece.clocks["placement"]]
+        tables.append(alignment.time.clocks(piece.clocks, alignment.site_from_piece(piece).apply(own_m)))
+    return joined(*tables)

@@ -14,11 +14,13 @@ import numpy as np
 from soundfix.calibrate.state.working_map import array_time_s, site_time_s
 from soundfix.districts.stitching.borders import LEAST_SHARED, shared_rows
 from soundfix.districts.stitching.pieces import Piece
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import clock_sigma_s
 
 _SHIFT_SIGMA_S = 0.3  # Receipts hold a district's time about so near to the service's.
 _FREE_SHIFT_SIGMA_S = 100.0  # This only keeps the equations regular, while gross shifts are found.
+_SLEW_S = 1e-3  # Each epoch moves the site's time so far toward the districts' mean, which no track notices.
+_MOST_HELD_S = 0.1  # Further from that mean, it jumps there, as one calibrator's time jumps to its receipts.
 _RATE_SIGMA = 1e-5  # The mean of a few crystals drifts by no more.
 _SLOPE_SIGMA_S_PER_M = 2.5e-6  # This is a wind of 0.3 m/s.
 _NO_SLOPE_SIGMA_S_PER_M = 1e-12  # A map from ties sets each clock by receipts, which leaves no slope open.
@@ -71,9 +73,7 @@ def fit_times(
     times, rates, centres_m = [], [], centres_m[:, :2]
     for (first, second), rows in shared_rows([piece.clocks["array"] for piece in pieces]).items():
         one, other = pieces[first].clocks[rows[:, 0]], pieces[second].clocks[rows[:, 1]]
-        same = np.isclose(one["from_array_time_s"], other["from_array_time_s"], 0, _SAME_START_S)
-        same &= one["boot"] == other["boot"]
-        if same.sum() < LEAST_SHARED:
+        if (same := _are_same_runs(one, other)).sum() < LEAST_SHARED:
             continue
         one, other = one[same], other[same]
         shown_s, xy_m = array_time_s(one, now_s), compared_m[first][one["placement"], :2]
@@ -96,6 +96,24 @@ def fit_times(
         TimeShift(shift_s, rate, now_s, (east, north), (x_m, y_m))
         for (shift_s, east, north), rate, (x_m, y_m) in zip(planes, faster, centres_m.tolist(), strict=True)
     ]
+
+
+def steadying_s(clocks: Table, published: Table, now_s: float) -> float:
+    """Return what to add to a frame's new time, so that it does not jump from its time in the last epoch.
+
+    A sound that is being heard during a jump is published twice. Both tables are `CLOCK` rows on site time.
+    """
+    _, rows, before = np.intersect1d(clocks["array"], published["array"], return_indices=True)
+    if (same := _are_same_runs(clocks[rows], published[before])).sum() < LEAST_SHARED:
+        return 0.0
+    shown_s = array_time_s(published[before[same]], now_s)
+    jump_s = float(np.median(site_time_s(clocks[rows[same]], shown_s) - now_s))
+    return float(np.clip(jump_s, -_SLEW_S, _SLEW_S)) - jump_s if abs(jump_s) < _MOST_HELD_S else 0.0
+
+
+def _are_same_runs(one: Table, other: Table) -> Mask:
+    same = np.isclose(one["from_array_time_s"], other["from_array_time_s"], 0, _SAME_START_S)
+    return np.asarray(same & (one["boot"] == other["boot"]))
 
 
 def _median(values: Floats, weights: Floats) -> float:
