@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import itertools
 
 import pytest
 
@@ -60,10 +61,11 @@ def test_a_member_is_removed_only_once_the_others_have_no_old_stream_to_it(check
 def test_an_etcd_that_is_older_than_the_sites_is_named_and_changes_no_member(check, monkeypatch, others):
     async def test(cluster):
         peers, url = cluster.backings["n1"]._peers, raft_url(cluster.settings.node("n1"))
+        tickets = itertools.count()  # A node's entries all differ, and the check of a database needs that.
         while not (await cluster.backings["n3"]._voter._member.read()).version.startswith(
             ("3.4", "3.5", "3.6")
         ):
-            await write(cluster, "n1", b"until the members have agreed on a version", 1)
+            await write(cluster, "n1", b"until there is a version %d" % next(tickets), 1)
         members = await peers.etcd.members([url])
         await cluster.kill(*(["n3"] if others == "running" else cluster.names))
         await cluster.start(*([] if others == "running" else ["n1", "n2"]))
