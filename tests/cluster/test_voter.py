@@ -269,6 +269,7 @@ def test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away(che
 
 def test_going_on_without_the_only_newer_disk_is_refused_beside_an_old_copy(check):
     async def test(cluster):
+        await cluster.voting(*cluster.names)
         acknowledged, leader, others = await lose_a_disk_and_the_leader(cluster, "old")
         await cluster.start(*others)
         with pytest.raises(InputError, match=f"data of {others[1]} was put back from a copy"):

@@ -6,6 +6,7 @@ import click
 
 from soundfix.cluster.backup.backups import back_up
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
+from soundfix.store.archive_files import count_reports
 
 
 @click.command()
@@ -32,7 +33,7 @@ def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool, since
     for the rangers' tools and the brokers.
     """
     state, lost = back_up(site_dir, name, file, incomplete, since)
-    click.echo(f"Wrote {file}: {state.next_report_id} reports, {state.num_lines} lines, epoch {state.epoch}.")
+    click.echo(f"Wrote {file}: {count_reports(file)} reports, {state.num_lines} lines, epoch {state.epoch}.")
     if since and not lost:
         click.echo(
             f"It adds to {since.name}. Keep that under its name, with any backup that it adds to in turn."

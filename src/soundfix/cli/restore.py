@@ -113,7 +113,7 @@ def restore(
             "--restored-since with any cursor that a client got after that. "
             "Then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
-    click.echo(f"Restored {restored.state.next_report_id} reports and {restored.state.num_lines} lines.\n")
+    click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored, trial)
     _tell_of_tokens(site_dir, restored)
     click.echo("\nStart every node.")

@@ -7,6 +7,8 @@ from soundfix.cli.remote import with_client
 from soundfix.client import Client
 from soundfix.formats.times import format_time
 
+_TEN_YEARS_DAYS = 3650  # A week's growth says nothing of a longer time.
+
 
 @click.command()
 @click.option("--days", type=click.IntRange(1), help="Delete reports once they are older than this.")
@@ -34,7 +36,8 @@ async def retention(client: Client, days: int | None, forever: bool) -> None:
     size, growth, free = (_size(state[name]) for name in ("archive_bytes", "bytes_a_day", "free_bytes"))
     click.echo(f"The archive takes {size}, and {growth} come each day.")
     until_full = state["days_until_full"]
-    outlook = "" if until_full is None else f", and will be full in {until_full:,.0f} days"
+    is_far = until_full is None or until_full > _TEN_YEARS_DAYS
+    outlook = ", which is enough for ten years" if is_far else f", and will be full in {until_full:,.0f} days"
     click.echo(f"The disk of {state['node']} has {free} free{outlook}.")
 
 

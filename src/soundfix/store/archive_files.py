@@ -56,6 +56,12 @@ def read_state(path: Path) -> State:
         return archive.state()
 
 
+def count_reports(path: Path) -> int:
+    """Return how many reports an archive has, without those that retention has deleted."""
+    with contextlib.closing(Archive(path)) as archive:
+        return archive.state().next_report_id - archive.horizon().report_id
+
+
 def read_catalogue(path: Path) -> dict[str, int]:
     """Return an archive's `catalogue_of`."""
     with contextlib.closing(Archive(path)) as archive:

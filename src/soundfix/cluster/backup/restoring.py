@@ -61,6 +61,7 @@ from soundfix.store.archive_files import (
     restored_to,
 )
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.retention import horizon_of
 from soundfix.store.senders import SENDER_PREFIX, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
 from soundfix.store.state import Setting, State
@@ -77,6 +78,7 @@ class Restored:
     """What a restore has made of a site."""
 
     state: State
+    num_reports: int
     tokens: list[Token]
     """Those that are in force."""
     withheld: list[Token]
@@ -218,7 +220,16 @@ def restore(
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
     return Restored(
-        state, tokens, withheld, kept.unknown, kept.known_until_s, secrets, are_saved, carried, put
+        state,
+        state.next_report_id - horizon_of(kept.settings).report_id,
+        tokens,
+        withheld,
+        kept.unknown,
+        kept.known_until_s,
+        secrets,
+        are_saved,
+        carried,
+        put,
     )
 
 
