@@ -21,7 +21,7 @@ from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import EVERY_BOOT, Calibration
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief
 from soundfix.model.report import Roster
 from soundfix.model.tables import widened
 from soundfix.site.dating.link_lags import (
@@ -325,7 +325,7 @@ def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> N
     span["lead_s"], span["last_s"] = foreseen_s + gain * (lead_s - foreseen_s), max(time_s, span["last_s"])
 
 
-@compiled
+@brief
 def _follow(
     reports: Table, rows: Table, proven_lag: tuple[float, float], usual_lag_s: float, tolerance_s: float
 ) -> None:

@@ -137,7 +137,7 @@ def _date(
     return results
 
 
-@compiled
+@brief
 def _bounds(
     time_s: float,
     error_s: float,
@@ -154,7 +154,7 @@ def _bounds(
     return np.floor(earliest_s * 100) / 100, np.ceil((time_s + after_s + error_s) * 100) / 100, is_open
 
 
-@compiled
+@brief
 def _ways_s(
     source_m: tuple[float, float, float], speed_mps: float, rows: Ints, clocks: Table, placements: Table
 ) -> Floats:
@@ -169,7 +169,7 @@ def _ways_s(
     return ways_s
 
 
-@compiled
+@brief
 def _errors_s(
     reports: Table, onsets_s: Floats, time_s: float, rows: Table, usual_s: float, tolerance_s: float
 ) -> tuple[float, float, bool]:
