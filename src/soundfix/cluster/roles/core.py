@@ -51,6 +51,7 @@ _LOOK_EVERY_S = 0.05
 # Nobody waits for a standby, and waking it costs more than a few reports do.
 # A cold core gets its reports only with each status.
 _STANDBY_GAP_S = 0.125
+_CREW_GAP_S = 0.05  # the same for a part's standby, whose progress is what shows that the speaker has stopped
 # A node whose core is cold claims the leader's seat this much later, by when a standby's claim has landed.
 _COLD_WAIT_S = 0.25
 # The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
@@ -229,11 +230,12 @@ class CoreRole:
             self._send_status()
 
     def _offer_reports(self) -> None:
+        gap_s = _CREW_GAP_S if self._pulse.num_parts > 1 else _STANDBY_GAP_S
         waits_for_status = self._pulse.is_cold or self._replica.rest.is_resting
         if (
             self._term is not None
             or self._pulse.speaking
-            or (time.monotonic() - self._sent_s >= _STANDBY_GAP_S and not waits_for_status)
+            or (time.monotonic() - self._sent_s >= gap_s and not waits_for_status)
         ):
             self._send_reports()
 
