@@ -27,7 +27,7 @@ Before, 42% of it went on the free reports, 23% on the full look, 13% on `find_c
 On three live nodes it still took 32 µs. When the site split into parts, each new locator said that it had passed over the sounds before its start, and
 the leader owed six seconds of the whole site for that. But a new part is home to nothing until it has read for a period. Without that debt it took 14 µs,
 of which about 4 is the start of the backfill's process. The first row was also held back at first wherever another node speaks, for fear of that node's clock.
-A part that lags is owed anyway, so half a second of slack is enough.
+A part that lags is owed anyway, so half a second of slack is enough. That left 12.6 µs, with the start.
 
 ## Not built
 

@@ -38,7 +38,7 @@ stalled 0.41-0.48 s. A killed node was ready again 3.1-4.4 s after it was restar
 
 The guess was that only a hot standby could meet the second. At Fernmoor's size a warm one does too, because
 reading ten seconds of reports again takes about 0.1 s. It fails at 5,000 arrays, and hot costs a tenth of a core,
-so hot stays, at every size.
+so hot stays, at every size. Since then only a majority of the nodes stay hot: see [standbys.md](standbys.md).
 
 ## A large site
 

@@ -16,7 +16,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.jit import brief, compiled
+from soundfix.model.jit import brief
 from soundfix.model.location import Ellipse
 from soundfix.site.dating.link_lags import heed_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
