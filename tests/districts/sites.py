@@ -11,7 +11,6 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.districts.plan import Plan, Planned
-from soundfix.model import earth
 from soundfix.model.tie import Tie
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
@@ -69,7 +68,7 @@ def phone_fixes(world, count, seed=0, accuracy_m=7.0):
     rng, xy_m = np.random.default_rng(seed), true_places_m(world)
     arrays = rng.choice(len(xy_m), count, replace=False)
     x_m, y_m = (xy_m[arrays] + rng.normal(0, accuracy_m / 1.51, (count, 2))).T
-    lons, lats = earth.projection((world.header.origin.lat, world.header.origin.lon))(x_m, y_m, inverse=True)
+    lons, lats = world.header.origin.projection()(x_m, y_m, inverse=True)
     fixes = zip(arrays.tolist(), lats.tolist(), lons.tolist(), strict=True)
     return [Tie(world.roster.arrays.names[array], lat, lon, accuracy_m) for array, lat, lon in fixes]
 

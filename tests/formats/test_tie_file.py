@@ -177,3 +177,13 @@ def test_any_bytes_give_sane_ties_or_a_refusal(noise, place):
     with contextlib.suppress(InputError):
         for tie in parse_ties(data[:place] + noise + data[place:]):
             assert tie.array and abs(tie.lat) <= 90 and abs(tie.lon) <= 180 and tie.accuracy_m > 0
+
+
+def test_ties_are_judged_swapped_by_the_whole_length_of_a_large_site():
+    def along(lon, lats):
+        return HEADER + "".join(f"a{row},{lat / 10},{lon},8\n" for row, lat in enumerate(lats))
+
+    # Near the diagonal, the swapped reading of a far tie falls within the site, and shows nothing.
+    assert len(parse_ties(along(9.6, range(75, 108)).encode())) == 33
+    with pytest.raises(InputError, match="look swapped"):
+        parse_ties((along(31.5, range(-255, -222)) + "far,31.5,-25.4,8\n").encode())

@@ -1,10 +1,10 @@
 """A file of ties. A tie that is merely far from the others is taken: the calibration sets it aside."""
 
-import statistics
+import itertools
 
 from soundfix.formats.fix_files import Columns, Fix, optional_number, read_fixes
 from soundfix.model.errors import InputError
-from soundfix.model.tie import SWAPPED, Tie, in_one_site
+from soundfix.model.tie import SWAPPED, Tie, by_reading
 
 _COLUMNS = Columns("tie", ("array", "lat", "lon"), ("accuracy_m", "time", "alt_m", "heading_deg", "moved"))
 _MAX_NAME_CHARS = 64
@@ -33,14 +33,7 @@ def _refuse_swapped(ties: dict[str, Tie]) -> None:
     """Refuse rows that lie among the others only when their latitude and longitude change places."""
     if not ties:
         return
-    median_lat = statistics.median_low(tie.lat for tie in ties.values())
-    usual = next(tie for tie in ties.values() if tie.lat == median_lat)
-    near, swapped = list[str](), list[str]()
-    for place, tie in ties.items():
-        if in_one_site(usual, tie.lat, tie.lon):
-            near.append(place)
-        elif in_one_site(usual, tie.lon, tie.lat):
-            swapped.append(place)
+    near, swapped = (list(itertools.compress(ties, rows)) for rows in by_reading(list(ties.values())))
     if not swapped:
         return
     fewer, more = sorted((near, swapped), key=len)

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 
 SWAPPED = "latitude and longitude look swapped"
@@ -39,6 +39,21 @@ class Tie(msgspec.Struct, frozen=True, gc=False):
 def in_one_site(tie: Tie, lat: float, lon: float) -> bool:
     """Return whether a tie and a place are near enough to be in one site."""
     return math.hypot(tie.lat - lat, tie.lon - lon) < _SITE_SPAN_DEG
+
+
+def by_reading(ties: Sequence[Tie]) -> tuple[Mask, Mask]:
+    """Return which of some ties lie in the site as they stand, and which only if they are read swapped.
+
+    The site is round the tie of median latitude. A large one reaches as far as its ties go on with no gap.
+    """
+    lat, lon = np.array([tie.lat for tie in ties]), np.array([tie.lon for tie in ties])
+    usual = np.argsort(lat, kind="stable")[(len(ties) - 1) // 2]
+    away_deg = np.hypot(lat - lat[usual], lon - lon[usual])
+    rising_deg = np.sort(away_deg)
+    reach_deg = rising_deg[np.argmax(np.diff(rising_deg, append=np.inf) > _SITE_SPAN_DEG)]
+    within_deg = max(reach_deg, _SITE_SPAN_DEG)
+    plain = away_deg <= within_deg
+    return plain, ~plain & (np.hypot(lon - lat[usual], lat - lon[usual]) <= within_deg)
 
 
 def merged(stored: Sequence[Tie], new: Sequence[Tie]) -> list[Tie]:

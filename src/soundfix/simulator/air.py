@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from soundfix.model.arrays import Floats
+from soundfix.simulator.globe import paths_m
 from soundfix.simulator.land import Waves, unit_circle
 from soundfix.simulator.scenario import DAY_S, YEAR_S, Scenario
 
@@ -46,6 +47,7 @@ class Air:
     front_cooling_c: float
     front_wind_mps: Floats  # (2,) added behind the front
     seasons: Seasons | None = None
+    origin_deg: tuple[float, float] | None = None  # if given, it lies over the real Earth, and not a plane
 
     def temperature_c(self, position_m: Floats, time_s: Floats) -> Floats:
         daily_c = _DAILY_SWING_C * np.sin(2 * np.pi * time_s / DAY_S + self.day_phase_rad)
@@ -70,7 +72,7 @@ class Air:
         The front is a sphere that drifts with the air at the path's middle: |path - wind t| = speed t.
         """
         middle_m = (source_m + listener_m) / 2
-        path_m = listener_m - source_m
+        path_m = paths_m(self.origin_deg, source_m, listener_m) if self.origin_deg else listener_m - source_m
         speed_mps = self.speed_mps(middle_m, time_s)
         wind_mps = np.pad(self.wind_mps(middle_m, time_s), ((0, 0), (0, 1)))
         along = np.vecdot(path_m, wind_mps)

@@ -12,6 +12,7 @@ from soundfix.simulator.crowds import with_crowds_laws
 from soundfix.simulator.faults import FAULTS, with_lean
 from soundfix.simulator.fleet import Fleet, draw_fleet
 from soundfix.simulator.forest import as_quiet_fleet, draw_quiet, draw_test_sounds, with_strays
+from soundfix.simulator.globe import ROUND_BEYOND_M
 from soundfix.simulator.land import Land, as_islands, draw_land, with_massif, with_slope
 from soundfix.simulator.laws import Laws, draw_laws, noisier, very_noisy
 from soundfix.simulator.phones import Phones, draw_ties
@@ -105,11 +106,14 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
     saws = draw_saws(scenario, land, laws, stream("saws")) if effects & {"saws", "offpeak"} else []
     sky = draw_sky(scenario, land, stream("sky")) if "sky" in effects else []
     latitude, longitude = stream("origin").uniform([-60, -180], [60, 180]).round(4).tolist()
+    origin_deg = plan.origin if plan else (latitude, longitude)
+    if np.hypot(*land.cells_m.T).max() > ROUND_BEYOND_M:
+        air = replace(air, origin_deg=origin_deg)
     return Stage(
         scenario=scenario,
         seed=seed,
         start_unix_s=start_unix_s,
-        origin_deg=plan.origin if plan else (latitude, longitude),
+        origin_deg=origin_deg,
         laws=laws,
         land=land,
         air=air,

@@ -44,6 +44,7 @@ _CHECKING_TIES = 6  # among so many, the misfit of a wrong one widens the fit by
 # With `MARGIN`, a 95% region at this sigma reaches 80 m, so it holds a blunder of 60 m and the noise too.
 _UNCHECKED_SIGMA_M = 22.0
 _LINEAR_TILT_RAD, _TILT_STEPS = 0.02, 3  # a lesser tilt shortens a kilometre by under 0.2 m
+_SHORTENED_M = 1.0  # A site so wide that a lesser tilt shortens its radius by this much takes the steps too.
 # Every fix of a site shares one draw of the ties' errors, so their variance is widened until few sites fail.
 MARGIN = 2.25
 # Fewer ties than this cannot show every blunder, so the ellipses must hold whichever one tie is wrong.
@@ -245,7 +246,8 @@ class _Fits:
     def _fit_from(self, used: Mask, tilt: complex, heading_rad: float) -> Georeference:
         """A tilt also shortens what it lifts, so a great one is found in several steps."""
         fit = self._step(used, tilt, heading_rad)
-        for _ in range(_TILT_STEPS if abs(fit.tilt) > _LINEAR_TILT_RAD else 0):
+        shortened_m = abs(fit.tilt) ** 2 / 2 * np.sqrt(self.positions_m.var(axis=0).sum())
+        for _ in range(_TILT_STEPS if abs(fit.tilt) > _LINEAR_TILT_RAD or shortened_m > _SHORTENED_M else 0):
             fit = self._step(used, fit.tilt, fit.heading_rad)
         return fit
 

@@ -4,8 +4,8 @@ A tie's time decides, where sounds show where the array then stood. Where they d
 other ties do. They also overrule a time that they plainly refute. A tie that neither settles is held back.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.georeference.georeference import sigmas_m
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model import earth
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Ints
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tie import Tie
 
@@ -31,8 +31,8 @@ SHIFT_S = 30.0  # a placement's times move with its frame's clocks, when that is
 class Pairs(NamedTuple):
     """Ties are given by their indices."""
 
-    rows: list[tuple[int, int]]
-    """Each tie with a row of the map's placements. It has one in each frame that maps the same place."""
+    rows: Ints
+    """(n, 2): a tie and a row of the map's placements. It has one in each frame that maps the same place."""
     held: list[tuple[int, str]]
     """Each tie that is held back, and why."""
 
@@ -41,13 +41,33 @@ def pair_ties(
     ties: Sequence[Tie], arrays: Sequence[int], working_map: WorkingMap, scale_sigmas: Floats
 ) -> Pairs:
     """`arrays` has each tie's array, or NO_ROW, and `scale_sigmas` each frame's relative error of scale."""
-    pairing, pairs = _Pairing(ties, arrays, working_map, scale_sigmas), Pairs([], [])
-    for index in pairing.placed:
+    pairing, held = _Pairing(ties, arrays, working_map, scale_sigmas), []
+    plain = pairing.plain_rows()
+    pairs = [np.column_stack([pairing.placed, plain])[plain != NO_ROW]]
+    for index in pairing.placed[plain == NO_ROW].tolist():
         if isinstance(row := pairing.choose(index), str):
-            pairs.held.append((index, row))
+            held.append((index, row))
         else:
-            pairs.rows.extend((index, each) for each in (row, *pairing.same_places(index, row)))
-    return pairs
+            pairs.append(np.array([(index, each) for each in (row, *pairing.same_places(index, row))]))
+    rows = np.concatenate(pairs)
+    return Pairs(rows[np.argsort(rows[:, 0], kind="stable")], held)
+
+
+class _ByArray:
+    """Some indices, each of which belongs to an array. Those of one array stay in their order."""
+
+    def __init__(self, indices: Ints, arrays: Ints) -> None:
+        order = np.argsort(arrays, kind="stable")
+        self._indices, self._arrays = indices[order], arrays[order].astype(np.int64)
+
+    def __getitem__(self, array: int) -> list[int]:
+        first, stop = self._arrays.searchsorted([array, array + 1])
+        return list(self._indices[first:stop].tolist())
+
+    def only(self, arrays: Ints) -> Ints:
+        """Return the index of each array that has just one, and NO_ROW for any other."""
+        first, stop = self._arrays.searchsorted([arrays, arrays + 1])
+        return np.where(stop - first == 1, np.append(self._indices, NO_ROW)[first], NO_ROW)
 
 
 class _Pairing:
@@ -59,17 +79,36 @@ class _Pairing:
         self._ties, self._arrays, self._working_map = ties, arrays, working_map
         self._placements, self._frames = working_map.placements, working_map.frame_of_placements()
         self._scale_sigmas, self._sigmas_m = scale_sigmas, sigmas_m(ties)
-        self._rows: defaultdict[int, list[int]] = defaultdict(list)
-        """By array, oldest first."""
-        for row in np.flatnonzero(working_map.placements["shown"]).tolist():
-            self._rows[int(working_map.placements["array"][row])].append(row)
-        self.placed = [index for index, array in enumerate(arrays) if array in self._rows]
-        self._own: defaultdict[int, list[int]] = defaultdict(list)
-        """By array, its ties."""
-        for index in self.placed:
-            self._own[arrays[index]].append(index)
-        self._points_m = earth.points_m([tie.lat for tie in ties], [tie.lon for tie in ties])
-        self._nearby = KDTree(self._points_m[self.placed])
+        shown, every = np.flatnonzero(self._placements["shown"]), np.array(arrays, np.int64)
+        self._rows = _ByArray(shown, self._placements["array"][shown])
+        """Oldest first."""
+        self.placed: Ints = np.flatnonzero(np.isin(every, self._placements["array"][shown]))
+        self._placed_arrays = every[self.placed]
+        self._own = _ByArray(self.placed, self._placed_arrays)
+        """Each array's ties."""
+
+    @cached_property
+    def _points_m(self) -> Floats:
+        return earth.points_m([tie.lat for tie in self._ties], [tie.lon for tie in self._ties])
+
+    @cached_property
+    def _nearby(self) -> KDTree:
+        return KDTree(self._points_m[self.placed])
+
+    def plain_rows(self) -> Ints:
+        """Return the row of each placed tie that needs no other tie to decide it, and NO_ROW for the rest.
+
+        That is nearly every tie: its array has only ever stood in one place, and nothing suggests a move.
+        """
+        rows, gaps = self._rows.only(self._placed_arrays), self._working_map.gaps
+        time_s = np.array([tie.time for tie in self._ties], np.float64)[self.placed]
+        timed = np.flatnonzero(np.isfinite(time_s) & (rows != NO_ROW))
+        row, array, time_s = rows[timed], self._placed_arrays[timed], time_s[timed]
+        stood = self._placements["from_s"][row] - SHIFT_S <= time_s
+        stood &= (time_s < self._placements["until_s"][row]) & ~np.isin(array, gaps.table["array"])
+        is_steady = (self._working_map.arrays["clock"][array] != NO_ROW) & (self._own.only(array) != NO_ROW)
+        rows[timed[~(stood & ((time_s <= gaps.heard_s[array]) | is_steady))]] = NO_ROW
+        return rows
 
     def choose(self, index: int) -> int | str:
         """Return a tie's row, or why it has none."""

@@ -10,7 +10,7 @@ import numpy as np
 
 from soundfix.calibrate.georeference.georeference import georeference
 from soundfix.model.arrays import Floats, Mask
-from soundfix.model.tie import Tie, in_one_site
+from soundfix.model.tie import Tie, by_reading
 
 _SAMPLE_TIES = 12  # So many show the shape as well as more would.
 _MAP_SIGMA_M = 10.0  # Swapping mirrors the ties, which a rough fit shows.
@@ -21,9 +21,7 @@ def find_swapped(ties: Sequence[Tie], positions_m: Floats, scale_sigma: float, l
     none = np.zeros(len(ties), bool)
     if not ties:
         return none
-    usual = sorted(ties, key=lambda tie: tie.lat)[len(ties) // 2]
-    like = np.array([in_one_site(usual, tie.lat, tie.lon) for tie in ties])
-    unlike = ~like & [in_one_site(usual, tie.lon, tie.lat) for tie in ties]
+    like, unlike = by_reading(ties)
     if not unlike.any():
         return none
     rows = np.flatnonzero(like | unlike)

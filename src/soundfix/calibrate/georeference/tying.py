@@ -105,7 +105,7 @@ class Tying:
             distortion, (eras, followed, stayed_m2) = distortions[frame], found[frame]
             if is_mirrored and eras[-1].stated.origin_lat_lon:
                 verdicts |= {index: MIRRORED for axes in eras for index in axes.verdicts}
-                eras, followed, stayed_m2 = self._eras(frame, own, distortion, [], now_s)
+                eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs[:0], now_s)
             stated = replace(eras[-1].stated, z_unsure=distortion.z_unsure)
             frames.append(self._name(frame, own, eras[-1].motion, stated))
             moved = np.array([_moved(own, axes) for axes in eras])[followed, np.arange(len(own))]
@@ -136,12 +136,12 @@ class Tying:
         )
 
     def _eras(
-        self, frame: int, own: Table, distortion: Distortion, pairs: list[tuple[int, int]], now_s: float
+        self, frame: int, own: Table, distortion: Distortion, pairs: Ints, now_s: float
     ) -> tuple[list[_Axes], Ints, Floats]:
         """Return a frame's axes in each era of its ties, and what `share_out` does. Most frames have one."""
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
         working_map.restate_placements(working_map.frame_of_placements() == frame, tie_sigma_m=0.0)
-        indices, rows = np.array(pairs, np.int64).reshape(-1, 2).T
+        indices, rows = pairs.T
         rows = find_rows(own["id"], working_map.placements["id"][rows])
         indices, rows = indices[rows != NO_ROW], rows[rows != NO_ROW]
         speed_mps = float(working_map.regions["speed_mps"][own["region"]].mean())
