@@ -7,6 +7,7 @@ No calibrator runs, so the plans rest on the screen alone. Each new plan prints 
 
 import argparse
 import time
+import tracemalloc
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -30,6 +31,8 @@ def measure(park, duration_s, hints, processes):
             yield result
 
     with ProcessPoolExecutor(processes) as executor:
+        executor.submit(int).result()  # The workers start before memory is traced.
+        tracemalloc.start()
         planner, plan, own_s = SitePlanner(park.roster(hints), map_jobs=map_jobs), WHOLE_SITE, 0.0
         for now_s in range(2, duration_s + 1, 2):
             began_s = time.process_time()
@@ -42,6 +45,7 @@ def measure(park, duration_s, hints, processes):
                     "delay_s": planned.delay_s,
                     **judged(plan, park.xy_m),
                     "planner_s": own_s,
+                    "peak_mb": tracemalloc.get_traced_memory()[1] / 1e6,
                     **jobs_s,
                 }
                 print(f"{now_s} s:", *(f"{name}={value:.4g}" for name, value in figures.items()), flush=True)
