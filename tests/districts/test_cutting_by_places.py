@@ -145,3 +145,15 @@ def test_arrays_without_a_tie_go_with_their_gateway():
     site.roster.gateways.update({array: str(cell) for array, cell in enumerate(xy_m // 1500)})
     site.run()
     assert NO_DISTRICT not in site.plan.home
+
+
+def test_a_lost_array_follows_its_new_tie_once_that_has_been_taken():
+    xy_m = scattered_m(2000)
+    ties, calibration = ties_at(xy_m), map_of(xy_m, ORIGIN)
+    site = Site(2000, [*ties, Tie("a0", ties[-1].lat + 1e-4, ties[-1].lon, 7.0, time=70.0)])
+    calibration.arrays["state"][0] = State.SUSPECT
+    site.run(calibration)
+    assert_well_cut(site.plan, xy_m)
+    assert site.plan.home[0] != site.plan.home[-1]
+    site.run(calibration)
+    assert site.plan.home[0] == site.plan.home[-1]

@@ -1,6 +1,5 @@
 """Places and bearings at the ends of a site that is 340 km from west to east."""
 
-import numpy as np
 import pyproj
 import pytest
 

@@ -4,11 +4,12 @@ A place on the Earth is a point from the Earth's centre. Each untied frame is a 
 Earth and from the others, so that arrays whose distance is unknown never seem to be neighbours.
 """
 
-import math
+import functools
 from collections.abc import Sequence
 
 import numpy as np
 
+from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW, Calibration, State
@@ -59,24 +60,28 @@ def mapped_points_m(calibration: Calibration, num_arrays: int) -> Floats:
 
 
 class TiedPoints:
-    """Each array's newest tie as a point. Nothing is worked out until it is asked for."""
+    """The ties as points. Nothing is worked out until it is asked for."""
 
     def __init__(self, roster: Roster, ties: Sequence[Tie] = ()) -> None:
         self._roster = roster
         self._ties = ties
-        self._newest: dict[str, Tie] | None = None
-        self._points_m: Floats = np.zeros((0, 3))
+        self._arrays = np.full(len(ties), NO_ROW)
 
-    def points_m(self) -> Floats:
-        """Return (arrays, 3), with NaN for an array that has no tie."""
-        if self._newest is None:
-            in_order = sorted(self._ties, key=lambda tie: -math.inf if tie.time is None else tie.time)
-            self._newest = {tie.array: tie for tie in in_order}
-        if names := self._roster.arrays.names[len(self._points_m) :]:
-            ties = {row: self._newest[name] for row, name in enumerate(names) if name in self._newest}
-            added_m = np.full((len(names), 3), np.nan)
-            added_m[list(ties)] = earth.points_m(
-                [tie.lat for tie in ties.values()], [tie.lon for tie in ties.values()]
-            )
-            self._points_m = np.concatenate([self._points_m, added_m])
-        return self._points_m
+    @functools.cached_property
+    def _columns(self) -> tuple[Floats, Floats]:
+        lats, lons = [tie.lat for tie in self._ties], [tie.lon for tie in self._ties]
+        return earth.points_m(lats, lons), taken_s(self._ties)
+
+    def at(self, now_s: float) -> tuple[Floats, Floats]:
+        """Return (arrays, 3) points and their ages: each array's newest tie, or NaN.
+
+        A replay is given its ties in advance, so an array whose ties are all still to come has its first.
+        """
+        points_m, times_s = self._columns
+        names, waiting = self._roster.arrays, np.flatnonzero(self._arrays == NO_ROW).tolist()
+        self._arrays[waiting] = [names.index.get(self._ties[row].array, NO_ROW) for row in waiting]
+        rows = np.lexsort((np.where(times_s <= now_s, times_s, -times_s), times_s <= now_s))
+        rows = rows[self._arrays[rows] != NO_ROW]
+        found_m, age_s = np.full((len(names), 3), np.nan), np.full(len(names), np.nan)
+        found_m[self._arrays[rows]], age_s[self._arrays[rows]] = points_m[rows], now_s - times_s[rows]
+        return found_m, age_s

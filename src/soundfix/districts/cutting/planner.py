@@ -34,6 +34,7 @@ _WAIT_AN_ARRAY_S = 2e-4  # A larger site is looked at less often, so that looks 
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
+_FRESH_TIE_S = 3 * 86_400.0  # A crew that has moved an array may take so long to bring its tie in.
 _ARRAYS_A_FREE_CORE = 6500  # Half of the advised cores are free for a screen before there is a map.
 
 
@@ -91,7 +92,7 @@ class SitePlanner:
         mapped_m = mapped_points_m(calibration, self._num_arrays)
         in_use, hints = are_in_use(calibration, self._num_arrays), hints_of(self._roster)
         homeless = plan.homes(self._num_arrays) == NO_DISTRICT
-        points_m = self._with_ties(mapped_m, homeless)
+        points_m = self._with_ties(now_s, mapped_m, in_use, homeless)
         self._pool.follow(now_s, in_use)
         settled = in_use & in_commonest_space(spaces(mapped_m))
         work_s = self._pool.screen_if_due(now_s, settled, homeless & ~are_known(points_m), hints)
@@ -105,12 +106,14 @@ class SitePlanner:
             new, self._recut_s = recut(new, layout, self._own_arrays, numbers), now_s
         return new, work_s
 
-    def _with_ties(self, mapped_m: Floats, homeless: Mask) -> Floats:
-        """Return the map's points, with ties for those that it lacks.
+    def _with_ties(self, now_s: float, mapped_m: Floats, in_use: Mask, homeless: Mask) -> Floats:
+        """Return the map's points, with ties for those that it lacks, and fresh ones for those in doubt.
 
         Scattered ties would make districts of arrays that share no sounds. So ties count only if most arrays
         then have a place, either of the site or of those that await a home.
         """
-        points_m = np.where(are_known(mapped_m)[:, None], mapped_m, self._tied.points_m())
+        tied_m, age_s = self._tied.at(now_s)
+        is_retied = ~in_use & (spaces(mapped_m) == 0) & (age_s >= 0) & (age_s < _FRESH_TIE_S)
+        points_m = np.where((is_retied | ~are_known(mapped_m))[:, None], tied_m, mapped_m)
         known = are_known(points_m)
         return points_m if any(2 * some.sum() > len(some) for some in (known, known[homeless])) else mapped_m
