@@ -183,7 +183,7 @@ class ArchiveWriter:
         if not has_frozen_tables(self._archive):
             return False
         with self.transaction():
-            self._conversion.step(self._archive.horizon().report_id)
+            self._conversion.step(self._archive.horizon().report_id, bool(self._archive.state().lost_lines))
         if not has_frozen_tables(self._archive):
             self._archive.select("VACUUM")
         return True

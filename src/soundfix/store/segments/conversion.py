@@ -36,10 +36,14 @@ class Conversion:
         )
         return ids.start < stop_id
 
-    def step(self, kept_id: int) -> None:
+    def step(self, kept_id: int, has_lost_lines: bool) -> None:
         """Move some rows, or drop the tables if they are empty. Reports below `kept_id` are deleted."""
         if not any(
-            [self.delete_reports(kept_id) or self._move_reports(), self._move_lines(), self._move_epochs()]
+            [
+                self.delete_reports(kept_id) or self._move_reports(),
+                self._move_lines(has_lost_lines),
+                self._move_epochs(),
+            ]
         ):
             for table in FROZEN_TABLES:
                 self._db.select(f"DROP TABLE IF EXISTS {table}")
@@ -52,7 +56,7 @@ class Conversion:
             self._db.select("DELETE FROM reports WHERE first >= ?", first)
         return bool(ids)
 
-    def _move_lines(self) -> bool:
+    def _move_lines(self, has_lost_lines: bool) -> bool:
         if cursors := self._frozen.numbers("lines"):
             start, runs = cursors[-1] - cursors[-1] % CHUNK_INDEX, list[tuple[int, list[JsonLine]]]()
             for first, block in self._frozen.blocks("lines", start, cursors.stop):
@@ -62,7 +66,9 @@ class Conversion:
             for _, stored in runs:
                 index = index_rows(lines := keep_json(stored))
                 # A salvage took out of `events` those whose newest line was lost.
-                unlist(index, ~np.isin(index["event"], list(self._frozen.last_cursors(index["event"]))))
+                if has_lost_lines:
+                    listed = list(self._frozen.last_cursors(index["event"]))
+                    unlist(index, ~np.isin(index["event"], listed))
                 add_lines(self._writer, lines, index)
             self._db.select("DELETE FROM lines WHERE first >= ?", start)
             self._db.select("DELETE FROM events WHERE id >= ?", start)
