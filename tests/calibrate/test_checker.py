@@ -115,7 +115,6 @@ def test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_a
     assert min(shares_on_time(drive, calibrated(good), 0.03)) > 0.95
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/rounding-decides-near-limits.md")
 def test_a_step_of_a_fifth_of_a_second_in_a_third_of_the_site_leaves_no_tilt_in_the_clocks():
     world, good = calibrated_site()
     reports, xy_m = world.reports.copy(), true_xy(world, np.arange(160))

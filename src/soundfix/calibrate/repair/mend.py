@@ -16,6 +16,7 @@ from soundfix.calibrate.clocks.repair.dating import StepDater
 from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
 from soundfix.calibrate.clocks.repair.mass_reboot import district_landmarks, has_interior, inherit_doubt
 from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s, provide_stand_ins
+from soundfix.calibrate.clocks.repair.step_review import StepReview
 from soundfix.calibrate.clocks.repair.twin_steps import TwinSteps
 from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.audit import audit, review
@@ -53,6 +54,7 @@ class Mender:
         self._amender = Amender(working_map, evidence)
         self._steps = StepFinder(working_map, intake, evidence)
         self.twin_steps = TwinSteps(working_map, intake, evidence)
+        self._step_review = StepReview(working_map, intake, evidence)
         self._dater, self._past_runs = StepDater(working_map, intake), PastRuns(working_map, intake)
         self._lone_sounds, self._next_clock_id = LoneSounds(working_map, intake), working_map.next_id
         self._sought_reports = np.zeros(0, np.int64)
@@ -79,6 +81,7 @@ class Mender:
         self._intake.bar_shared_names(now_s)
         self.twin_steps.mend(effort)
         self._work_on_due(newest, effort)
+        self._step_review.review(now_s, effort)
         provide_stand_ins(self._working_map, self._intake, now_s)
         self._past_runs.seek(now_s, effort)
         self._record_overlaps()

@@ -19,6 +19,7 @@ from soundfix.model.calibration import NO_ROW
 
 _DOF, _REWEIGHTINGS = 4.0, 5  # the tails of the errors, as in `tracking.judge`
 _NUM_UNKNOWNS = len(PLACE_PRECISION) + 3  # of a sound: its place and time, and its gust
+_SHARED_STEP_S = 0.3  # Receipts show any step that is much larger.
 _OVERFIT = 1.5  # a clock's sigma is first reckoned as if its neighbours were right
 
 
@@ -32,24 +33,44 @@ class Offsets:
 
 
 def sharpen(
-    reports: Table, draft: WorkingMap, rows: Ints, sigmas_s: Sequence[float], effort: Effort
+    reports: Table,
+    draft: WorkingMap,
+    rows: Ints,
+    sigmas_s: Sequence[float],
+    effort: Effort,
+    *,
+    prior_s: float | None = None,
+    stepped: bool = False,
 ) -> Offsets:
-    """Correct some clock rows of a draft. The reports are heard once with each sigma for those clocks.
+    """Correct some clock rows of a draft. The reports are associated once with each sigma for those clocks.
 
-    The first is their real error.
+    Their real error is `prior_s`, or else the first sigma. If some may have `stepped` alike, the size of that
+    step is a further unknown. A prior that took the steps of a district to be independent would pull their
+    mean to nothing, and a few sounds cannot keep that from tilting all the clocks.
     """
-    steps_s = np.zeros(len(rows))
+    steps_s, prior_s = np.zeros(len(rows)), prior_s or sigmas_s[0]
     for sigma_s in sigmas_s:
         draft.restate_clocks(rows, offset_sigma_s=sigma_s)
         hearing = Association.of(reports, draft, effort).trusted()
         landmarks = hearing.landmarks(draft)
         effort.spend(Task.LEARN_REPORT, _REWEIGHTINGS * len(hearing.reports))
-        more_s, errors_s = _solve(hearing, landmarks, draft, rows, steps_s, sigmas_s[0])
+        groups = _two_groups(steps_s) if stepped else np.zeros((len(rows), 0))
+        more_s, errors_s = _solve(hearing, landmarks, draft, rows, steps_s, prior_s, groups)
         draft.shift_clocks(rows, more_s)
         steps_s = steps_s + more_s
     # Judging the sounds moves them to where the final clocks put them.
     _linearised(hearing, landmarks, draft)
-    return Offsets(steps_s, np.minimum(_OVERFIT * errors_s, sigmas_s[0]), landmarks)
+    return Offsets(steps_s, np.minimum(_OVERFIT * errors_s, prior_s), landmarks)
+
+
+def _two_groups(steps_s: Floats) -> Floats:
+    """Return (clocks, groups): which of two groups each step is in, by Otsu's threshold, or no groups."""
+    ordered_s, num_low = np.sort(steps_s), np.arange(1, len(steps_s))
+    between = np.cumsum(ordered_s - ordered_s.mean())[:-1] ** 2 / (num_low * num_low[::-1])
+    if not between.any():
+        return np.zeros((len(steps_s), 0))
+    is_high = steps_s > ordered_s[between.argmax()]
+    return np.column_stack([~is_high, is_high]).astype(float)
 
 
 def _linearised(
@@ -81,6 +102,7 @@ def _solve(
     rows: Ints,
     taken_s: Floats,
     prior_s: float,
+    groups: Floats,
 ) -> tuple[Floats, Floats]:
     """Return further steps for clocks that have `taken_s` some, and their errors, by robust least squares."""
     if not len(landmarks):
@@ -93,6 +115,11 @@ def _solve(
     slopes, errors, variances = lines[:, :-2], lines[:, -2], lines[:, -1].copy()
     variances[2 * free] = followed["variance"][free, 0]
     by_clock = sparse.csr_array((np.ones(len(free)), (2 * free, column[free])), (len(lines), len(rows)))
+    # The unknowns are each clock's own step, and then the step that each group shares.
+    shares = sparse.hstack([sparse.eye_array(len(rows)), sparse.csr_array(groups)], format="csr")
+    by_clock, sizes = by_clock @ shares, groups.sum(axis=0).clip(1)
+    own_s = np.append(taken_s - groups @ (taken_s @ groups / sizes), np.zeros(len(sizes)))
+    priors_s = np.append(np.full(len(rows), prior_s), np.full(len(sizes), _SHARED_STEP_S))
     by_sound = sparse.bsr_array((slopes[:, None], np.repeat(sound, 2), np.arange(len(lines) + 1))).tocsr()
     air = working_map.regions[landmarks["region"]]
     priors = np.column_stack(
@@ -109,8 +136,8 @@ def _solve(
         weighted = by_clock.T * precisions
         # Each sound's own unknowns are eliminated, which leaves one equation for each clock.
         reduced = weighted - weighted @ by_sound @ solve_sounds
-        normal = reduced @ by_clock + sparse.eye_array(len(rows)) / prior_s**2
-        steps_s = cg(normal, reduced @ errors - taken_s / prior_s**2)[0]
+        normal = reduced @ by_clock + sparse.diags_array(1 / priors_s**2)
+        steps_s = cg(normal, reduced @ errors - own_s / priors_s**2)[0]
         left = errors - by_clock @ steps_s
         precisions = (_DOF + 1) / (_DOF * variances + (left - by_sound @ (solve_sounds @ left)) ** 2)
-    return steps_s, normal.diagonal() ** -0.5
+    return shares @ steps_s, normal.diagonal()[: len(rows)] ** -0.5

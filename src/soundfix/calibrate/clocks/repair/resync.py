@@ -40,7 +40,7 @@ class Resync:
         reports = intake.of(near, intake.first_id_after(since_s), _MOST_REPORTS * int(near.sum()))
         self.reports = reports[int(_DOUBTFUL_SHARE * len(reports)) :]
         self.draft = working_map.draft()
-        self._found = sharpen(self.reports, self.draft, rows, _SIGMAS_S, effort)
+        self._found = sharpen(self.reports, self.draft, rows, _SIGMAS_S, effort, stepped=True)
         for _ in range(_GATHERINGS):
             self._gather(effort)
         self.draft.restate_clocks(rows, offset_sigma_s=working_map.clocks["offset_sigma_s"][rows])
