@@ -144,9 +144,11 @@ class Checker:
             self._find_bodies()
         if slump := self._slumps.take():
             self._answer_slump(slump, effort)
+        was_alert = self.is_alert
         self.is_alert, nats = False, np.zeros(len(working_map.placements))
         for window in (self._short, self._long):
-            if window.is_due(thorough) and (found := self._look(window, effort)):
+            may_wait = window is self._long and not (was_alert or self.is_alert)
+            if window.is_due(thorough, may_wait) and (found := self._look(window, effort)):
                 nats = np.maximum(nats, found.strain_nats())
                 self.is_alert |= bool(found.shortfall_nats.max() > _GRAVE_NATS)
                 self._answer(found, effort)

@@ -139,7 +139,7 @@ class Findings:
         chosen = np.zeros(count, bool)
         if not len(rows := np.flatnonzero(heard > fitted)):
             return chosen
-        around, lack = _rings(self.places_m, rows, _WARP_ARRAYS), _WARPED_SHARE * tried - fitted
+        around, lack = self._districts[rows], _WARPED_SHARE * tried - fitted
         alarmed = self._district_nats(around, self._warp_nats) > _WARP_NATS
         chosen[around[alarmed & (lack[around].sum(axis=1) > 0)]] = True
         # A fault that goes on beyond the district may be of the clocks, and is left to `slumps`.
@@ -183,7 +183,7 @@ class Findings:
         """Return, by placement, the evidence against the district round each of some rows; 0 elsewhere."""
         found = np.zeros(len(self.places_m))
         if len(rows):
-            found[rows] = self._district_nats(_rings(self.places_m, rows, _WARP_ARRAYS), nats)
+            found[rows] = self._district_nats(self._districts[rows], nats)
         return found
 
     def _district_nats(self, districts: Ints, nats: Floats) -> Floats:
@@ -198,6 +198,11 @@ class Findings:
         by_sound = members @ self._matrix(nats * self._weights * self.miss_weights[self.row])
         by_sound.data = -np.logaddexp(-by_sound.data, -_MISPLACED_NATS)
         return np.asarray(by_sound.sum(axis=1))
+
+    @cached_property
+    def _districts(self) -> Ints:
+        """By placement: its nearest few, among which a fault is sought."""
+        return _rings(self.places_m, np.arange(len(self.places_m)), _WARP_ARRAYS)
 
     @cached_property
     def _whole_share(self) -> float:

@@ -6,12 +6,14 @@ crack together. Strong joints are made first, so a loop that cannot be closed op
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
 from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.jit import compiled
 
 MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the mender
 # In both directions together; arrays that match nothing form no group. A conflict is worth an alignment at
@@ -20,6 +22,14 @@ _CONFLICT_NATS, _PARTING_NATS = 5.0, 12.0
 _JOINT_NATS = (240.0, 120.0, 60.0, 30.0, 0.0)  # groups that are not small are joined at each of these in turn
 _SMALL_ARRAYS = 12  # about as many as hear one sound
 _BOUND_NATS, _BARRED_NATS = 1e5, 1e9  # outweigh all evidence, and then all bonds
+
+
+class _Edges(NamedTuple):
+    """The evidence between groups, in both directions together. Each pair is listed both ways round."""
+
+    row: Ints
+    col: Ints
+    data: Floats
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,20 +75,20 @@ def group_arrays(nats: sparse.csr_array, apart: Sequence[tuple[Ints, Ints]] = ()
         columns = np.concatenate([*(np.full(len(side), side[0]) for side in sides), firsts[::-1]])
         values = np.append(np.full(len(rows) - 2, _BOUND_NATS), [-_BARRED_NATS] * 2)
         nats = nats + sparse.csr_array((values, (rows, columns)), nats.shape)
+    pairs, sizes = (nats + nats.T).tocoo(), np.bincount(group)
+    both = _Edges(pairs.row.astype(np.int64), pairs.col.astype(np.int64), pairs.data)
+    stage = _stage(group, sizes, both)
     for joint_nats in _JOINT_NATS:
-        while True:
-            sizes, both = np.bincount(group), (nats + nats.T).tocoo()
-            stage = _stage(group, sizes, both)
-            if (merged := _merged(sizes, both, joint_nats)) is None:
-                break
+        while (merged := _merged(sizes, both, joint_nats)) is not None:
             if len(stage.nats):
                 stages.append(stage)
-            into = sparse.csr_array((np.ones(len(merged)), (merged, np.arange(len(merged)))))
-            group, nats = merged[group], (into @ nats @ into.T).tocsr()
+            group, sizes = merged[group], np.bincount(merged[group])
+            both = _Edges(*_contracted(merged, *both))
+            stage = _stage(group, sizes, both)
     return Grouping([*stages, stage])
 
 
-def _stage(group: Ints, sizes: Ints, both: sparse.coo_array) -> _Stage:
+def _stage(group: Ints, sizes: Ints, both: _Edges) -> _Stage:
     rows = np.flatnonzero((both.data < -_CONFLICT_NATS) & (both.row < both.col))
     rows = rows[np.minimum(sizes[both.row[rows]], sizes[both.col[rows]]) >= MIN_GROUP_ARRAYS]
     one, other = both.row[rows], both.col[rows]
@@ -86,19 +96,50 @@ def _stage(group: Ints, sizes: Ints, both: sparse.coo_array) -> _Stage:
     return _Stage(group, np.where(swap, other, one), np.where(swap, one, other), both.data[rows])
 
 
-def _merged(sizes: Ints, both: sparse.coo_array, joint_nats: float) -> Ints | None:
+def _merged(sizes: Ints, both: _Edges, joint_nats: float) -> Ints | None:
     """Return each group's new number after one round of joins, or None if there are none to make."""
-    least = np.where(np.minimum(sizes[both.row], sizes[both.col]) < _SMALL_ARRAYS, 0.0, joint_nats)
-    wanted = (both.row != both.col) & (both.data > least)
-    one, other, strength = both.row[wanted], both.col[wanted], both.data[wanted]
-    strongest, barred = np.zeros(len(sizes)), np.zeros(len(sizes), bool)
-    np.maximum.at(strongest, one, strength)
-    # Only the smaller of a pair chooses, or a finished group would take in a stranger for want of better.
-    rows = np.flatnonzero((strength == strongest[one]) & (sizes[one] <= sizes[other]))
-    if not len(rows := rows[np.unique(one[rows], return_index=True)[1]]):
+    if not len(rows := _strongest_joints(sizes, *both, joint_nats)):
         return None
+    (one, other, strength), barred = both, np.zeros(len(sizes), bool)
     # Groups that must stay apart from others choose one at a time, so that no two of them choose the same.
     barred[both.row[both.data < -_BARRED_NATS / 2]] = True
     rows = free if len(free := rows[~barred[one[rows]]]) else rows[[strength[rows].argmax()]]
-    links = sparse.coo_array((strength[rows], (one[rows], other[rows])), both.shape)
+    links = sparse.coo_array((strength[rows], (one[rows], other[rows])), (len(sizes), len(sizes)))
     return np.asarray(connected_components(links, directed=False)[1], np.int64)
+
+
+@compiled
+def _strongest_joints(sizes: Ints, one: Ints, other: Ints, nats: Floats, joint_nats: float) -> Ints:
+    """Return each group's strongest edge, if that is strong enough and leads to a group that is no smaller.
+
+    Only the smaller of a pair chooses, or a finished group would take in a stranger for want of better.
+    """
+    strongest, chosen = np.zeros(len(sizes)), np.full(len(sizes), -1)
+    for k in range(len(nats)):
+        i, j = one[k], other[k]
+        if i != j and nats[k] > (0.0 if min(sizes[i], sizes[j]) < _SMALL_ARRAYS else joint_nats):
+            if nats[k] > strongest[i]:
+                strongest[i], chosen[i] = nats[k], -1
+            if nats[k] == strongest[i] and chosen[i] < 0 and sizes[i] <= sizes[j]:
+                chosen[i] = k
+    return chosen[chosen >= 0]
+
+
+@compiled
+def _contracted(merged: Ints, one: Ints, other: Ints, nats: Floats) -> tuple[Ints, Ints, Floats]:
+    """Return the edges between the groups that `merged` makes, each the sum of those that it replaces."""
+    row, column = merged[one], merged[other]
+    places, order = np.cumsum(np.bincount(row)), np.empty_like(row)
+    for k in range(len(row) - 1, -1, -1):
+        places[row[k]] -= 1
+        order[places[row[k]]] = k
+    rows, columns, sums = np.empty_like(row), np.empty_like(row), np.zeros_like(nats)
+    slots, count = np.full(len(merged), -1), 0
+    for k in order:
+        i, j = row[k], column[k]
+        if i != j:
+            if slots[j] < 0 or rows[slots[j]] != i:
+                slots[j], rows[count], columns[count] = count, i, j
+                count += 1
+            sums[slots[j]] += nats[k]
+    return rows[:count], columns[:count], sums[:count]

@@ -42,6 +42,8 @@ _ON_TIME_SIGMAS = 2.0
 # chance. They are misplaced, and the arrays beside them only seem to miss them.
 _FAINT_SHARE, _LOUD_SUPPORT = 0.6, 5
 _WORTH_A_LOOK = 12  # misses; a fault takes about as many to show, and a quiet site's round has one
+_RENEWED_SHARE = 0.25  # A look costs as much as the window holds, so it waits until this share is new.
+_LONGEST_WAIT_S = 20.0  # It waits no longer than this, so a quiet site's every sound can bring a look.
 _FRAMES_APART_M = 1e7  # wider than any site
 
 
@@ -112,9 +114,14 @@ class Window:
         """Forget the trials of placements that have since been mended."""
         self._batches = [each[~np.isin(each["placement_id"], placement_ids)] for each in self._batches]
 
-    def is_due(self, at_once: bool) -> bool:
+    def is_due(self, at_once: bool, may_wait: bool = False) -> bool:
         """Return whether enough is new for a look."""
-        return at_once or self._num_misses >= _WORTH_A_LOOK
+        if at_once or self._num_misses < _WORTH_A_LOOK:
+            return at_once
+        held, *new = self._batches
+        waited_s = self._batches[-1]["time_s"].max(initial=0.0) - held["time_s"][-1:].sum()
+        is_renewed = sum(map(len, new)) >= _RENEWED_SHARE * len(held)
+        return bool(not may_wait or is_renewed or abs(waited_s) > _LONGEST_WAIT_S)
 
     def trials(self, placement_ids: Ints) -> Table:
         """Return some placements' trials, with their sounds numbered from 0, and forget the others'."""

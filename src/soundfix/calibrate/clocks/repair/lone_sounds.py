@@ -33,6 +33,8 @@ _LEAST_MISREAD = 3  # fewer can make no event of their own
 _LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its district delivered meanwhile
 # Its receipts spread so many times as far as they misfit it. Those of a backlog, sent all at once, do not.
 _LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
+_CROWD_REPORTS = 100  # So many within one sound's reach and time are of five sounds or more.
+_TAIL_SHARE = 0.1  # Up to this share of a crowd are late through the radio's usual hold-ups.
 _CLOCK_SIGMAS = 3.0
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
 
@@ -115,7 +117,9 @@ class LoneSounds:
         self._tried_ids = np.union1d(
             self._tried_ids[self._tried_ids >= reports["id"][:1].sum()], reports["id"][new]
         )
-        if not new.any():
+        xy_m = working_map.placements["position_m"][working_map.arrays["placement"][reports["array"]], :2]
+        points = np.column_stack([xy_m / REACH_M, reports["received_s"] / _WAY_S])
+        if not new.any() or not (new := new & ~_are_in_crowds(points, misread)).any():
             return
         firsts = _firsts(reports)
         alone = (firsts == np.arange(len(firsts))) & (np.bincount(firsts)[firsts] <= 1 + _MOST_ECHOES)
@@ -123,8 +127,6 @@ class LoneSounds:
             return
         leads_s = reports["array_time_s"] - reports["received_s"]
         alike = np.abs(leads_s - leads_s[firsts]) < self._intake.leads.tolerance_s
-        xy_m = working_map.placements["position_m"][working_map.arrays["placement"][reports["array"]], :2]
-        points = np.column_stack([xy_m / REACH_M, reports["received_s"] / _WAY_S])
         company = KDTree(points[misread & alone]).query_ball_point(
             points[new], 1.0, np.inf, return_length=True
         )
@@ -238,6 +240,15 @@ class LoneSounds:
         _, sound, counts = np.unique(sounds[stepped], return_inverse=True, return_counts=True)
         live = live[stepped][counts[sound] >= _LEAST_MISREAD]
         return np.asarray(live[np.unique(live["array"], return_index=True)[1]])
+
+
+def _are_in_crowds(points: Floats, misread: Mask) -> Mask:
+    """Return which reports, as (n, 3) points in space and time, came among many timely ones."""
+    cells = np.floor(points / 2).astype(np.int64)
+    cells -= cells.min(axis=0)
+    cell = np.unique(np.ravel_multi_index(tuple(cells.T), cells.max(axis=0) + 1), return_inverse=True)[1]
+    counts = np.bincount(cell)
+    return np.asarray(((counts > _CROWD_REPORTS) & (np.bincount(cell, misread) < _TAIL_SHARE * counts))[cell])
 
 
 def _firsts(reports: Table) -> Ints:
