@@ -48,11 +48,13 @@ def with_faults(world: World, duration_s: float) -> tuple[np.ndarray, list[Fault
     return reports, faults
 
 
-def errors_s(world: World, reports: np.ndarray, found: Calibration, at_s: float) -> tuple[np.ndarray, ...]:
+def errors_s(
+    world: World, reports: np.ndarray, true_s: np.ndarray, found: Calibration, at_s: float
+) -> tuple[np.ndarray, ...]:
     """Return the arrays of the next reports, and their errors in time; infinite where the place is wrong."""
     rows = slice(*np.searchsorted(reports["received_s"], world.header.start + at_s + np.array([0, 15])))
     clocks, read_s = ClockIndex(found.clocks).read(reports[rows])
-    error_s = read_s - world.origins["time_s"][rows]
+    error_s = read_s - true_s[rows]
     xy_m = found.placements["position_m"][found.clocks["placement"][clocks], :2] @ [1, 1j]
     placed = (clocks >= 0) & (np.abs(xy_m - true_xy(world, world.reports["array"][rows])) < RIGHT_M)
     return reports["array"][rows], np.where(placed, np.abs(error_s - np.nanmedian(error_s)), np.inf)
@@ -60,12 +62,12 @@ def errors_s(world: World, reports: np.ndarray, found: Calibration, at_s: float)
 
 def measure(world: World, args: argparse.Namespace) -> None:
     reports, faults = with_faults(world, args.duration) if args.faults else (world.reports, [])
-    drive = Drive(world, reports, true_calibration(world))
+    drive = Drive(world, reports, truth := true_calibration(world))
     if args.sampled:
         from bench.alternatives.sampling import sample
 
         sample(drive.calibrator)
-    Drive(world, reports, true_calibration(world)).until(20)  # This loads the compiled code.
+    Drive(world, reports, truth).until(20)  # This loads the compiled code.
     received_s = reports["received_s"] - world.header.start
     for since_s, until_s in ((0.0, FIRST_S), (FIRST_S, args.duration)):
         began_s, count = time.process_time(), np.sum((since_s < received_s) & (received_s <= until_s))
@@ -73,7 +75,8 @@ def measure(world: World, args: argparse.Namespace) -> None:
         print(
             f"{since_s:.0f}-{until_s:.0f} s: {(time.process_time() - began_s) / count * 1e6:.0f} µs a report"
         )
-    judged = [(at_s, *errors_s(world, reports, found, at_s)) for at_s, found in drive.epochs]
+    true_s = ClockIndex(truth.clocks).read(world.reports)[1]
+    judged = [(at_s, *errors_s(world, reports, true_s, found, at_s)) for at_s, found in drive.epochs]
     error_s = np.concatenate([each for at_s, _, each in judged if at_s > FIRST_S])
     print(f"clocks' error, p95: {np.quantile(error_s[error_s < np.inf], 0.95) * 1e3:.1f} ms")
     waits_s: dict[str, list[float]] = {}

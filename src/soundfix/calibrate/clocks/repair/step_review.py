@@ -52,12 +52,13 @@ class StepReview:
                 self._cleared_number = int(steps["number"].max())
 
     def _correct(self, stepped: Ints, first_id: int, now_s: float, effort: Effort) -> Ints:
-        """Return the arrays whose clocks it corrects. Only new segments may move, so the past stays right."""
+        """Return the arrays whose clocks it corrects.
+
+        The neighbours are solved too, since some may have steps that are not found yet. But only new segments
+        are moved, so that the past stays right.
+        """
         working_map, tracked = self._working_map, self._working_map.clock_states() == ClockState.TRACKED
-        clocks = working_map.clocks.take(working_map.arrays["clock"])
-        new = clocks["from_array_time_s"] - clocks["offset_s"] > now_s - _MEMORY_S
-        if not len(free := np.flatnonzero(tracked & new)):
-            return free
+        free = np.flatnonzero(working_map.arrays_near(stepped, REACH_M) & tracked)
         near, rows = working_map.arrays_near(free, REACH_M) & tracked, working_map.arrays["clock"][free]
         reports = self._intake.of(near, first_id, 2 * _WAIT_REPORTS * int(near.sum()))
         found = sharpen(reports, working_map.draft(), rows, _MATCHING_SIGMAS_S, effort, prior_s=_PRIOR_S)
@@ -67,5 +68,7 @@ class StepReview:
         errors_s = known * (found.steps_s - (np.median(steady_s) if len(steady_s) else 0.0))
         if np.mean(np.abs(errors_s[has_stepped]) > _LEAST_ERROR_S) < _WRONG_SHARE:
             return free[:0]
-        working_map.shift_clocks(rows, errors_s)
-        return free
+        clocks = working_map.clocks.take(rows)
+        new = clocks["from_array_time_s"] - clocks["offset_s"] > now_s - _MEMORY_S
+        working_map.shift_clocks(rows[new], errors_s[new])
+        return np.asarray(free[new])
