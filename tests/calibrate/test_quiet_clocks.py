@@ -8,7 +8,7 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.clocks.receipts.radio import Radio
-from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
+from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -24,9 +24,9 @@ def quiet_world():
     return make_world("grove", 1, duration_s=8 * DAY_S, events_per_array_s=1 / HOUR_S / 60, heartbeat_s=0.0)
 
 
-def upkeep_of(working_map, intake):
+def timekeeper_of(working_map, intake):
     evidence = SoundReservoir()
-    return SolveScheduler(working_map, intake, evidence)
+    return Timekeeper(working_map, intake, evidence)
 
 
 def chart_at_the_start(world, drift_error, drift_sigma):
@@ -61,11 +61,11 @@ def hourly_errors_s(world, reports, working_map, look):
 def errors_with_checks_s(reports, drift_error):
     working_map = chart_at_the_start(quiet_world(), drift_error, 1e-7)
     intake = Intake(working_map)
-    solve_scheduler = upkeep_of(working_map, intake)
+    timekeeper = timekeeper_of(working_map, intake)
 
     def look(hour, time_s):
         intake.observe(hour)
-        solve_scheduler.check_clocks(time_s)
+        timekeeper.check_clocks(time_s)
 
     return hourly_errors_s(quiet_world(), reports, working_map, look)
 
@@ -106,11 +106,11 @@ def test_the_stragglers_that_end_a_busy_spell_do_not_move_the_site_clock_hours_l
     working_map, reports = chart_at_the_start(world, 0.0, 1e-7), world.reports.copy()
     reports["received_s"][-60:] += 0.4
     intake = Intake(working_map)
-    solve_scheduler, end_s = upkeep_of(working_map, intake), reports["received_s"][-1]
+    timekeeper, end_s = timekeeper_of(working_map, intake), reports["received_s"][-1]
     intake.observe(reports[:-600])
-    assert not solve_scheduler.check_clocks(reports["received_s"][-600])
+    assert not timekeeper.check_clocks(reports["received_s"][-600])
     intake.observe(reports[-600:])
-    assert not any(solve_scheduler.check_clocks(end_s + hours * HOUR_S) for hours in range(5))
+    assert not any(timekeeper.check_clocks(end_s + hours * HOUR_S) for hours in range(5))
 
 
 def test_a_site_that_restarts_every_two_hours_still_checks_its_time():
@@ -124,6 +124,6 @@ def test_a_site_that_restarts_every_two_hours_still_checks_its_time():
             (intake := Intake(working_map)).observe(
                 sent[-Calibrator.memory_reports(working_map.snapshot()) :]
             )
-            upkeep_of(working_map, intake).check_clocks(time_s)
+            timekeeper_of(working_map, intake).check_clocks(time_s)
 
     assert np.quantile(hourly_errors_s(world, world.reports, working_map, look), 0.9) < 1.0

@@ -18,6 +18,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
 from soundfix.calibrate.clocks.receipts.coarse import CoarseTimes
+from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
 from soundfix.calibrate.epochs.publish import Publisher
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mapping.initializer import Initializer
@@ -28,6 +29,7 @@ from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.repair.mend import Mender
 from soundfix.calibrate.repair.registrar import Registrar
+from soundfix.calibrate.stage_options import STAGES, StageOptions
 from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
@@ -46,13 +48,8 @@ from soundfix.model.tie import Tie
 
 __all__ = ["Calibrator", "CalibratorOptions", "Round"]
 
-_PAUSE_S = 8.0  # a reboot is then noticed and mended within 20 s
-_EAGER_PAUSE_S = 1.5  # while an array waits for a clock or a place; a busy one sends about one report
-_ALERT_PAUSE_S = 3.0  # while a fault of the map is likely, so that its proof does not wait for the next round
-_QUIET_PAUSE_S = 15.0  # a lone shot's clocks and air still reach an epoch before the next
 _ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
 _MEMORY_REPORTS_PER_ARRAY = 20
-_QUIET_REPORTS = 50  # in one usual pause; a round with fewer is mostly overhead
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,6 +97,7 @@ class Calibrator:
         previous: Calibration,
         options: CalibratorOptions,
         workers: Workers | None = None,
+        stages: StageOptions = STAGES,
     ) -> None:
         working_map, evidence, workers = WorkingMap.resume(previous), SoundReservoir(), workers or InProcess()
         intake = self._intake = Intake(working_map)
@@ -108,7 +106,8 @@ class Calibrator:
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
         self._tracker = Tracker(working_map, intake, evidence, workers)
         self._refiner = Refiner(working_map, evidence, workers, options.humidity_percent)
-        self._solve_scheduler = SolveScheduler(working_map, intake, evidence)
+        self._solve_scheduler = SolveScheduler(working_map, stages.solves)
+        self._timekeeper, self._rounds = Timekeeper(working_map, intake, evidence), stages.rounds
         self._checker = Checker(working_map, intake, evidence, self._solve_scheduler)
         self._reboots = Reboots(working_map, intake)
         self._confirmation = Confirmation(working_map)
@@ -117,8 +116,8 @@ class Calibrator:
         )
         self._initializer = Initializer(working_map, intake, options, workers)
         self._merger = Merger(working_map, intake, evidence)
-        self._mender = Mender(working_map, intake, evidence)
-        self._registrar = Registrar(working_map, intake, evidence)
+        self._mender = Mender(working_map, intake, evidence, stages.repair)
+        self._registrar = Registrar(working_map, intake, evidence, stages.registration)
         self._publisher = Publisher(working_map, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
         self._previous: Calibration | None = previous
@@ -168,7 +167,7 @@ class Calibrator:
         if self._mender.find_steps(effort):
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:
-            return Round(None, effort.spent_s, min(self._due_s - now_s, _EAGER_PAUSE_S))
+            return Round(None, effort.spent_s, min(self._due_s - now_s, self._rounds.eager_pause_s))
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
             self._listen(now_s, effort)
@@ -197,13 +196,13 @@ class Calibrator:
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _listen(self, now_s: float, effort: Effort) -> None:
-        self._listen_s = now_s + _PAUSE_S
+        self._listen_s = now_s + self._rounds.pause_s
         if self._working_map.frames():
             hearings = self._tracker.advance(now_s, effort)
             for heard in (each.trusted() for each in hearings):
                 self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)
-                self._mender.twin_steps.note(heard)
+                self._mender.segments.by_twins.note(heard)
             self._checker.note(hearings, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
@@ -227,7 +226,7 @@ class Calibrator:
         elif not self._mender.awaits_clocks:
             if (frame := self._solve_scheduler.frame_to_refine(now_s)) is not None:
                 self._surveyor.refine(frame, now_s, effort)
-            if frame is not None or self._solve_scheduler.check_clocks(now_s):
+            if frame is not None or self._timekeeper.check_clocks(now_s):
                 self._reshaped()
         return steps
 
@@ -245,7 +244,7 @@ class Calibrator:
         if self._checker.check(now_s, not self._refiner.busy, effort):
             self._reshaped()
         if self._checker.is_alert:
-            self._listen_s = min(self._listen_s, now_s + _ALERT_PAUSE_S)
+            self._listen_s = min(self._listen_s, now_s + self._rounds.alert_pause_s)
 
     def _reshaped(self) -> None:
         """Tell those who remember the map that it has moved, or that its rows have new numbers."""
@@ -258,11 +257,18 @@ class Calibrator:
         if self._surveyor.due and not self._refiner.busy:
             return 0.0
         if self._registrar.behind or self._mender.behind or self._mender.awaits_clocks:
-            return _EAGER_PAUSE_S
-        if self._intake.last_id + 1 - self._intake.first_id_after(now_s - _PAUSE_S) < _QUIET_REPORTS:
-            return _QUIET_PAUSE_S
+            return self._rounds.eager_pause_s
+        if (
+            self._intake.last_id + 1 - self._intake.first_id_after(now_s - self._rounds.pause_s)
+            < self._rounds.quiet_reports
+        ):
+            return self._rounds.quiet_pause_s
         if not self._working_map.frames():
-            return _PAUSE_S
+            return self._rounds.pause_s
         # Clocks that step together publish every sound twice, so receipts are read between rounds too.
-        self._due_s = now_s + effort.spent_s + (_ALERT_PAUSE_S if self._checker.is_alert else _PAUSE_S)
-        return _EAGER_PAUSE_S
+        self._due_s = (
+            now_s
+            + effort.spent_s
+            + (self._rounds.alert_pause_s if self._checker.is_alert else self._rounds.pause_s)
+        )
+        return self._rounds.eager_pause_s

@@ -8,35 +8,26 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
-from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
-from soundfix.calibrate.clocks.repair.clock_segments import PastRuns
-from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
-from soundfix.calibrate.clocks.repair.dating import StepDater
-from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
 from soundfix.calibrate.clocks.repair.mass_reboot import district_landmarks, has_interior, inherit_doubt
-from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s, provide_stand_ins
-from soundfix.calibrate.clocks.repair.step_review import StepReview
-from soundfix.calibrate.clocks.repair.twin_steps import TwinSteps
+from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s
+from soundfix.calibrate.clocks.repair.segment_repairs import SegmentRepairs
 from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.audit import audit, review
 from soundfix.calibrate.repair.handling import end_doubt
 from soundfix.calibrate.repair.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.resect.case import Case, Guess
 from soundfix.calibrate.resect.fit import Fit, expected_matches
+from soundfix.calibrate.stage_options import STAGES, SearchOptions
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
-from soundfix.calibrate.state.working_map import PlacementState, WorkingMap, array_time_s, site_time_s
+from soundfix.calibrate.state.working_map import PlacementState, WorkingMap
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason
-from soundfix.model.report import REPORT
-from soundfix.model.tables import recast, widened
+from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.tables import widened
 
-_BUDGET_S, _BUDGET_S_PER_ARRAY = 1.2, 2e-4  # of searching in one round
 _CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
-_PATIENCE, _MAX_WAIT_REPORTS = 0.15, 2000  # after a failure, wait for this share more reports
 _DEPTH_REPORTS = 250  # how far back an audit looks
 _REVIEW_WAIT_REPORTS = (20, 160)  # a provisional placement waits for its reports to double, within these
 _UNHEARD_SOUNDS = 12.0  # an array that was still in its place would have been timed by so many
@@ -49,14 +40,16 @@ _DISTRICT, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 4, 60
 class Mender:
     """Works on the arrays that are due."""
 
-    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+    def __init__(
+        self,
+        working_map: WorkingMap,
+        intake: Intake,
+        evidence: SoundReservoir,
+        options: SearchOptions = STAGES.repair,
+    ) -> None:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._amender = Amender(working_map, evidence)
-        self._steps = StepFinder(working_map, intake, evidence)
-        self.twin_steps = TwinSteps(working_map, intake, evidence)
-        self._step_review = StepReview(working_map, intake, evidence)
-        self._dater, self._past_runs = StepDater(working_map, intake), PastRuns(working_map, intake)
-        self._lone_sounds, self._next_clock_id = LoneSounds(working_map, intake), working_map.next_id
+        self.segments, self._options = SegmentRepairs(working_map, intake, evidence), options
         self._sought_reports = np.zeros(0, np.int64)
         """By array: its number of reports when its clock was last sought."""
         self.behind = False
@@ -74,51 +67,14 @@ class Mender:
 
         It also is after a reboot, which need not wait for the next.
         """
-        return self._steps.find(effort) or self.awaits_clocks
+        return self.segments.by_receipts.find(effort) or self.awaits_clocks
 
     def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
         self._intake.bar_shared_names(now_s)
-        self.twin_steps.mend(effort)
+        self.segments.by_twins.mend(effort)
         self._work_on_due(newest, effort)
-        self._step_review.review(now_s, effort)
-        provide_stand_ins(self._working_map, self._intake, now_s)
-        self._past_runs.seek(now_s, effort)
-        self._record_overlaps()
-        self._dater.date(now_s, effort, self.twin_steps.ended_ids)
-        self._steps.take(self._lone_sounds.check(now_s, effort))
-
-    def _record_overlaps(self) -> None:
-        """Record a step wherever an older row has been reading a new clock's reports as a backlog.
-
-        That is after a restart that kept its boot number or took an old one, and has the events corrected.
-        """
-        working_map, clocks = self._working_map, self._working_map.clocks
-        new = (clocks["id"] >= self._next_clock_id) & (clocks["until_array_time_s"] == np.inf)
-        older, self._next_clock_id = (
-            clocks[(clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks)],
-            working_map.next_id,
-        )
-        if not new.any() or not len(older):
-            return
-        clocks = clocks[new & (clocks["first_id"] > 0)]
-        probes = recast(clocks, REPORT)
-        probes["array_time_s"], probes["id"] = clocks["reference_array_time_s"], clocks["first_id"]
-        probes["received_s"] = site_time_s(clocks, probes["array_time_s"])
-        rows = ClockIndex(recast(older, CLOCK)).read(probes)[0]
-        steps_s = (probes["array_time_s"] - array_time_s(older[rows], probes["received_s"])) * (
-            rows != NO_ROW
-        )
-        recorded = working_map.changes.table[working_map.changes.table["what"] == Reason.CLOCK_STEPPED]
-        for probe, step_s in zip(
-            probes[steps_s < -LONGEST_DELAY_S], steps_s[steps_s < -LONGEST_DELAY_S], strict=True
-        ):
-            own = recorded[recorded["array"] == probe["array"]]
-            if not np.isclose(own["step_s"], step_s, atol=LONGEST_DELAY_S / 4, rtol=0).any():
-                time_s = self._intake.since(int(probe["id"]))["received_s"][:1].sum() or probe["received_s"]
-                working_map.changes.add(
-                    int(probe["array"]), Reason.CLOCK_STEPPED, time_s, int(probe["id"]), step_s
-                )
+        self.segments.complete(now_s, effort)
 
     def _work_on_due(self, newest: Table, effort: Effort) -> None:
         working_map, arrays, sent = self._working_map, self._working_map.arrays, self._sent()
@@ -155,7 +111,7 @@ class Mender:
         clocks = arrays["clock"].copy()
         retimed = self._retime(np.flatnonzero(lost), resector)
         self._retime_district(retimed, effort)
-        stop_s = effort.spent_s + _BUDGET_S + _BUDGET_S_PER_ARRAY * len(arrays)
+        stop_s = effort.spent_s + self._options.budget_s + self._options.budget_s_per_array * len(arrays)
         num_placements = len(working_map.placements)
         overdue = arrays["num_reports"] - arrays["due_reports"]
         for array in wanted[np.argsort(-overdue[wanted], kind="stable")].tolist():
@@ -231,7 +187,7 @@ class Mender:
         """Seek an array that has no clock: near its last placement, then everywhere."""
         working_map, watched = self._working_map, self._working_map.arrays[array]
         sent = int(watched["num_reports"] - watched["since_reports"])
-        wait = 1 if sent < PLACEMENT_REPORTS else min(int(_PATIENCE * sent), _MAX_WAIT_REPORTS)
+        wait = 1 if sent < PLACEMENT_REPORTS else self._options.wait_reports(sent)
         working_map.postpone(array, wait)
         sample = resector.sample(array, watched["since_id"], _SEEK_REPORTS)
         if sample is None or sample.run_length < PLACEMENT_REPORTS:

@@ -9,6 +9,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.resector import Resector
+from soundfix.calibrate.stage_options import STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
@@ -17,11 +18,9 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 
-_BUDGET_S, _BUDGET_S_PER_ARRAY = 2.5, 5e-4  # of searching in one round
 _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 _SIFTED_REPORTS = 2500  # they are picked from so many, since birds can make fifty for each one of use
-_PATIENCE, _MAX_WAIT_REPORTS = 0.08, 2000  # after a failure, wait for this share more reports
 # A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
 _THOROUGH_REPORTS, _THOROUGH_BUDGET_S = 60, 1.0
 _RINGS = 4  # in one round; the map must be solved before it grows much further
@@ -34,9 +33,15 @@ _SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far
 class Registrar:
     """Owns the schedule of the search for arrays without a placement."""
 
-    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+    def __init__(
+        self,
+        working_map: WorkingMap,
+        intake: Intake,
+        evidence: SoundReservoir,
+        options: SearchOptions = STAGES.registration,
+    ) -> None:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
-        self._amender = Amender(working_map, evidence)
+        self._amender, self._options = Amender(working_map, evidence), options
         self._thorough_at: dict[int, int] = {}
         """By array: how many reports it had sent at its last thorough search."""
         self._next_array = 0
@@ -48,7 +53,11 @@ class Registrar:
         arrays = self._working_map.arrays
         # The few arrays that a large site's first map lacks must not hold up its first epoch.
         published = any(frame_state.published is not None for frame_state in self._working_map.frame_states)
-        stop_s = effort.spent_s + _BUDGET_S + published * _BUDGET_S_PER_ARRAY * len(arrays)
+        stop_s = (
+            effort.spent_s
+            + self._options.budget_s
+            + published * self._options.budget_s_per_array * len(arrays)
+        )
         self.behind = False
         for _ in range(_RINGS):
             if not len(placed := self._ring(newest, stop_s, effort)):
@@ -74,7 +83,7 @@ class Registrar:
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
-                wait = min(int(_PATIENCE * sent[array]) + 1, _MAX_WAIT_REPORTS)
+                wait = self._options.wait_reports(sent[array], 1)
                 working_map.postpone(array, wait)
                 self._seek(array, resector, frames, thorough=False)
                 self._next_array = array + 1

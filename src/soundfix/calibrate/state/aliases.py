@@ -6,12 +6,11 @@ a witness. The other's reports count as heartbeats, until it has gone on alone.
 
 import numpy as np
 
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import WorkingMap, grown
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.model.tables import joined
 
 _SLOTS = 2**18  # a report stays for about seven minutes at Fernmoor's peak, and 15 s on the largest site
 _COPIES = 3  # fewer than any array is placed on
@@ -38,8 +37,7 @@ class Aliases:
         working_map = self._working_map
         working_map.know_arrays(int(reports["array"].max(initial=-1)) + 1)
         watched = working_map.arrays
-        if (num_new := len(watched) - len(self._names)) > 0:
-            self._names = joined(self._names, np.zeros(num_new, _NAME))
+        self._names = grown(self._names, len(watched))
         standing = 2 * (watched["placement"] != NO_ROW)
         standing[tied[tied < len(watched)]] += 1
         aimed = reports.compress(reports["reliability"] > 0)

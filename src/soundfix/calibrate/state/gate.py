@@ -14,25 +14,14 @@ more spots have sounded.
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.stage_options import GATE
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Refusal
 
-# A placement is published with a sigma of which six fit inside 50 m, and withdrawn at twice that, so that no
-# array flickers.
-_SHOWN_SIGMA_M, _WITHDRAWN_SIGMA_M = 7.5, 15.0
-# The map may bend by this much where it stands, or by this share of its way from the middle, since the rim
-# of a vast site is never surer than that.
-_SHOWN_BENDING_M, _SHOWN_BENDING_SHARE = 10.0, 1e-3
-# Many spots fix a placement among its neighbours, so its bending is no sign of a wrong match, and is only
-# an error that its ellipse shows. A slope behind a ridge may never get stiffer than this.
-_CONFIRMED_BENDING_M = 25.0
-_BESIDE_BENDING_RATIO = 1.15  # to a shown neighbour's; beyond a hinge it grows so much from array to array
-_USUAL_BENDING_RATIO = 2.5  # to the shown placements' median; a map that hinges moves most at the hinge
-_MIN_SHOWN = 4  # fewer arrays locate nothing that they can check
-# Of 2,000 placements that were first shown on ten distinct spots or more, none was 30 m out. With the second
-# number no rival place need be sought.
-CONFIRMING_SPOTS, PLAIN_SPOTS = 10, 16
+# Of 2,000 placements that were first shown on this many distinct spots or more, none was 30 m out.
+CONFIRMING_SPOTS = 10
+PLAIN_SPOTS = 16  # With this many, no rival place need be sought.
 _SPOT_RAD, _SPOT_LOG_RANGE = 0.4, 0.6  # sounds in one such cell round an array check each other little
 _CELLS = 64  # more than there are of either, at any range on the Earth
 
@@ -50,14 +39,14 @@ def admit(working_map: WorkingMap, rows: Ints, supported: Mask, bending_m2: Floa
     whole_m2[rows] = bending_m2
     stiff = is_stiff(placements[context], whole_m2[context], np.searchsorted(context, rows))
     refusals = np.select(
-        [~supported, candidates["position_sigma_m"] >= _SHOWN_SIGMA_M, ~stiff, ~checked],
+        [~supported, candidates["position_sigma_m"] >= GATE.shown_sigma_m, ~stiff, ~checked],
         [Refusal.FEW_SPOTS, Refusal.VAGUE, Refusal.LOOSE_MAP, Refusal.UNCHECKED],
         Refusal.NONE,
     )
     passed = (refusals == Refusal.NONE) & ~candidates["shown"]
-    if placements["shown"][context].sum() + passed.sum() < _MIN_SHOWN:
+    if placements["shown"][context].sum() + passed.sum() < GATE.min_shown:
         refusals[passed], passed[:] = Refusal.LOOSE_MAP, False
-    shown = (candidates["shown"] | passed) & (candidates["position_sigma_m"] < _WITHDRAWN_SIGMA_M)
+    shown = (candidates["shown"] | passed) & (candidates["position_sigma_m"] < GATE.withdrawn_sigma_m)
     working_map.show(rows, shown, refusals)
     return np.asarray(~shown & (refusals == Refusal.UNCHECKED))
 
@@ -84,13 +73,13 @@ def is_stiff(placements: Table, bending_m2: Floats, rows: Ints) -> Mask:
     bending_m = np.sqrt((half_m2 + np.hypot(skew_m2, 2 * bending_m2[:, 0, 1])) / 2)
     arm_m = np.linalg.norm(positions_m[rows] - positions_m.mean(axis=0), axis=1)
     nearest = KDTree(positions_m[shown], balanced_tree=False, compact_nodes=False).query(positions_m[rows])[1]
-    limit_m = np.where(placements["provisional"][rows], _SHOWN_BENDING_M, _CONFIRMED_BENDING_M)
-    limit_m = np.maximum(limit_m, _SHOWN_BENDING_SHARE * arm_m)
-    limit_m = np.maximum(limit_m, _BESIDE_BENDING_RATIO * np.append(bending_m[shown], 0.0)[nearest])
+    limit_m = np.where(placements["provisional"][rows], GATE.shown_bending_m, GATE.confirmed_bending_m)
+    limit_m = np.maximum(limit_m, GATE.shown_bending_share * arm_m)
+    limit_m = np.maximum(limit_m, GATE.beside_bending_ratio * np.append(bending_m[shown], 0.0)[nearest])
     return np.asarray((bending_m[rows] < limit_m) | is_usual(bending_m, shown)[rows])
 
 
 def is_usual(bending_m: Floats, shown: Mask) -> Mask:
     """Return where the map bends not much more than it does, as a rule, where it is shown."""
     usual_m = np.median(bending_m[shown]) if shown.any() else 0.0
-    return np.asarray(bending_m < _USUAL_BENDING_RATIO * usual_m)
+    return np.asarray(bending_m < GATE.usual_bending_ratio * usual_m)

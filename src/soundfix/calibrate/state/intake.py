@@ -78,6 +78,21 @@ class Intake:
         if shared.any():
             working_map.unplace(np.flatnonzero(shared), now_s, self.last_id + 1, Reason.SHARED_NAME)
 
+    def end_segments(
+        self,
+        arrays: Ints,
+        until_s: Floats | float,
+        since_ids: Ints | int,
+        reason: Reason = Reason.CLOCK_STEPPED,
+    ) -> Ints:
+        """End some arrays' present clocks at these site times, and return those segments' rows.
+
+        New clocks are sought by each array's reports from its `since_ids` on.
+        """
+        rows, unfit = self._working_map.arrays["clock"][arrays], self.since(int(np.min(since_ids)))
+        self._working_map.withdraw_clocks(arrays, until_s, since_ids, unfit, reason)
+        return np.asarray(rows)
+
     def since(self, first_id: int) -> Table:
         """Return a view of the reports from this id on."""
         return self.reports[_bisect(self.reports["id"], first_id) :]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from soundfix.calibrate.clocks.filters.receipts import receipt_sigma_s
+from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Mask, Table
@@ -10,7 +10,6 @@ from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
 from soundfix.model.jit import compiled
 from soundfix.model.tables import recast, widened
 
-_CLOCK_SIGMAS = 3.0  # of a clock's error, by which a report may seem to have come before its sound
 _MOST_CREDIT = 8  # an array's ages are judged by about so many of the last that said anything
 
 _RECORD = np.dtype(
@@ -45,7 +44,7 @@ class Ages:
             heard_s = reports["received_s"] - believed * reports["age_s"]
             rows, made_s = ClockIndex(recast(clocks, CLOCK)).read(reports)
             read = np.flatnonzero(rows != NO_ROW)
-            error_s = _CLOCK_SIGMAS * receipt_sigma_s(clocks[rows[read]], reports["array_time_s"][read])
+            error_s = CLOCK_SIGMAS * receipt_sigma_s(clocks[rows[read]], reports["array_time_s"][read])
             faulty = read[heard_s[read] < made_s[read] - error_s - tolerance_s]
             heard_s[faulty] = reports["received_s"][faulty]
             reports["received_s"] = np.maximum.accumulate(heard_s.clip(self._received_s))

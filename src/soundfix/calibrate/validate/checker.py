@@ -389,9 +389,7 @@ class Checker:
             del self._idle[frame]
             if opinion == Opinion.MISTIMED and not self._record.num_failures(arrays):
                 self._record.note_failure(arrays)
-                working_map.withdraw_clocks(
-                    arrays, since_s, first_id, intake.since(first_id), Reason.CLOCK_STEPPED
-                )
+                intake.end_segments(arrays, since_s, first_id)
             else:
                 self._withdraw(working_map.members(frame), since_s, Reason.UNEXPLAINED)
 
@@ -446,7 +444,7 @@ class Checker:
         )
         since_id = self._intake.first_id_after(changed_s + 2 * _ONSET_MARGIN_S)
         timed = arrays[working_map.arrays["clock"][arrays] != NO_ROW]
-        working_map.withdraw_clocks(timed, changed_s, since_id, self._intake.since(since_id), fault)
+        self._intake.end_segments(timed, changed_s, since_id, fault)
         self._evidence.forget_reports(working_map.placements["id"][rows], since_s)
         # The sounds that they have located since would bear their old clocks out.
         area, frame = (

@@ -10,13 +10,12 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.state.working_map import WANDER, WorkingMap
+from soundfix.calibrate.state.working_map import WANDER, WorkingMap, grown
 from soundfix.calibrate.tracking.estimates import clock_covariance
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
-from soundfix.model.tables import joined
 
 # From a crystal indoors to a bare one under moving shade. None is lower, since minutes of evidence say
 # nothing of the day's swing.
@@ -68,10 +67,7 @@ class Rivals:
     def align(self) -> None:
         """Start races for new clocks, and pass on any correction that a solve has made to the others."""
         working_map = self._working_map
-        if (num_new := len(working_map.arrays) - len(self._races)) > 0:
-            new = np.zeros(num_new, _RACE)
-            new["clock_id"] = NO_ROW
-            self._races = joined(self._races, new)
+        self._races = grown(self._races, len(working_map.arrays), clock_id=NO_ROW)
         present = working_map.arrays["clock"][working_map.arrays["clock"] != NO_ROW]
         working_map.restate_clocks(present, wander=_WANDERS[self._level])
         _align(self._races, working_map.clocks, present.astype(np.int64))

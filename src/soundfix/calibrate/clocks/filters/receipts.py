@@ -11,13 +11,12 @@ from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA, WorkingMap
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
-from soundfix.model.tables import recast
+from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
 # In sigmas of a receipt: sounds have not yet sharpened a rough clock, and a vague one is read from receipts.
 _ROUGH_SIGMAS, _VAGUE_SIGMAS = 0.5, 2.0
 _LOST_SIGMAS = 10.0  # a lone report may have been held up, so it is believed only against a clock this vague
-_POSSIBLE_SIGMAS = 3.0  # a receipt later than its clock's error allows is a backlog's
+CLOCK_SIGMAS = 3.0  # A receipt within so many sigmas of a clock's own error shows no step and no backlog.
 _RATE_SIGMA = 10e-6  # of a crystal's rate through the seasons
 _HELD_UP_SIGMAS = 6.0  # of a receipt
 _DRIFTED_SIGMAS = 2.0  # of a clock's error; the rest of a larger one is likelier a step than its rate
@@ -30,7 +29,7 @@ def read_receipts(
 
     Only the reports that came `live` may set a clock.
     """
-    clocks, site_time_s = ClockIndex(recast(working_map.clocks, CLOCK)).read(reports)
+    clocks, site_time_s = working_map.read(reports)
     covered = clocks != NO_ROW
     reports, delay_s, clocks = (
         reports[covered],
@@ -51,12 +50,12 @@ def read_receipts(
     sharp = present & ~draining & (sigma_s < LEAST_LAG_S / 2)
     radio.links.note(reports[sharp], delay_s[sharp])
     late_s = delay_s - radio.usual_s
-    vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < _POSSIBLE_SIGMAS * sigma_s)
+    vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < CLOCK_SIGMAS * sigma_s)
     vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
     # A clock that was read from a report which had been held up shows it by one that seems too prompt.
-    wrong = rough & (late_s < -_POSSIBLE_SIGMAS * radio.sigma_s)
+    wrong = rough & (late_s < -CLOCK_SIGMAS * radio.sigma_s)
     # But a clock has one line for all its past, so what its error cannot account for is left for a step.
-    wrong &= late_s > -_POSSIBLE_SIGMAS * sigma_s - _HELD_UP_SIGMAS * radio.sigma_s
+    wrong &= late_s > -CLOCK_SIGMAS * sigma_s - _HELD_UP_SIGMAS * radio.sigma_s
     live = np.broadcast_to(live, len(covered))[covered]
     if (read := live & (vague | wrong) & present).any():
         delay_s += reset_clocks(reports[read], working_map, lagging=True)[reports["array"]]

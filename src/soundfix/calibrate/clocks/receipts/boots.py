@@ -8,11 +8,11 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
-from soundfix.calibrate.state.working_map import WorkingMap, array_time_s
+from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, grown
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, clock_sigma_s
 from soundfix.model.jit import compiled
-from soundfix.model.tables import joined, recast
+from soundfix.model.tables import recast
 
 # A lower boot is live once its lead has held for so many deliveries and so long. On a radio that is too
 # uneven for that, it must only have stopped rising, for many more.
@@ -45,10 +45,7 @@ class Boots:
     def begun(self, reports: Table, tolerance_s: float) -> Ints:
         """Take `REPORT` rows in order of id. Return the first id of the boot that each shows, or NO_ROW."""
         arrays = self._working_map.arrays
-        if (num_new := len(arrays) - len(self._lower)) > 0:
-            new = np.zeros(num_new, _LOWER)
-            new["boot"] = NO_ROW
-            self._lower = joined(self._lower, new)
+        self._lower = grown(self._lower, len(arrays), boot=NO_ROW)
         # A restarted calibrator reads again what came before the present boot.
         past = (reports["id"] < arrays["boot_id"][reports["array"]]) | self._are_left_over(reports)
         return _follow(reports, past, arrays["boot"].copy(), self._lower, tolerance_s)

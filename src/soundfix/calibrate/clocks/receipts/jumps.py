@@ -10,13 +10,12 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import WorkingMap, grown
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.model.tables import joined
 
 _TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty is further from the usual
 _SLIGHT_SHARE = 0.25  # of that; a run begins this far from the usual lead, as one delivery in three is
@@ -72,7 +71,7 @@ class Jumps:
 
     def __init__(self, working_map: WorkingMap) -> None:
         self._working_map, self.rows = working_map, np.zeros(0, JUMP)
-        self._know_arrays()
+        self.rows = grown(self.rows, len(self._working_map.arrays), boot=NO_ROW)
         # After a restart the clocks say what is usual, so a step made in the meantime still shows.
         timed = np.flatnonzero(working_map.arrays["clock"] != NO_ROW)
         clocks = working_map.clocks[working_map.arrays["clock"][timed]]
@@ -115,7 +114,7 @@ class Jumps:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the working map has noted their boots."""
-        self._know_arrays()
+        self.rows = grown(self.rows, len(self._working_map.arrays), boot=NO_ROW)
         _follow(reports, self._working_map.arrays["boot"].copy(), self.rows, self.tolerance_s)
 
     def accept(self, arrays: Ints) -> None:
@@ -126,12 +125,6 @@ class Jumps:
         rows["usual_since_s"], rows["reversed"] = rows["first_received_s"], False
         rows["usual_id"], rows["num_runs"] = rows["first_id"], 0
         self.rows[arrays] = rows
-
-    def _know_arrays(self) -> None:
-        if (num_new := len(self._working_map.arrays) - len(self.rows)) > 0:
-            new = np.zeros(num_new, JUMP)
-            new["boot"] = NO_ROW
-            self.rows = joined(self.rows, new)
 
 
 @compiled

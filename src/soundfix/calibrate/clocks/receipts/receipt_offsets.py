@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import WorkingMap, grown
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
@@ -156,10 +156,7 @@ class Leads:
         holds["score"][ended, 1] = holds["count"][ended, 1] = 0
 
     def _know_arrays(self) -> None:
-        if (num_new := len(self._working_map.arrays) - len(self._rows)) > 0:
-            new = np.zeros(num_new, _LEADS)
-            new["boot"], new["former_lead_s"] = NO_ROW, np.nan
-            self._rows = joined(self._rows, new)
+        self._rows = grown(self._rows, len(self._working_map.arrays), boot=NO_ROW, former_lead_s=np.nan)
 
 
 def steady_leads_s(runs: Sequence[Table], tolerance_s: float) -> Floats:

@@ -48,8 +48,8 @@ from soundfix.calibrate.state.working_map import (
     site_time_s,
 )
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex
-from soundfix.model.tables import joined, recast
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.tables import joined
 
 _LOOK_S = 15.0  # between two looks for runs
 # A try waits until the runs have stopped growing, or have grown by this share. One that fails is repeated
@@ -274,7 +274,7 @@ class _Known:
 
     def __init__(self, working_map: WorkingMap, intake: Intake, arrays: Ints) -> None:
         reports = intake.of(np.isin(np.arange(len(working_map.arrays)), arrays), 0)
-        rows, times_s = ClockIndex(recast(working_map.clocks, CLOCK)).read(reports)
+        rows, times_s = working_map.read(reports)
         chosen = np.flatnonzero(rows != NO_ROW)
         chosen = chosen[np.lexsort((times_s[chosen], reports["array"][chosen]))]
         self._working_map, self._reports, self._times_s = working_map, reports.take(chosen), times_s[chosen]

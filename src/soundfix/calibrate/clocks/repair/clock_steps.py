@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.clocks.filters.receipts import reset_clocks
+from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, reset_clocks
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.repair.resector import guess_of
@@ -31,12 +31,10 @@ from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA, WorkingMap, array_time_s, site_time_s
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, ClockIndex, Reason, clock_sigma_s
-from soundfix.model.tables import recast
+from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 # So many suspects, each with another among its nearest, could locate a sound of their own.
 _LEAST_GROUP, _NEIGHBOURS = 3, 12
-_CLOCK_SIGMAS = 3.0  # of a clock's own error, which is no step
 _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # A common step needs so many votes, and so many times those for the old clocks. Chance gives one report in
 # fifty a vote for any one step.
@@ -165,18 +163,21 @@ class StepFinder:
         running = (runs["score"] > 0) & (runs["first_id"] <= reports["id"])
         first_ids = np.where(running, runs["first_id"], reports["id"])
         shown_s = np.where(running, runs["first_array_time_s"], reports["array_time_s"])
-        until_s, unfit = (
-            site_time_s(working_map.clocks[ended], shown_s - steps_s),
-            self._intake.since(first_ids.min()),
-        )
-        working_map.withdraw_clocks(arrays, until_s, first_ids, unfit, Reason.CLOCK_STEPPED)
-        working_map.note_steps(arrays, shown_s)
-        self._intake.leads.follow_steps(arrays, first_ids)
+        until_s = site_time_s(working_map.clocks[ended], shown_s - steps_s)
+        self._end_segments(arrays, until_s, first_ids, first_ids, shown_s)
         working_map.step_clocks(ended, steps_s, working_map.radio.sigma_s)
         reset_clocks(reports, working_map)
         jumps.accept(arrays[running])
         for frame in np.unique(working_map.frame_of_arrays()[arrays]).tolist():
             self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
+
+    def _end_segments(
+        self, arrays: Ints, until_s: Floats, since_ids: Ints, first_ids: Ints, shown_s: Floats
+    ) -> None:
+        """End some clocks at their steps. The last two arguments are of the next live reports."""
+        self._intake.end_segments(arrays, until_s, since_ids)
+        self._working_map.note_steps(arrays, shown_s)
+        self._intake.leads.follow_steps(arrays, first_ids)
 
     def _are_unusable(self, arrays: Ints) -> Mask:
         """Return whose runs are so far out that the tracker passes them over."""
@@ -211,7 +212,7 @@ class StepFinder:
         drifted_s = SHARED_DRIFT_SIGMA * (shown_s - clocks["reference_array_time_s"])
         sigma_s = np.hypot(clock_sigma_s(clocks, shown_s), drifted_s)
         early_s = rows["lead_s"] + working_map.radio.usual_s - (shown_s - rows["last_received_s"])
-        return early_s, _CLOCK_SIGMAS * sigma_s
+        return early_s, CLOCK_SIGMAS * sigma_s
 
     def _restart_untimed(self, arrays: Ints) -> None:
         """An array that has no clock yet is sought only by its reports since a step that is beyond doubt."""
@@ -347,10 +348,7 @@ class StepFinder:
         if step is self._common:
             until_s[cut_off] = np.clip(self._common_at_s, until_s - silences_s, until_s)[cut_off]
         since_ids = np.where(cut_off, np.minimum(rows["usual_id"] + 1, rows["first_id"]), rows["first_id"])
-        unfit = self._intake.since(int(since_ids.min()))
-        working_map.withdraw_clocks(arrays, until_s, since_ids, unfit, Reason.CLOCK_STEPPED)
-        working_map.note_steps(arrays, rows["first_array_time_s"])
-        self._intake.leads.follow_steps(arrays, rows["first_id"])
+        self._end_segments(arrays, until_s, since_ids, rows["first_id"], rows["first_array_time_s"])
         # If the step is longer than the silence, both clocks can cover all of it without a doubt.
         doubts_s = np.where(np.abs(steps_s) > silences_s, cut_off * silences_s, 0.0)
         working_map.step_clocks(ended[alike], step.size_s, step.sigma_s, doubts_s[alike])
@@ -373,7 +371,7 @@ class StepFinder:
         in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
         # Suspects would only bear each other out, by their backlogs or by a delay that they share.
         doubted = in_run | (rows["score"] > 0) & (reports["id"] > rows["usual_id"])
-        late_s = reports["received_s"] - ClockIndex(recast(working_map.clocks, CLOCK)).read(reports)[1]
+        late_s = reports["received_s"] - working_map.read(reports)[1]
         witnesses = reports[~doubted & (np.abs(late_s - working_map.radio.usual_s) < _UNUSABLE_S)]
         return reports[in_run], Association.of(witnesses, working_map, effort).trusted().landmarks(
             working_map

@@ -12,7 +12,7 @@ misread it, it gets a pin. Where the present clock misreads its array's last del
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.clocks.filters.receipts import receipt_sigma_s
+from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
 from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins, read_without_pins
 from soundfix.calibrate.clocks.repair.queues import LONGEST_HELD_S, REACH_M
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
@@ -35,7 +35,6 @@ _LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its 
 _LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
 _CROWD_REPORTS = 100  # So many within one sound's reach and time are of five sounds or more.
 _TAIL_SHARE = 0.1  # Up to this share of a crowd are late through the radio's usual hold-ups.
-_CLOCK_SIGMAS = 3.0
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
 
 
@@ -108,7 +107,7 @@ class LoneSounds:
         out = np.abs(late_s) > self._intake.leads.tolerance_s
         clocks = self._working_map.clocks.take(rows[out])
         set_since[out] = clocks["reference_array_time_s"] > reports["array_time_s"][out]
-        error_s[out] = _CLOCK_SIGMAS * receipt_sigma_s(clocks, reports["array_time_s"][out])
+        error_s[out] = CLOCK_SIGMAS * receipt_sigma_s(clocks, reports["array_time_s"][out])
         return rows, late_s, error_s * set_since
 
     def _hear(self, reports: Table, misread: Mask, effort: Effort) -> None:
@@ -229,7 +228,7 @@ class LoneSounds:
         early_s -= clocks["drift"] * (shown_s - clocks["reference_array_time_s"])
         early_s += working_map.radio.lags_shown_s(live["array"], -early_s)
         stepped = (watched["clock"] != NO_ROW) & (live["boot"] == watched["boot"])
-        stepped &= np.abs(early_s) > tolerance_s + _CLOCK_SIGMAS * receipt_sigma_s(clocks, shown_s)
+        stepped &= np.abs(early_s) > tolerance_s + CLOCK_SIGMAS * receipt_sigma_s(clocks, shown_s)
         run = jumps[live["array"]]
         in_run = (
             (run["score"] > 0)

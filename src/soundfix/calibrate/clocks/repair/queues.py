@@ -6,7 +6,7 @@ The reports that came with one from the arrays round it show that, if their cloc
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.clocks.filters.receipts import receipt_sigma_s
+from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
 from soundfix.calibrate.clocks.receipts.one_report_clocks import read_without_pins
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.state.intake import Intake
@@ -21,7 +21,6 @@ LONGEST_HELD_S = 365 * 86_400.0
 
 _TOGETHER_S = 10.0  # a queue sends the reports of a sound within this
 _LEAST_LATE, _LATE_PER_PROMPT = 3, 2
-_CLOCK_SIGMAS = 3.0
 
 
 def came_queued(arrays: Mask, working_map: WorkingMap, intake: Intake) -> Mask:
@@ -55,7 +54,7 @@ def _judge(reports: Table, working_map: WorkingMap, intake: Intake) -> tuple[Tab
     late_s = reports["received_s"] - time_s - working_map.radio.usual_s
     reports, rows, late_s = (each[late_s < LONGEST_HELD_S] for each in (reports, rows, late_s))
     clocks = working_map.clocks.take(rows)
-    error_s = intake.leads.tolerance_s + _CLOCK_SIGMAS * receipt_sigma_s(clocks, reports["array_time_s"])
+    error_s = intake.leads.tolerance_s + CLOCK_SIGMAS * receipt_sigma_s(clocks, reports["array_time_s"])
     late = late_s > LONGEST_LAG_S + error_s
     # A clock that was read from these very receipts finds them prompt in any case.
     circular = clocks["rough"] & ~intake.leads.steady[reports["array"]]

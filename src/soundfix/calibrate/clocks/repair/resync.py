@@ -16,7 +16,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap, site_time_s
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.calibration import NO_ROW
 
 _SIGMAS_S = (0.07, 0.03, 0.012)  # of the draft's clocks at each hearing; receipts show steps of over 0.15 s
 _MOST_REPORTS = 30  # for each array; more would add little
@@ -76,9 +76,7 @@ class Resync:
             steps_s = steps_s - self._unstepped_s(steps_s[self._known])
         sigmas_s = np.minimum(self._found.sigmas_s, np.std(steps_s[self._known]))
         first_id = self._intake.first_id_after(self._since_s)
-        working_map.withdraw_clocks(
-            arrays, self._since_s, first_id, self._intake.since(first_id), Reason.CLOCK_STEPPED
-        )
+        self._intake.end_segments(arrays, self._since_s, first_id)
         working_map.step_clocks(self._rows, steps_s, sigmas_s)
         evidence.forget_reports(
             working_map.placements["id"][working_map.arrays["placement"][arrays]], self._since_s

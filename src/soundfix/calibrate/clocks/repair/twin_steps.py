@@ -21,7 +21,6 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.calibration import Reason
 
 _LEAST_LAG_S = 0.2  # the locator makes one sound of closer twins, and `resync.py` finds those steps
 _MOST_LAG_TOLERANCES = 1.5  # of the radio's tolerance; receipts show a longer step sooner
@@ -202,10 +201,9 @@ class TwinSteps:
 
     def _apply(self, step: _Step, arrays: Ints) -> None:
         working_map, first_id = self._working_map, self._intake.first_id_after(step.time_s)
-        rows, unfit = working_map.arrays["clock"][arrays], self._intake.since(first_id)
+        rows = self._intake.end_segments(arrays, step.time_s, first_id)
         clock_ids = working_map.clocks["id"]
         self.ended_ids = np.union1d(np.intersect1d(self.ended_ids, clock_ids), clock_ids[rows])
-        working_map.withdraw_clocks(arrays, step.time_s, first_id, unfit, Reason.CLOCK_STEPPED)
         working_map.step_clocks(rows, step.size_s, _STEP_SIGMA_S)
         # What these clocks have located since is a second copy, which would bear the old clocks out.
         area = Area.around(

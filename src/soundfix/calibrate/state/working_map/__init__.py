@@ -28,11 +28,13 @@ from soundfix.calibrate.state.working_map.tables import (
     WEATHER,
     FrameState,
     array_time_s,
+    grown,
     site_time_s,
 )
 from soundfix.calibrate.state.working_map.view import ClockState, PlacementState
 
 __all__ = [
     "CLOCK_MEMORY_S", "NUM_SYMPTOMS", "PLACED", "SHARED_DRIFT_SIGMA", "TRACKED", "WANDER", "WATCHED",
-    "WEATHER", "ClockState", "FrameState", "PlacementState", "WorkingMap", "array_time_s", "site_time_s",
+    "WEATHER", "ClockState", "FrameState", "PlacementState", "WorkingMap", "array_time_s", "grown",
+    "site_time_s",
 ]  # fmt: skip

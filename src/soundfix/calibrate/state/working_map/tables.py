@@ -15,7 +15,7 @@ from soundfix.model.calibration import (
     Frame,
 )
 from soundfix.model.sensing import SIDES
-from soundfix.model.tables import extended
+from soundfix.model.tables import extended, joined
 
 # A crystal's rate follows its temperature, by about a part in a million over an hour or so.
 # This is the least that is allowed for; the tracker learns whether there is more.
@@ -88,6 +88,16 @@ def write_estimates(table: Table, rows: Rows, estimates: dict[str, ArrayLike]) -
         raise ValueError(f"{sorted(refused)} hold a state, which only a transition may change")
     for name, values in estimates.items():
         table[name][rows] = values
+
+
+def grown(table: Table, count: int, **values: float) -> Table:
+    """Return a table with at least so many rows. New rows are zero but for the fields that are given."""
+    if count <= len(table):
+        return table
+    new = np.zeros(count - len(table), table.dtype)
+    for name, value in values.items():
+        new[name] = value
+    return joined(table, new)
 
 
 def array_time_s(clocks: Table, site_time_s: Floats | float) -> Floats:

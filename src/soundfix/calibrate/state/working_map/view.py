@@ -25,6 +25,7 @@ from soundfix.model.calibration import (
     PLACEMENT,
     REGION,
     Calibration,
+    ClockIndex,
     Frame,
 )
 from soundfix.model.tables import joined, recast
@@ -110,6 +111,10 @@ class MapView:
             placements=recast(self.placements, PLACEMENT),
             clocks=recast(self.clocks, CLOCK),
         )
+
+    def read(self, reports: Table) -> tuple[Ints, Floats]:
+        """Return each report's segment and site time, or NO_ROW and NaN where none covers it."""
+        return ClockIndex(recast(self.clocks, CLOCK)).read(reports)
 
     def frame_of_placements(self) -> Ints:
         return np.asarray(self.regions["frame"][self.placements["region"]], np.int64)
