@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
-from soundfix.calibrate.repair.mend import Mender
+from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tables import joined
@@ -93,7 +93,7 @@ def test_a_stretched_district_is_out_within_half_a_minute_and_put_right():
 
 
 def test_clocks_whose_step_the_receipts_did_not_show_are_mended_and_keep_their_past(monkeypatch):
-    monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
+    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
     world, good = calibrated_site()
     reports, stepped = world.reports.copy(), central(world, 40)
     reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += 0.6
@@ -107,7 +107,7 @@ def test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_a
     by_receipts, monkeypatch
 ):
     if not by_receipts:
-        monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
+        monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
     world, good = calibrated_site()
     reports = world.reports.copy()
     reports["array_time_s"][after(world, reports, central(world, 40), START_S + 40)] += 0.2

@@ -57,7 +57,7 @@ def test_names_that_each_send_a_few_reports_neither_stop_the_map_nor_get_onto_it
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_sound_that_several_passes_have_heard_is_kept_once(seed):
-    landmarks = Drive(grove(seed)).until(100).calibrator._surveyor._evidence.landmarks
+    landmarks = Drive(grove(seed)).until(100).calibrator._reassociator._evidence.landmarks
     points = np.column_stack([landmarks["position_m"][:, :2] / 30, landmarks["time_s"] / 0.03])
     assert len(landmarks) > 100 and not KDTree(points).query_pairs(1.0)
 

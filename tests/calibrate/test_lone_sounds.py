@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.scenario import SCENARIOS
@@ -66,13 +66,13 @@ def test_a_slow_radio_in_a_quiet_forest_is_no_step(arrays, late_s):
 def test_a_backlog_of_one_sound_is_no_step():
     troubles = quiet(Troubles(WORLD)).cut_off(300, 620)
     last = Drive(WORLD, troubles.reports).until(635).last
-    assert troubles.share_right(last, 300, 600, 0.5) == 1 and not are_pins(last.clocks).any()
+    assert troubles.share_right(last, 300, 600, 0.5) == 1 and not cover_one_report(last.clocks).any()
 
 
 def assert_no_clock_is_changed(troubles, until_s):
     drive = Drive(WORLD, troubles.reports).until(until_s)
     assert troubles.most_misread(drive, 300) == 0 and troubles.share_right(drive.last, 300, until_s, 0.5) == 1
-    assert not len(steps_of(drive.last, 0.5)) and not are_pins(drive.last.clocks).any()
+    assert not len(steps_of(drive.last, 0.5)) and not cover_one_report(drive.last.clocks).any()
 
 
 @pytest.mark.parametrize("gap_s", [0.08, 0.2])

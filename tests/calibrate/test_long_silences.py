@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
@@ -39,13 +39,13 @@ def test_only_a_clock_that_is_sure_shows_that_a_pinned_sound_was_held_up(sigma_s
     reports["array_time_s"] += 30
     (intake := Intake(working_map)).observe(reports)
     (sounds := LoneSounds(working_map, intake)).check(START_S + 110, effort)
-    runs = ~are_pins(working_map.clocks)
+    runs = ~cover_one_report(working_map.clocks)
     assert np.sum(~runs) == 12
     working_map.clocks["offset_s"][runs] += 60
     working_map.clocks["offset_sigma_s"][runs] = sigma_s
     working_map.clocks["reference_array_time_s"][runs] += DAY_S
     sounds.check(START_S + DAY_S, effort)
-    assert are_pins(working_map.clocks).sum() == num_pins
+    assert cover_one_report(working_map.clocks).sum() == num_pins
 
 
 @pytest.mark.parametrize("live_first", [False, True])

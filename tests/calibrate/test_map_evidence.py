@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.repair.mend import Mender
+from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.validate.trials import hold_trials
@@ -189,7 +189,7 @@ def test_a_quiet_site_that_is_moved_among_many_false_reports_is_set_aside_and_pl
 
 
 def test_a_site_whose_clocks_alone_have_all_gone_wrong_keeps_its_frame(monkeypatch):
-    monkeypatch.setattr(Mender, "find_steps", lambda *_: False)
+    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
     plain = calibrated_plain()
     plain.clocks = {array: (boot, plain.rng.uniform(-3, 3)) for array, (boot, _) in plain.clocks.items()}
     plain.sounds(LATER_S, 1400, 0.2)

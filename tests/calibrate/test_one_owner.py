@@ -94,7 +94,7 @@ def test_each_transition_leads_to_the_state_that_names_it():
         (site.anchor_time, [0], "PROVISIONAL", "TRACKED"),
         (site.confirm, [first, true], "CONFIRMED", "TRACKED"),
         (site.withdraw_clocks, [first, 5.0, 1, none, Reason.CLOCK_STEPPED], "CONFIRMED", "UNKNOWN"),
-        (site.set_stand_ins, [np.zeros(1, TRACKED)], "CONFIRMED", "BY_RECEIPTS"),
+        (site.set_receipt_clocks, [np.zeros(1, TRACKED)], "CONFIRMED", "BY_RECEIPTS"),
         (site.step_clocks, [first, 1.0, 0.01], "CONFIRMED", "TRACKED"),
         (site.unconfirm, [0], "PROVISIONAL", "TRACKED"),
         (site.part_frame, [first, 8.0], "ROUGH", "TRACKED"),

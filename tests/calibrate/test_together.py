@@ -74,7 +74,7 @@ def test_a_spoiled_covariance_is_begun_again_and_reaches_no_clock(factor):
     working_map, west = chart_in_halves(slow_world())
     for minute, tracker in enumerate(rounds(slow_world(), working_map)):
         if minute == 30:
-            (group,) = tracker._together._groups.values()
+            (group,) = tracker._joint_filter._groups.values()
             group.covariance *= factor
     assert apart_s(slow_world(), working_map, west) < 0.015
 

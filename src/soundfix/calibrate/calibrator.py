@@ -22,13 +22,13 @@ from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
 from soundfix.calibrate.epochs.publish import Publisher
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mapping.initializer import Initializer
-from soundfix.calibrate.mapping.reassociate import Surveyor, unsettled_frames
+from soundfix.calibrate.mapping.reassociate import Reassociator, unsettled_frames
 from soundfix.calibrate.mapping.refine import Refiner, Step
 from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
 from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.repair.mend import Mender
 from soundfix.calibrate.repair.registrar import Registrar
+from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.calibrate.stage_options import STAGES, StageOptions
 from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.effort import Effort, Task
@@ -111,12 +111,12 @@ class Calibrator:
         self._checker = Checker(working_map, intake, evidence, self._solve_scheduler)
         self._reboots = Reboots(working_map, intake)
         self._confirmation = Confirmation(working_map)
-        self._surveyor = Surveyor(
-            working_map, intake, evidence, self._refiner, workers, self._checker.note_survey
+        self._reassociator = Reassociator(
+            working_map, intake, evidence, self._refiner, workers, self._checker.note_pass
         )
         self._initializer = Initializer(working_map, intake, options, workers)
         self._merger = Merger(working_map, intake, evidence)
-        self._mender = Mender(working_map, intake, evidence, stages.repair)
+        self._repairer = Repairer(working_map, intake, evidence, stages.repair)
         self._registrar = Registrar(working_map, intake, evidence, stages.registration)
         self._publisher = Publisher(working_map, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
@@ -164,12 +164,12 @@ class Calibrator:
                 self._intake.first_id_after(newest_s - self.memory_s(self._previous, now_s))
             )
             self._previous = None
-        if self._mender.find_steps(effort):
+        if self._repairer.find_steps(effort):
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:
             return Round(None, effort.spent_s, min(self._due_s - now_s, self._rounds.eager_pause_s))
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
-        if now_s >= self._listen_s or self._mender.awaits_clocks or self._surveyor.due:
+        if now_s >= self._listen_s or self._repairer.awaits_clocks or self._reassociator.due:
             self._listen(now_s, effort)
             steps += self._register_frames(now_s, effort)
             steps += self._adjust(now_s, effort)
@@ -198,12 +198,12 @@ class Calibrator:
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + self._rounds.pause_s
         if self._working_map.frames():
-            hearings = self._tracker.advance(now_s, effort)
-            for heard in (each.trusted() for each in hearings):
+            associations = self._tracker.advance(now_s, effort)
+            for heard in (each.trusted() for each in associations):
                 self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)
-                self._mender.segments.by_twins.note(heard)
-            self._checker.note(hearings, effort)
+                self._repairer.segments.by_twins.note(heard)
+            self._checker.note(associations, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
         """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""
@@ -218,14 +218,14 @@ class Calibrator:
         steps: list[Step] = []
         if self._refiner.busy:
             if (frame := self._refiner.collect(now_s)) is not None:
-                self._surveyor.follow_up(frame, now_s)
+                self._reassociator.follow_up(frame, now_s)
                 self._reshaped()
-        elif self._surveyor.due:
-            steps = self._surveyor.run_passes(now_s, now_s - self._tracker.wait_s, effort)
+        elif self._reassociator.due:
+            steps = self._reassociator.run_passes(now_s, now_s - self._tracker.wait_s, effort)
             self._reshaped()
-        elif not self._mender.awaits_clocks:
+        elif not self._repairer.awaits_clocks:
             if (frame := self._solve_scheduler.frame_to_refine(now_s)) is not None:
-                self._surveyor.refine(frame, now_s, effort)
+                self._reassociator.refine(frame, now_s, effort)
             if frame is not None or self._timekeeper.check_clocks(now_s):
                 self._reshaped()
         return steps
@@ -235,9 +235,9 @@ class Calibrator:
             self._merger.merge(effort)
 
     def _register_arrays(self, now_s: float, effort: Effort) -> None:
-        self._mender.mend(self._tracker.newest, now_s, effort)
-        self._registrar.recruit(self._tracker.newest, effort)
-        self._surveyor.welcome_newcomers(now_s, self._registrar.behind)
+        self._repairer.repair(self._tracker.newest, now_s, effort)
+        self._registrar.register(self._tracker.newest, effort)
+        self._reassociator.welcome_newcomers(now_s, self._registrar.behind)
 
     def _filter(self, now_s: float, effort: Effort) -> None:
         self._working_map.confine_clocks()
@@ -254,9 +254,9 @@ class Calibrator:
 
     def _schedule(self, now_s: float, effort: Effort) -> float:
         """Return how long to wait for the next run."""
-        if self._surveyor.due and not self._refiner.busy:
+        if self._reassociator.due and not self._refiner.busy:
             return 0.0
-        if self._registrar.behind or self._mender.behind or self._mender.awaits_clocks:
+        if self._registrar.behind or self._repairer.behind or self._repairer.awaits_clocks:
             return self._rounds.eager_pause_s
         if (
             self._intake.last_id + 1 - self._intake.first_id_after(now_s - self._rounds.pause_s)

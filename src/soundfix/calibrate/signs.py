@@ -72,7 +72,9 @@ _SITE = np.dtype(
         ("usual", "f8"),  # the strays of such a span
     ]
 )
-_LATE, _CLOCK, _SOUND = int(Sign.LATE), int(Sign.CLOCK), int(Sign.SOUND)
+_LATE = int(Sign.LATE)
+_CLOCK = int(Sign.CLOCK)
+_SOUND = int(Sign.SOUND)
 
 
 class Signs:

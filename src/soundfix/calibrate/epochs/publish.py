@@ -36,14 +36,22 @@ from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, recast, renumbering
 from soundfix.model.tie import Tie
 
-_ROUTINE_GAP_S, _WEATHER_GAP_S = 30.0, 6.0
+_ROUTINE_GAP_S = 30.0
+_WEATHER_GAP_S = 6.0
 # With nothing else to say, the air is restated after this long and this many reports an array.
-_RESTATE_S, _RESTATE_REPORTS = 60.0, 30
+_RESTATE_S = 60.0
+_RESTATE_REPORTS = 30
 # The share of rows that makes an epoch; and of clocks, while arrays have sent fewer reports than this.
-_STALE_SHARE, _VERY_STALE_SHARE, _ROUTINE_REPORTS = 0.05, 0.3, 20
+_STALE_SHARE = 0.05
+_VERY_STALE_SHARE = 0.3
+_ROUTINE_REPORTS = 20
 # A row is stale when a value is off by this share of its sigma plus a floor, or a sigma by this ratio.
-_SIGMAS, _RATIO = 0.5, 1.3
-_FLOOR_M, _FLOOR_RAD, _FLOOR_S, _FLOOR_MPS = 0.1, 1e-3, 4e-4, 0.15
+_SIGMAS = 0.5
+_RATIO = 1.3
+_FLOOR_M = 0.1
+_FLOOR_RAD = 1e-3
+_FLOOR_S = 4e-4
+_FLOOR_MPS = 0.15
 _NOISE_RATIO = 0.1
 _VAGUE_S = 0.25  # the core does not trust what so unsure a clock has read
 _STATE_FIELDS = ["state", "reason", "second_name"]

@@ -18,7 +18,8 @@ MATCH = np.dtype([("link", "i4"), ("first", "i4"), ("second", "i4")])
 _MATCH_ODDS = 3.0
 
 # In ranges: how far a match may lie from the screen's lag, and from the time that a guess predicts.
-_SEARCH_REACH, _REFINE_REACH = 1.3, 0.2
+_SEARCH_REACH = 1.3
+_REFINE_REACH = 0.2
 # Two full streams at peak traffic have under a thousand. Beyond this many, the later ones are left out.
 _MAX_PAIRS = 8192
 # About a twentieth of a second of work.
@@ -30,29 +31,31 @@ class _Job:
     picks: Picks
     runs: Ints
     links: Table
-    hearing: RangeAndNoise
+    association: RangeAndNoise
     searching: bool
 
 
-def fit_links(picks: Picks, candidates: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> Table:
+def fit_links(picks: Picks, candidates: Table, association: RangeAndNoise, map_jobs: MapJobs) -> Table:
     """Return the `LINK` that a search finds for each `CANDIDATE`. One that fails has no evidence."""
     links = np.zeros(len(candidates), LINK)
     links["first"], links["second"] = candidates["first"], candidates["second"]
     links["value"][:, HEADING], links["value"][:, LAG] = candidates["heading_rad"], candidates["lag_s"]
-    return _run(picks, links, hearing, map_jobs, searching=True)[0]
+    return _run(picks, links, association, map_jobs, searching=True)[0]
 
 
-def refit_links(picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> tuple[Table, Table]:
+def refit_links(
+    picks: Picks, links: Table, association: RangeAndNoise, map_jobs: MapJobs
+) -> tuple[Table, Table]:
     """Refine links from their values, with no search. Return them and their `MATCH` rows."""
-    return _run(picks, links, hearing, map_jobs, searching=False)
+    return _run(picks, links, association, map_jobs, searching=False)
 
 
 def _run(
-    picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs, *, searching: bool
+    picks: Picks, links: Table, association: RangeAndNoise, map_jobs: MapJobs, *, searching: bool
 ) -> tuple[Table, Table]:
     def job(some: Table) -> _Job:
         nodes, runs = np.unique(ends_of(some), return_inverse=True)
-        return _Job(picks.of_nodes(nodes), runs, some, hearing, searching)
+        return _Job(picks.of_nodes(nodes), runs, some, association, searching)
 
     starts = range(0, len(links), _LINKS_A_JOB)
     jobs = (job(links[start : start + _LINKS_A_JOB]) for start in starts)
@@ -68,7 +71,7 @@ def _fit_job(job: _Job) -> tuple[Table, Table]:
     picks, links = job.picks, job.links.copy()
     draws = DRAWS if job.searching else DRAWS[:0]
     matches = np.zeros(0 if job.searching else np.diff(picks.starts)[job.runs].sum(), MATCH)
-    count = _fit_all(picks.rows, picks.starts, job.runs, links, job.hearing, draws, matches)
+    count = _fit_all(picks.rows, picks.starts, job.runs, links, job.association, draws, matches)
     return links, matches[:count].copy()
 
 
@@ -78,7 +81,7 @@ def _fit_all(
     starts: Ints,
     runs: Ints,
     links: Table,
-    hearing: RangeAndNoise,
+    association: RangeAndNoise,
     draws: Floats,
     matches: Table,
 ) -> int:
@@ -89,11 +92,13 @@ def _fit_all(
         first = picks[starts[runs[k, 0]] : starts[runs[k, 0] + 1]]
         second = picks[starts[runs[k, 1]] : starts[runs[k, 1] + 1]]
         if len(draws):
-            pairs = gather(first, second, value, _SEARCH_REACH * hearing.range_s, room)
-            if not search(pairs, hearing, draws, value):
+            pairs = gather(first, second, value, _SEARCH_REACH * association.range_s, room)
+            if not search(pairs, association, draws, value):
                 continue
-        pairs = gather(first, second, value, _REFINE_REACH * hearing.range_s, room)
-        refine(pairs, math.sqrt(_weight_within(first, second) * _weight_within(second, first)), hearing, link)
+        pairs = gather(first, second, value, _REFINE_REACH * association.range_s, room)
+        refine(
+            pairs, math.sqrt(_weight_within(first, second) * _weight_within(second, first)), association, link
+        )
         for pair in pairs:
             if pair["odds"] > _MATCH_ODDS and count < len(matches):
                 match = matches[count]

@@ -17,17 +17,22 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 # A link has half its weight at this chi-squared on five unknowns.
 _HALF_WEIGHT_CHI2 = 10.0
 # The fewest and the most Gauss-Newton steps, and the most rounds of conjugate gradients in each.
-_STEPS, _MOST_STEPS, _ROUNDS_A_STEP = 4, 20, 20
+_STEPS = 4
+_MOST_STEPS = 20
+_ROUNDS_A_STEP = 20
 # A large map starts hundreds of metres out. If it is tested while it still moves, it tears.
-_SETTLED_S, _SETTLED_SHARE = 0.01, 0.99
+_SETTLED_S = 0.01
+_SETTLED_SHARE = 0.99
 # Of a step's residual, against its gradient; and what keeps the covariance of a pose with no link finite.
-_STEP_TOLERANCE, _UNLINKED_INFORMATION = 1e-4, 1e-3
+_STEP_TOLERANCE = 1e-4
+_UNLINKED_INFORMATION = 1e-3
 # A pose's links all use the same picks. Its errors are about this many times what their sum suggests.
 _SHARED_PICKS_FACTOR = 2.5
 # The start is reweighted this often, to shed wrong links before the graph is linearised.
 _START_ROUNDS = 3
 # There a link has half its weight when off by this angle, or by this share of the usual baseline.
-_START_HEADING_RAD, _START_SHARE = 0.15, 0.15
+_START_HEADING_RAD = 0.15
+_START_SHARE = 0.15
 # A link short of binding starts with e times less weight for each so many nats.
 _DOUBT_NATS = 2.0
 # Inverse iterations, which free the headings from the pose that they were first spread from.

@@ -26,7 +26,8 @@ from soundfix.model.jit import compiled
 # The same draws serve every link, so a link's fit does not depend on which job it falls in.
 DRAWS = np.random.default_rng(0).random((384, 3))
 # So many triples that pass are scored. The urn that they are drawn from has this many slots for each pair.
-_GUESSES, _SLOTS_A_PAIR = 64, 4
+_GUESSES = 64
+_SLOTS_A_PAIR = 4
 # Twice the area between three bearings on the unit circle. Below it, noise swamps the baseline.
 _MIN_SPREAD = 0.25
 # Arrays further apart than this many ranges share too few sounds.
@@ -38,21 +39,21 @@ _SCORE_SIGMAS = 2.5
 
 
 @compiled
-def search(pairs: Table, hearing: RangeAndNoise, draws: Floats, value: Floats) -> bool:
+def search(pairs: Table, association: RangeAndNoise, draws: Floats, value: Floats) -> bool:
     """Write the best guess into `value`, at whose heading the pairs were gathered. Say if there was one."""
     if len(pairs) == 0:
         return False
-    urn = _urn(pairs, value[LAG], hearing.range_s)
+    urn = _urn(pairs, value[LAG], association.range_s)
     guesses = np.zeros((LAG + 1, _GUESSES), np.float32)
     count = 0
     for draw in draws:
         a, b, c = urn[int(draw[0] * len(urn))], urn[int(draw[1] * len(urn))], urn[int(draw[2] * len(urn))]
-        count += _solve_triple(pairs[a], pairs[b], pairs[c], hearing, guesses[:, count])
+        count += _solve_triple(pairs[a], pairs[b], pairs[c], association, guesses[:, count])
         if count == _GUESSES:
             break
     if count == 0:
         return False
-    score, best = _score(pairs, guesses, hearing), 0
+    score, best = _score(pairs, guesses, association), 0
     for k in range(count):
         best = k if score[k] > score[best] else best
     value[HEADING] += guesses[HEADING, best]
@@ -78,7 +79,7 @@ def _urn(pairs: Table, lag_s: float, range_s: float) -> Ints:
 
 
 @compiled
-def _solve_triple(a: Table, b: Table, c: Table, hearing: RangeAndNoise, guess: Singles) -> bool:
+def _solve_triple(a: Table, b: Table, c: Table, association: RangeAndNoise, guess: Singles) -> bool:
     """Write the change of heading, the baseline and the lag that three pairs give, if all can be true."""
     x, y = a["cos"] / a["half_cos"], a["sin"] / a["half_cos"]
     xb, yb = b["cos"] / b["half_cos"] - x, b["sin"] / b["half_cos"] - y
@@ -88,12 +89,12 @@ def _solve_triple(a: Table, b: Table, c: Table, hearing: RangeAndNoise, guess: S
         return False
     tb, tc = a["apart_s"] - b["apart_s"], a["apart_s"] - c["apart_s"]
     base_x, base_y = (tb * yc - tc * yb) / spread, (xb * tc - xc * tb) / spread
-    if base_x**2 + base_y**2 > (_MAX_BASELINE_RANGES * hearing.range_s) ** 2:
+    if base_x**2 + base_y**2 > (_MAX_BASELINE_RANGES * association.range_s) ** 2:
         return False
     weights, turns, squares = 0.0, 0.0, 0.0
     for pair in (a, b, c):
-        parallax = (base_x * pair["sin"] - base_y * pair["cos"]) / hearing.range_s
-        weight = 1 / (2 * (BEARING_SIGMA_RAD * hearing.noise) ** 2 + (RANGE_SPREAD * parallax) ** 2)
+        parallax = (base_x * pair["sin"] - base_y * pair["cos"]) / association.range_s
+        weight = 1 / (2 * (BEARING_SIGMA_RAD * association.noise) ** 2 + (RANGE_SPREAD * parallax) ** 2)
         turn = parallax - 2 * pair["half_sin"]
         weights, turns, squares = weights + weight, turns + weight * turn, squares + weight * turn * turn
     if squares - turns * turns / weights > _MAX_PARALLAX_CHI2:
@@ -104,16 +105,16 @@ def _solve_triple(a: Table, b: Table, c: Table, hearing: RangeAndNoise, guess: S
 
 
 @compiled
-def _score(pairs: Table, guesses: Singles, hearing: RangeAndNoise) -> Singles:
+def _score(pairs: Table, guesses: Singles, association: RangeAndNoise) -> Singles:
     """Return a smooth count of the pairs near each guess. Guesses are the inner loop, which vectorises."""
     single = np.float32
     score = np.zeros(_GUESSES, single)
-    bearing_rad = _SCORE_SIGMAS * hearing.noise * BEARING_SIGMA_RAD
-    onset_s = _SCORE_SIGMAS * hearing.noise * ONSET_SIGMA_S
+    bearing_rad = _SCORE_SIGMAS * association.noise * BEARING_SIGMA_RAD
+    onset_s = _SCORE_SIGMAS * association.noise * ONSET_SIGMA_S
     # One width of time serves every guess: that of a baseline of half the range, seen from the side.
-    per_s = single(1 / math.hypot(2 * onset_s, bearing_rad * hearing.range_s / 2))
+    per_s = single(1 / math.hypot(2 * onset_s, bearing_rad * association.range_s / 2))
     floor, spread = single(3 * bearing_rad**2), single((_SCORE_SIGMAS * RANGE_SPREAD) ** 2)
-    nearness = single(1 / hearing.range_s)
+    nearness = single(1 / association.range_s)
     for pair in pairs:
         cos, sin, apart_s = single(pair["cos"]), single(pair["sin"]), single(pair["apart_s"])
         secant, chord = single(1 / pair["half_cos"]), single(2 * pair["half_sin"])

@@ -76,7 +76,8 @@ RANGE_SPREAD = 0.3
 # Beyond this the sound lies between the arrays, where the mean bearing says little.
 _MAX_PARALLAX_RAD = math.radians(130.0)
 # Labels are wrong one time in ten or so. These are the odds that two agree or differ, against chance.
-_SAME_KIND, _OTHER_KIND = 2.2, 0.3
+_SAME_KIND = 2.2
+_OTHER_KIND = 0.3
 
 
 def ends_of(links: Table) -> Ints:

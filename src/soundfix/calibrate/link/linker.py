@@ -38,22 +38,28 @@ _SCREENS = (
 )
 # A screen of more pairs than this is first tried on a sample, of 50 streams on the largest site. It goes on
 # if this share of them are linked. Otherwise its streams lack sounds, and are left to resection.
-_SAMPLE_PAIRS, _FRUITFUL_SHARE = 1_000_000, 0.1
+_SAMPLE_PAIRS = 1_000_000
+_FRUITFUL_SHARE = 0.1
 # Partners are fitted in these steps of rank. Each step skips the pairs that earlier ones have joined.
 _RANKS = (0, 2, 4, 8, 16, 32)
 # On a larger site more strangers outrank the weak pairs across a border. So once one cluster holds this
 # share, the streams outside it get further partners, in proportion to the site.
-_STREAMS_A_PARTNER, _MAIN_SHARE, _MOST_PARTNERS = 80, 0.25, 256
+_STREAMS_A_PARTNER = 80
+_MAIN_SHARE = 0.25
+_MOST_PARTNERS = 256
 # A large map may have a part that hangs by one edge, beside a long slit that no link crosses. It swings
 # out by hundreds of metres, and no later step can tell. About 2,000 arrays have this many links.
-_LARGE_CLUSTER_LINKS, _SLIT_ROUNDS = 10_000, 4
+_LARGE_CLUSTER_LINKS = 10_000
+_SLIT_ROUNDS = 4
 # A round has closed a slit if this many new and sure links miss the map by this share of the range.
-_LINKS_A_SLIT, _SLIT_RANGES = 5, 0.07
+_LINKS_A_SLIT = 5
+_SLIT_RANGES = 0.07
 # A cluster this large is the right way up, and its clocks are centred as well as they can be.
 _SETTLED_STREAMS = 30
 # A fit copes with a range that is wrong by a factor of two, so these cover about 30 m to 3 km.
 _RANGE_FACTORS = (1.0, 1 / 3, 3.0, 1 / 9)
-_PILOT_STREAMS, _PILOT_PARTNERS = 48, 3
+_PILOT_STREAMS = 48
+_PILOT_PARTNERS = 3
 # No link is trusted outside a triangle.
 _MIN_STREAMS = 3
 # Sure links from which a site's range and noise are learned.
@@ -71,17 +77,19 @@ def link_arrays(
     streams, picks = make_streams(reports, map_jobs, leads_s)
     if len(streams) < _MIN_STREAMS:
         return []
-    network, hearing = Network(picks, map_jobs), _pilot(picks, map_jobs)
+    network, association = Network(picks, map_jobs), _pilot(picks, map_jobs)
     deepened = False
     for max_lag_s, turned, partners in _SCREENS:
-        hearing = _seek_if_fruitful(network, 2 * _unsettled(network) + turned, hearing, max_lag_s, partners)
+        association = _seek_if_fruitful(
+            network, 2 * _unsettled(network) + turned, association, max_lag_s, partners
+        )
         if not deepened and (deepened := bool(_in_largest(network).mean() >= _MAIN_SHARE)):
-            _seek_deeper(network, hearing, max_lag_s)
-    earlier = _close_loops(network, hearing)
+            _seek_deeper(network, association, max_lag_s)
+    earlier = _close_loops(network, association)
     frames = [
         make_frame(streams, picks, solved, speed_mps)
         for links in _cluster_links(network)
-        for solved in survey(picks, links, sketch(links, earlier), hearing, map_jobs)
+        for solved in survey(picks, links, sketch(links, earlier), association, map_jobs)
     ]
     return sorted(frames, key=lambda frame: -len(frame.arrays))
 
@@ -91,69 +99,71 @@ def _pilot(picks: Picks, map_jobs: MapJobs) -> RangeAndNoise:
     nodes = 2 * np.arange(0, len(picks), max(1, len(picks) // _PILOT_STREAMS))
     best, best_nats = RangeAndNoise(), 0.0
     for factor in _RANGE_FACTORS:
-        hearing = RangeAndNoise(range_s=factor * RangeAndNoise().range_s)
-        found, _ = screen(picks, nodes, hearing.range_s, _CENTRED_LAG_S, _PILOT_PARTNERS, map_jobs)
-        links = fit_links(picks, found, hearing, map_jobs)
+        association = RangeAndNoise(range_s=factor * RangeAndNoise().range_s)
+        found, _ = screen(picks, nodes, association.range_s, _CENTRED_LAG_S, _PILOT_PARTNERS, map_jobs)
+        links = fit_links(picks, found, association, map_jobs)
         nats = float(np.maximum(links["evidence"] - SURE_NATS, 0.0).sum())
         if nats > best_nats + SURE_NATS:
-            best, best_nats = _learn(links, hearing), nats
+            best, best_nats = _learn(links, association), nats
     return best
 
 
 def _seek_if_fruitful(
-    network: Network, nodes: Ints, hearing: RangeAndNoise, max_lag_s: float, partners: int
+    network: Network, nodes: Ints, association: RangeAndNoise, max_lag_s: float, partners: int
 ) -> RangeAndNoise:
     """Seek a sample of the nodes, and then the rest if enough of the sample have found company."""
     sampled = np.arange(len(nodes)) % max(1, len(nodes) * len(network.picks) // _SAMPLE_PAIRS) == 0
     before = _cluster_sizes(network)
-    hearing = _seek(network, nodes[sampled], hearing, max_lag_s, partners)
+    association = _seek(network, nodes[sampled], association, max_lag_s, partners)
     joined = (_cluster_sizes(network) > before)[nodes[sampled] // 2]
     if sampled.all() or joined.mean() < _FRUITFUL_SHARE:
-        return hearing
-    return _seek(network, nodes[~sampled], hearing, max_lag_s, partners)
+        return association
+    return _seek(network, nodes[~sampled], association, max_lag_s, partners)
 
 
 def _seek(
-    network: Network, nodes: Ints, hearing: RangeAndNoise, max_lag_s: float, partners: int
+    network: Network, nodes: Ints, association: RangeAndNoise, max_lag_s: float, partners: int
 ) -> RangeAndNoise:
     """Screen the nodes and fit their partners. Return what has been learned of the site."""
-    found, rank = screen(network.picks, nodes, hearing.range_s, max_lag_s, partners, network.map_jobs)
+    found, rank = screen(network.picks, nodes, association.range_s, max_lag_s, partners, network.map_jobs)
     for low, high in itertools.pairwise(_RANKS):
         if (due := (low <= rank) & (rank < high)).any():
             cluster = network.clusters()
-            network.add(found[due & (cluster[found["first"] // 2] != cluster[found["second"] // 2])], hearing)
-            hearing = _learn(network.links, hearing)
-    return hearing
+            network.add(
+                found[due & (cluster[found["first"] // 2] != cluster[found["second"] // 2])], association
+            )
+            association = _learn(network.links, association)
+    return association
 
 
-def _seek_deeper(network: Network, hearing: RangeAndNoise, max_lag_s: float) -> None:
+def _seek_deeper(network: Network, association: RangeAndNoise, max_lag_s: float) -> None:
     """Fit lower-ranked partners of the streams outside the largest cluster, until they have joined it."""
     partners = min(len(network.picks) // _STREAMS_A_PARTNER, _MOST_PARTNERS)
     if partners <= _RANKS[-1]:
         return
     nodes = 2 * np.flatnonzero(~_in_largest(network))
-    found, rank = screen(network.picks, nodes, hearing.range_s, max_lag_s, partners, network.map_jobs)
+    found, rank = screen(network.picks, nodes, association.range_s, max_lag_s, partners, network.map_jobs)
     for low in range(_RANKS[-1], partners, _RANKS[-1]):
         due = (low <= rank) & (rank < low + _RANKS[-1])
-        network.add(found[due & ~_in_largest(network)[found["first"] // 2]], hearing)
+        network.add(found[due & ~_in_largest(network)[found["first"] // 2]], association)
 
 
-def _close_loops(network: Network, hearing: RangeAndNoise) -> Sketch | None:
+def _close_loops(network: Network, association: RangeAndNoise) -> Sketch | None:
     """Fit the pairs that the map puts near. Return a sketch of a large cluster, if one still holds.
 
     In a large cluster, each round zips the slits further up.
     """
     small = [links for links in _cluster_links(network) if len(links) < _LARGE_CLUSTER_LINKS]
-    network.add_untried(np.concatenate([np.zeros(0, CANDIDATE), *map(near_candidates, small)]), hearing)
+    network.add_untried(np.concatenate([np.zeros(0, CANDIDATE), *map(near_candidates, small)]), association)
     for _ in range(_SLIT_ROUNDS):
         large = [links for links in _cluster_links(network) if len(links) >= _LARGE_CLUSTER_LINKS]
         if not (sketches := [sketch(links) for links in large]):
             return None
         before = len(network.links)
-        network.add_untried(np.concatenate(list(map(slit_candidates, large, sketches))), hearing)
+        network.add_untried(np.concatenate(list(map(slit_candidates, large, sketches))), association)
         sure = network.links[before:][network.links["evidence"][before:] >= SURE_NATS]
         misses_s = np.concatenate([drawn.misses_s(sure) for drawn in sketches])
-        if np.count_nonzero(misses_s > _SLIT_RANGES * hearing.range_s) < _LINKS_A_SLIT:
+        if np.count_nonzero(misses_s > _SLIT_RANGES * association.range_s) < _LINKS_A_SLIT:
             return max(sketches, key=lambda drawn: len(drawn.nodes))
     return None
 
@@ -163,10 +173,10 @@ def _in_largest(network: Network) -> Mask:
     return np.asarray(cluster == np.bincount(cluster).argmax())
 
 
-def _learn(links: Table, hearing: RangeAndNoise) -> RangeAndNoise:
+def _learn(links: Table, association: RangeAndNoise) -> RangeAndNoise:
     sure = links["evidence"] >= SURE_NATS
     if np.count_nonzero(sure) < _LINKS_TO_LEARN:
-        return hearing
+        return association
     # Sure links are the cleanest, and assuming too little noise loses more links than too much.
     noise = max(1.0, float(np.median(links["noise"][sure])))
     return RangeAndNoise(float(np.median(links["range_s"][sure])), noise)

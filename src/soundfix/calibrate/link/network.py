@@ -52,17 +52,17 @@ class Network:
         self._keys, self._by_key = np.array([-1]), np.array([-1])
         self._grown = np.zeros(0, np.int64)
 
-    def add(self, found: Table, hearing: RangeAndNoise) -> None:
+    def add(self, found: Table, association: RangeAndNoise) -> None:
         """Fit some candidates, then the neighbours' neighbours that they lead to, until none is new."""
         while len(found):
-            links = self._improving(fit_links(self.picks, found, hearing, self.map_jobs))
-            new = self._append(right_way_up(self.picks, links, hearing, self.map_jobs))
-            found = self._extend(new, hearing)
+            links = self._improving(fit_links(self.picks, found, association, self.map_jobs))
+            new = self._append(right_way_up(self.picks, links, association, self.map_jobs))
+            found = self._extend(new, association)
 
-    def add_untried(self, found: Table, hearing: RangeAndNoise) -> None:
+    def add_untried(self, found: Table, association: RangeAndNoise) -> None:
         """Add those candidates that have no link yet and that growing has not tried."""
         found = found[self._find(found["first"], found["second"]) < 0]
-        self.add(self._untried(found, np.zeros(len(found)), hearing), hearing)
+        self.add(self._untried(found, np.zeros(len(found)), association), association)
 
     def trusted(self) -> Table:
         """Return the links that are in a closed triangle."""
@@ -101,7 +101,7 @@ class Network:
         known = np.append(self.links["evidence"], 0.0)[self._find(links["first"], links["second"])]
         return np.asarray(links[links["evidence"] > _IMPROVEMENT * known])
 
-    def _extend(self, new: Ints, hearing: RangeAndNoise) -> Table:
+    def _extend(self, new: Ints, association: RangeAndNoise) -> Table:
         """Record the triangles that new links close. Return candidates for those that they leave open."""
         if not len(new):
             return np.zeros(0, CANDIDATE)
@@ -117,12 +117,12 @@ class Network:
 
         found = candidates(corners[:, 0], corners[:, 2], *(one + two)[:, [LAG, HEADING]].T)
         baseline_s = baselines(one) + baselines(two) * np.exp(0.5j * found["heading_rad"])
-        near = np.abs(baseline_s) < _REACH_RANGES * hearing.range_s
-        return self._untried(found[near], self.links["evidence"][path[near]].min(axis=1), hearing)
+        near = np.abs(baseline_s) < _REACH_RANGES * association.range_s
+        return self._untried(found[near], self.links["evidence"][path[near]].min(axis=1), association)
 
-    def _untried(self, found: Table, merit: Floats, hearing: RangeAndNoise) -> Table:
+    def _untried(self, found: Table, merit: Floats, association: RangeAndNoise) -> Table:
         """Return each pair's best candidate. It is tried again only at another lag, as after a wrong link."""
-        lag = np.round(found["lag_s"] * np.sign(found["second"] - found["first"]) / hearing.range_s)
+        lag = np.round(found["lag_s"] * np.sign(found["second"] - found["first"]) / association.range_s)
         keys = self._key(found["first"], found["second"]) * _LAG_KEYS + lag.astype(np.int64) % _LAG_KEYS
         best = best_of_each(keys, merit)
         best = best[~np.isin(keys[best], self._grown, assume_unique=True)]

@@ -44,7 +44,8 @@ from soundfix.calibrate.link.streams import Picks
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # Each pose is refitted against this many nearest; and searched against this many, to reach across a slit.
-_NEIGHBOURS, _SLIT_NEIGHBOURS = 8, 32
+_NEIGHBOURS = 8
+_SLIT_NEIGHBOURS = 32
 # Without a search, chance seldom gives a fit this much evidence.
 _CONFIRMED_NATS = 10.0
 # Chi-squared on five unknowns, with room for heavy tails.
@@ -119,16 +120,16 @@ def _few_hops_apart(count: int, links: Table, pairs: Ints) -> Mask:
 
 
 def survey(
-    picks: Picks, links: Table, solved: Sketch, hearing: RangeAndNoise, map_jobs: MapJobs
+    picks: Picks, links: Table, solved: Sketch, association: RangeAndNoise, map_jobs: MapJobs
 ) -> Iterator[PoseGraph]:
     """Test the sketch of a cluster's connected links, and yield each part that stands."""
     nodes, poses = solved
     near = _near_links(poses, _renumber(links)[1])
     near["first"], near["second"] = nodes[ends_of(near).T]
-    near, matches = refit_links(picks, near, hearing, map_jobs)
+    near, matches = refit_links(picks, near, association, map_jobs)
     near["first"], near["second"] = np.searchsorted(nodes, ends_of(near).T)
     kept = (near["evidence"] >= _CONFIRMED_NATS) & (misfits(poses, near) < _MAX_MISFIT)
-    max_sigma_s = max(_MAX_SIGMA_RANGES * hearing.range_s, _FINE_SIGMA_S)
+    max_sigma_s = max(_MAX_SIGMA_RANGES * association.range_s, _FINE_SIGMA_S)
     sharp = _position_sigmas(covariances(poses, near[kept])) < max_sigma_s
     for part in _borne_out(len(nodes), near, kept & sharp[ends_of(near)].all(axis=1)):
         standing, links = _renumber(near[part])

@@ -16,7 +16,8 @@ from soundfix.calibrate.link.streams import Picks
 from soundfix.model.arrays import Mask, Table
 
 # A link must beat its image by this much; by more if it says that one array is upside down, as few are.
-_UPRIGHT_MARGIN_NATS, _TURNED_MARGIN_NATS = 3.0, 10.0
+_UPRIGHT_MARGIN_NATS = 3.0
+_TURNED_MARGIN_NATS = 10.0
 # A link tells its arrays' sides with this much from its poorest side. Chance seldom gives as much.
 _TELLING_NATS = 8.0
 # With this much, an upright link needs no test against its image.
@@ -27,14 +28,14 @@ def _turned(links: Table) -> Mask:
     return np.asarray((links["first"] + links["second"]) % 2 == 1)
 
 
-def right_way_up(picks: Picks, links: Table, hearing: RangeAndNoise, map_jobs: MapJobs) -> Table:
+def right_way_up(picks: Picks, links: Table, association: RangeAndNoise, map_jobs: MapJobs) -> Table:
     """Return each link or its mirror image, where one clearly beats the other."""
     plain = ~_turned(links) & (links["all_round"] >= _PLAIN_NATS)
     tested = links[~plain]
     images = candidates(
         tested["first"], tested["second"] ^ 1, tested["value"][:, LAG], tested["turned_heading_rad"]
     )
-    both = np.concatenate([tested, fit_links(picks, images, hearing, map_jobs)])
+    both = np.concatenate([tested, fit_links(picks, images, association, map_jobs)])
     rival = np.maximum(np.roll(both["evidence"], len(tested)), LIKELY_NATS - _UPRIGHT_MARGIN_NATS)
     margin = both["evidence"] - rival
     # A margin alone cannot turn an array over, since the search may have missed the upright fit.

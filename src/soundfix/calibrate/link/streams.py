@@ -36,11 +36,13 @@ MAX_SPAN_S = 6 * 3600.0
 _SPOT_DEG = 7
 _SECTORS = (np.arange(360)[:, None] + np.arange(-_SPOT_DEG, _SPOT_DEG + 1)) % 360
 # A spot's reports share the weight of this many, or of so many times the usual number in as wide a sector.
-_SPOT_WEIGHT, _USUAL_SECTORS = 3.0, 1.5
+_SPOT_WEIGHT = 3.0
+_USUAL_SECTORS = 1.5
 # A sector's share of reports is drawn toward an even one, as if by this many.
 _EVEN_REPORTS = 5.0
 # A report this many median elevations from level is half as likely to be a direct sound.
-_STRAY_ELEVATIONS, _LEAST_STRAY_RAD = 3.0, math.radians(1.0)
+_STRAY_ELEVATIONS = 3.0
+_LEAST_STRAY_RAD = math.radians(1.0)
 # The rate of lone sounds around a report is taken from this many on each side.
 _RATE_REPORTS = 6
 # The quicker half of a backlog's delays vary by half its length in time, and a live radio's by far less.

@@ -31,11 +31,13 @@ _DRIFT_SIGMA = 25e-6
 # A link's own range and noise are drawn toward the site's, as if by this many matches.
 _SITE_MATCHES = 8.0
 # Neighbours match about this share of their picks. A link's own is drawn toward it, as if by so many.
-_SHARED, _SHARED_PICKS = 0.5, 20.0
+_SHARED = 0.5
+_SHARED_PICKS = 20.0
 # Errors start this many times too wide, so that a rough guess still finds its matches.
 _WIDENINGS = (2.0, 1.5, 1.2, 1.0, 1.0, 1.0, 1.0)
 # A fit with less evidence than this after so many steps is chance, and is given up.
-_HOPELESS_NATS, _HOPELESS_STEP = 3.0, 2
+_HOPELESS_NATS = 3.0
+_HOPELESS_STEP = 2
 # Pairs with lower odds are left out of the step.
 _NEGLIGIBLE_ODDS = 0.01
 # No link's sounds are taken to be more than this many times further than the site's.
@@ -50,13 +52,13 @@ _MATCHES, _LATE_CHI2, _NEARNESS_GRADIENT, _NEARNESS_INFORMATION = range(4)
 
 
 @compiled
-def refine(pairs: Table, picks: float, hearing: RangeAndNoise, link: Table) -> None:
+def refine(pairs: Table, picks: float, association: RangeAndNoise, link: Table) -> None:
     """Fill in a link from the value at which the pairs were gathered. `picks` is each node's weight."""
     value, gathered_rad = link["value"], link["value"][HEADING]
-    link["range_s"], link["noise"], link["shared"] = hearing.range_s, hearing.noise, _SHARED
+    link["range_s"], link["noise"], link["shared"] = association.range_s, association.noise, _SHARED
     for step, widening in enumerate(_WIDENINGS):
         gradient, sums = np.zeros(UNKNOWNS), np.zeros(4)
-        _start_from_priors(link, hearing, gradient)
+        _start_from_priors(link, association, gradient)
         link["evidence"] = -link["shared"] * picks
         _expect(pairs, value[HEADING] - gathered_rad, link["noise"] * widening, link, gradient, sums)
         if step >= _HOPELESS_STEP and link["evidence"] < _HOPELESS_NATS:
@@ -65,22 +67,22 @@ def refine(pairs: Table, picks: float, hearing: RangeAndNoise, link: Table) -> N
         for unknown in range(UNKNOWNS):
             value[unknown] += change[unknown]
         link["shared"] = min(1.0, (sums[_MATCHES] + _SHARED * _SHARED_PICKS) / (picks + _SHARED_PICKS))
-        link["range_s"] = _next_range_s(link, sums, hearing)
+        link["range_s"] = _next_range_s(link, sums, association)
         if widening == 1.0:
             # The baseline and the lag use up three matches.
-            squares = sums[_LATE_CHI2] * link["noise"] ** 2 + _SITE_MATCHES * hearing.noise**2
+            squares = sums[_LATE_CHI2] * link["noise"] ** 2 + _SITE_MATCHES * association.noise**2
             link["noise"] = math.sqrt(squares / (max(sums[_MATCHES] - 3, 0.0) + _SITE_MATCHES))
     _weigh_sides(pairs, link)
 
 
 @compiled
-def _start_from_priors(link: Table, hearing: RangeAndNoise, gradient: Floats) -> None:
+def _start_from_priors(link: Table, association: RangeAndNoise, gradient: Floats) -> None:
     """Only the drift's prior pulls. The others keep the system regular when all matches lie one way."""
     information = link["information"]
     information.fill(0.0)
     information[HEADING, HEADING] = 1.0
     for unknown in (BASE_X, BASE_Y, LAG):
-        information[unknown, unknown] = 1 / hearing.range_s**2
+        information[unknown, unknown] = 1 / association.range_s**2
     information[DRIFT, DRIFT] = 1 / _DRIFT_SIGMA**2
     gradient[DRIFT] = -link["value"][DRIFT] / _DRIFT_SIGMA**2
 
@@ -127,14 +129,14 @@ def _expect(pairs: Table, turn_rad: float, noise: float, link: Table, gradient: 
 
 
 @compiled
-def _next_range_s(link: Table, sums: Floats, hearing: RangeAndNoise) -> float:
+def _next_range_s(link: Table, sums: Floats, association: RangeAndNoise) -> float:
     """Take a step in the range's reciprocal, in which the parallax is linear."""
     range_s = link["range_s"]
     # Half of all matches lie too near the baseline to tell a range.
     anchor = _SITE_MATCHES / 2 * (range_s / RANGE_SPREAD) ** 2
-    pull = sums[_NEARNESS_GRADIENT] + anchor * (1 / hearing.range_s - 1 / range_s)
+    pull = sums[_NEARNESS_GRADIENT] + anchor * (1 / association.range_s - 1 / range_s)
     nearness = 1 / range_s + pull / (sums[_NEARNESS_INFORMATION] + anchor)
-    return float(1 / max(nearness, 1 / (_MAX_RANGES * hearing.range_s)))
+    return float(1 / max(nearness, 1 / (_MAX_RANGES * association.range_s)))
 
 
 @compiled

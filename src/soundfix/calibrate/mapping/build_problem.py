@@ -29,10 +29,14 @@ _MIN_OBSERVATIONS = 5  # with fewer, a placement only follows its neighbours
 # The air is solved in slices of time, as short as these limits allow. Only within a slice that is longer
 # than the weather stays the same are the tracker's changes of air taken out, since it saw them through
 # the map's own errors.
-_SLICE_S, _SLICE_SOUNDS, _MIN_SLICES, _MAX_AIRS = 90.0, 12, 4, 120
+_SLICE_S = 90.0
+_SLICE_SOUNDS = 12
+_MIN_SLICES = 4
+_MAX_AIRS = 120
 _STEADY_AIR_S = 2400.0
 # An inherited prior goes when this many times its evidence is in hand, or as much and a full reservoir.
-_OUTGROWN, _AMPLE_OBSERVATIONS = 3, 180
+_OUTGROWN = 3
+_AMPLE_OBSERVATIONS = 180
 _SAME_SPOT_M = 80.0  # an array that has moved less was meant to go back where it was
 _REBOOT_SLACK_S = 5.0  # a reboot is dated by a receipt
 _ANCHORING_SHARE = 0.5  # priors on fewer placements would pin the map to their errors, and hide its bending

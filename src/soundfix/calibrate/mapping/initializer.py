@@ -31,13 +31,17 @@ from soundfix.model.tables import recast
 
 # Linking is tried at this many reports from the median array, and again after each such share more. A try
 # that fails holds up the next, so the first also waits for as long as it will take, beyond one round.
-_FIRST_REPORTS, _PATIENCE, _MAX_WAIT_REPORTS = 42, 0.35, 500
+_FIRST_REPORTS = 42
+_PATIENCE = 0.35
+_MAX_WAIT_REPORTS = 500
 # Where those take longer than this to come, a try costs little beside the wait. It is then made once the
 # usual busy array has sent this many, since resection can grow the rest from a small frame.
-_SLOW_S, _SEED_REPORTS = 75.0, 18
+_SLOW_S = 75.0
+_SEED_REPORTS = 18
 # Such tries follow each other this closely, until this share of the arrays has a place. A small frame may lie
 # in a pocket that few sounds leave.
-_SEED_PATIENCE, _SEEDED_SHARE = 0.15, 0.3
+_SEED_PATIENCE = 0.15
+_SEEDED_SHARE = 0.3
 _TURNED_LIVE_SHARE = 0.4  # of the wanting arrays
 _ROUND_S = 8.0  # the usual pause between the calibrator's rounds
 _SEED_FRAGMENTS = 1  # resection reaches a neighbouring fragment's arrays with fewer sounds than a seam needs
@@ -45,15 +49,20 @@ _FAINT_SHARE = 0.05  # of the usual array's reports; a name with fewer is not wa
 _WHOLE_SITE_SHARE = 0.15  # when this many arrays are wanting, the placed ones are linked too, to join them up
 # A further frame needs this share of the largest one's arrays, and this many. Others are left to resection.
 # The first needs as many, on all but the smallest sites, since five close arrays can link by birds alone.
-_FRAGMENT_SHARE, _MIN_FURTHER_FRAME_ARRAYS = 0.1, 6
+_FRAGMENT_SHARE = 0.1
+_MIN_FURTHER_FRAME_ARRAYS = 6
 # Resection cannot place a pocket of arrays that hear the map's sounds all one way. Once they have each sent
 # this many reports, they may be a frame however few they are, which the aligner can then join to the map.
 _POCKET_REPORTS = 60
 # Each frame is searched for every wanting array. So beyond this many, one must be large to be founded.
-_MOST_FRAGMENTS, _LARGE_FRAME_ARRAYS = 3, 60
-_BORROWED_SIGMA, _BORROWED_S = 0.005, 7200.0  # of a speed measured some way off, and up to so long ago
+_MOST_FRAGMENTS = 3
+_LARGE_FRAME_ARRAYS = 60
+# A speed that was measured some way off has this relative error, if it is at most this old.
+_BORROWED_SIGMA = 0.005
+_BORROWED_S = 7200.0
 # An array has stayed if the link puts it within this much, and so many sigmas, of its place among the others.
-_STAYED_M, _STAYED_SIGMAS = 20.0, 3.0
+_STAYED_M = 20.0
+_STAYED_SIGMAS = 3.0
 
 
 class Initializer:
@@ -106,8 +115,8 @@ class Initializer:
             if may_be_small and not whole and (sent[rows["array"]] >= _POCKET_REPORTS).all():
                 least = MIN_FRAME_ARRAYS
             if (shared := self._shared(rows)).sum() >= OVERLAP_ARRAYS:
-                if motion := overlay(rows[shared], self._known(rows[shared])):
-                    self._lay_over(rows, shared, motion, first_id)
+                if new_from_old := overlay(rows[shared], self._known(rows[shared])):
+                    self._lay_over(rows, shared, new_from_old, first_id)
                     continue
                 self._end_refuted(rows[shared], reports, speed_mps, effort)
             if len(rows := rows[arrays["placement"][rows["array"]] == NO_ROW]) >= least:
@@ -180,11 +189,11 @@ class Initializer:
                 note_handling(array, Reason.MOVED, working_map, self._intake)
             working_map.vacate(untimed["array"].astype(np.int64), Reason.MOVED)
 
-    def _lay_over(self, linked: Table, shared: Mask, motion: Sim3, first_id: int) -> None:
+    def _lay_over(self, linked: Table, shared: Mask, new_from_old: Sim3, first_id: int) -> None:
         working_map = self._working_map
         known, watched = self._known(linked[shared]), working_map.arrays[linked["array"]]
         frame = int(working_map.regions["frame"][known["region"][0]])
-        placements, linked = motion.placements(recast(linked, PLACED)), linked.copy()
+        placements, linked = new_from_old.placements(recast(linked, PLACED)), linked.copy()
         rebooted = shared & (watched["clock"] == NO_ROW) & (watched["reason"] == Reason.REBOOTED)
         rebooted[shared] &= _has_stayed(placements[shared], known)
         faced = placements[shared]

@@ -21,19 +21,26 @@ from soundfix.model.tables import recast
 OVERLAP_ARRAYS = 4  # with fewer in common, two maps cannot be compared
 # Two maps agree if the median misfit is under this much plus this share of their extent, and under the
 # last share of it. They are fitted this often, each time without the arrays that are so many medians out.
-_OVERLAP_M, _OVERLAP_BEND, _MOST_MISFIT_SHARE = 20.0, 0.01, 0.1
-_OVERLAY_ROUNDS, _OUTLIER_MEDIANS = 3, 3.0
+_OVERLAP_M = 20.0
+_OVERLAP_BEND = 0.01
+_MOST_MISFIT_SHARE = 0.1
+_OVERLAY_ROUNDS = 3
+_OUTLIER_MEDIANS = 3.0
 _MOST_STRETCH = 1.07  # the speed of sound changes by this between a frost and a hot day
 _LEVER_SHARE = 0.15  # an array's axes weigh as much as a position this share of the RMS radius out
-_ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS = 1.0, 0.5  # the linker knows nothing of either
+# The linker knows nothing of the air, so a new frame starts with these errors.
+_ROUGH_SPEED_SIGMA_MPS = 1.0
+_ROUGH_WIND_SIGMA_MPS = 0.5
 _NEIGHBOURS = 7  # an array and the ring round it
 # A linked map is borne out when the sounds that it locates hold this many reports an array. A working map is
 # refuted when they hold this many times as many as its own do.
-_BORNE_OUT_REPORTS, _REFUTING_RATIO = 5, 3.0
+_BORNE_OUT_REPORTS = 5
+_REFUTING_RATIO = 3.0
 # Places that are tens of metres out still gather most reports into sounds, so they are judged by the sounds'
 # log odds. Right ones get nearly as much as the link's. They are refuted at this ratio, plus the second over
 # their number, since a link of a few arrays has the freedom to fit its own sounds too well.
-_REFUTING_ODDS_RATIO, _OVERFIT_ARRAYS = 1.2, 4.0
+_REFUTING_ODDS_RATIO = 1.2
+_OVERFIT_ARRAYS = 4.0
 _MOST_REPORTS = 100_000  # about a second's work to hear
 
 
@@ -54,12 +61,14 @@ def overlay(linked: Table, known: Table) -> Sim3 | None:
         turn, *_ = Rotation.align_vectors(np.vstack([there_m, there]), np.vstack([here_m, here]))
         rotation, stretch = turn.as_matrix(), np.linalg.norm(there_m) / np.linalg.norm(here_m)
         scale = float(np.clip(stretch, 1 / _MOST_STRETCH, _MOST_STRETCH))
-        motion = Sim3(scale, rotation, middles_m[1] - scale * rotation @ middles_m[0])
-        off_m = np.linalg.norm((motion.apply(linked["position_m"]) - known["position_m"])[:, :2], axis=1)
+        new_from_old = Sim3(scale, rotation, middles_m[1] - scale * rotation @ middles_m[0])
+        off_m = np.linalg.norm(
+            (new_from_old.apply(linked["position_m"]) - known["position_m"])[:, :2], axis=1
+        )
         agree = off_m <= _OUTLIER_MEDIANS * np.median(off_m)
     extent_m = np.abs(there_m).max()
     allowed_m = min(_OVERLAP_M + _OVERLAP_BEND * extent_m, _MOST_MISFIT_SHARE * extent_m)
-    return motion if np.median(off_m) < allowed_m else None
+    return new_from_old if np.median(off_m) < allowed_m else None
 
 
 def rough_air(speed_mps: float, time_s: float) -> Table:
@@ -91,12 +100,10 @@ class Witness:
     def __init__(
         self, linked: Table, reports: Table, speed_mps: float, working_map: WorkingMap, effort: Effort
     ) -> None:
-        self._linked, self._speed_mps, self._working_map, self._effort = (
-            linked,
-            speed_mps,
-            working_map,
-            effort,
-        )
+        self._linked = linked
+        self._speed_mps = speed_mps
+        self._working_map = working_map
+        self._effort = effort
         self._reports = reports.compress(np.isin(reports["array"], linked["array"]))[-_MOST_REPORTS:]
         self._explained = self._hear(self._draft(linked))
         self._borne_out = len(self._explained.reports) >= _BORNE_OUT_REPORTS * len(linked)
@@ -113,12 +120,10 @@ class Witness:
         ratio = _REFUTING_ODDS_RATIO + _OVERFIT_ARRAYS / len(stayed)
         return self._borne_out and bool(linked_odds > ratio * stayed_odds)
 
-    def refutes_chart(self) -> bool:
+    def refutes_map(self) -> bool:
         """Return whether the working map is wrong as it stands, be it only in its clocks or its air."""
-        working_map, count = (
-            replace(self._working_map, calibration=Calibration()),
-            len(self._explained.reports),
-        )
+        working_map = replace(self._working_map, calibration=Calibration())
+        count = len(self._explained.reports)
         return self._borne_out and count > _REFUTING_RATIO * len(self._hear(working_map).reports)
 
     def _hear(self, draft: WorkingMap) -> Association:

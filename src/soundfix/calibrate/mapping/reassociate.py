@@ -24,22 +24,28 @@ from soundfix.model.calibration import NO_ROW
 
 NEW_FRAME_PASSES = 2  # the first matches sounds with a rough map, and the second with a sharp one
 MIN_FRAME_ARRAYS = 4  # fewer cannot check each other
-FOLLOWED_WINDOW_S, _FOLLOWED_WINDOW_REPORTS = 3600.0, 100  # for a frame whose clocks the tracker has bent
+# A frame whose clocks the tracker has bent is read this far back, and for so many reports an array.
+FOLLOWED_WINDOW_S = 3600.0
+_FOLLOWED_WINDOW_REPORTS = 100
 _CHEAP_PASS_REPORTS = 80_000  # a second of work; few sounds cross a thin strip, or come from beside a camp
 _AREA_HALF_RANGES = 1.5  # an array hears few sounds from further off
 _EARSHOT_HALF_RANGES = 1.0  # arrays further from a sound than this add little to it
 _RETIMED_S = 0.5  # a sound that is heard again may be put this much later, and must not then be kept twice
 _OUTCAST_SHARE = 0.3  # of the usual share of reports that are matched; below it a link was wrong
 # A larger frame that has only gained arrays keeps its sigmas, unless this share of it waits to be shown.
-_CHEAP_FRAME_ARRAYS, _WAITING_SHARE = 150, 0.02
+_CHEAP_FRAME_ARRAYS = 150
+_WAITING_SHARE = 0.02
 _NEWCOMER_SHARE = 0.04  # of a frame; fewer newcomers seldom reach sounds that it could not locate
 _MANY_WAITING = 32  # so many are worth a pass on the largest site too, once no more are being placed
 _REST_RATIO = 10.0  # a young frame has a pass for even one newcomer, after resting this many times the last
 # While this share of a frame is too rough to publish, it has a pass each time that its reports have grown
 # by a share, within bounds for each array.
-_WEAK_SHARE, _WAIT_SHARE, _WAIT_REPORTS = 0.03, 0.15, (6, 300)
+_WEAK_SHARE = 0.03
+_WAIT_SHARE = 0.15
+_WAIT_REPORTS = (6, 300)
 # For so long a clock keeps to a straight line within about 2 ms, and so many reports take seconds to hear.
-_YOUNG_S, _YOUNG_REPORTS = 3600.0, 400_000
+_YOUNG_S = 3600.0
+_YOUNG_REPORTS = 400_000
 _MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
 _LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, which learns none in a surge
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
@@ -83,7 +89,7 @@ def unsettled_frames(working_map: WorkingMap) -> list[int]:
     ]
 
 
-class Surveyor:
+class Reassociator:
     """Runs the passes that frames are due."""
 
     def __init__(
@@ -95,7 +101,7 @@ class Surveyor:
         workers: Workers,
         witness: Callable[[Association, Association, Effort], None],
     ) -> None:
-        """`witness` is given the reports that each survey's last pass has heard, and its trusted sounds."""
+        """`witness` is given the reports that a frame's last pass has heard, and its trusted sounds."""
         self._witness = witness
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._refiner, self._workers = refiner, workers
@@ -108,10 +114,10 @@ class Surveyor:
             frame for frame in self._working_map.frames() if self._working_map.frame_states[frame].passes_due
         ]
 
-    def welcome_newcomers(self, now_s: float, recruiting: bool) -> None:
+    def welcome_newcomers(self, now_s: float, registering: bool) -> None:
         """Call for a pass in each frame that has grown much, or where many arrays wait to be shown."""
         if self._refiner.busy:
-            return  # a frame that was always due again by the end of its solve would never end its survey
+            return  # a frame that was always due again by the end of its solve would never end its passes
         working_map = self._working_map
         for frame in working_map.frames():
             frame_state, members = working_map.frame_states[frame], working_map.members(frame)
@@ -122,7 +128,7 @@ class Surveyor:
             weak = len(waiting) > _WEAK_SHARE * len(members)
             if len(waiting) and frame_state.num_newcomers and self._is_young(frame):
                 grown |= now_s >= self._rested_s
-            grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not recruiting
+            grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not registering
             if not frame_state.passes_due and (grown or (overdue and weak)):
                 working_map.call_for_passes(frame, 1, waiting)
                 if weak and self._is_young(frame):
@@ -137,11 +143,9 @@ class Surveyor:
 
     def _begin_again(self, frame: int) -> None:
         """Have the next pass hear all from the first report, and solve each unbroken clock as one line."""
-        working_map, frame_state, members = (
-            self._working_map,
-            self._working_map.frame_states[frame],
-            self._working_map.members(frame),
-        )
+        working_map = self._working_map
+        frame_state = self._working_map.frame_states[frame]
+        members = self._working_map.members(frame)
         clocks = working_map.arrays["clock"][working_map.placements["array"][members]]
         clocks = clocks[clocks != NO_ROW]
         only = np.bincount(working_map.clocks["array"])[working_map.clocks["array"][clocks]] == 1
@@ -175,7 +179,7 @@ class Surveyor:
             self.follow_up(frame, now_s)
 
     def follow_up(self, frame: int, now_s: float) -> None:
-        """After any solve: end the frame's survey, unless more passes are due."""
+        """After any solve: end the frame's passes, unless more are due."""
         if not self._working_map.frame_states[frame].passes_due:
             self._conclude(frame, now_s)
 
@@ -189,14 +193,12 @@ class Surveyor:
     def _area(self, frame: int) -> Area:
         working_map = self._working_map
         placements = working_map.placements[working_map.members(frame)]
-        return Area.around(placements[placements["unsurveyed"]], working_map.half_range_m)
+        return Area.around(placements[placements["awaits_pass"]], working_map.half_range_m)
 
     def _window(self, frame: int, area: Area, now_s: float) -> Table:
-        working_map, intake, frame_state = (
-            self._working_map,
-            self._intake,
-            self._working_map.frame_states[frame],
-        )
+        working_map = self._working_map
+        intake = self._intake
+        frame_state = self._working_map.frame_states[frame]
         listeners = working_map.frame_of_arrays() == frame
         listeners[listeners] = area.hears(working_map.placements[working_map.members(frame)])
         if frame_state.window_id is not None:
@@ -207,25 +209,25 @@ class Surveyor:
 
     def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
-        working_map, frame_state, area = (
-            self._working_map,
-            self._working_map.frame_states[frame],
-            self._area(frame),
+        working_map = self._working_map
+        frame_state = self._working_map.frame_states[frame]
+        area = self._area(frame)
+        association = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
+        heard = association = association.part(
+            association.settled(settled_s) & (association.matches["clock"] != NO_ROW)
         )
-        hearing = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
-        heard = hearing = hearing.part(hearing.settled(settled_s) & (hearing.matches["clock"] != NO_ROW))
-        sent = np.bincount(hearing.placements(working_map), minlength=len(working_map.placements))
+        sent = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
         # In part of a frame, the sounds from outside would pass for clutter.
         whole = area.hears(working_map.placements[working_map.members(frame)]).all()
-        lesson = hearing.part(np.arange(len(hearing.reports))[::-1] < _MAX_LESSON_REPORTS)
-        if not len((hearing := hearing.trusted()).sounds):
+        lesson = association.part(np.arange(len(association.reports))[::-1] < _MAX_LESSON_REPORTS)
+        if not len((association := association.trusted()).sounds):
             return np.zeros(0, np.int64)
         unlearned = frame_state.published is None or working_map.calibration.noise.evidence < _LEARNED_REPORTS
         if whole and unlearned and frame_state.window_id is not None:
             learn(lesson, working_map, effort)
-        matched = np.bincount(hearing.placements(working_map), minlength=len(working_map.placements))
-        inside = hearing.part(area.holds(hearing.sounds)[hearing.matches["sound"]])
-        self._evidence.forget_span(frame, float(hearing.sounds["time_s"][0]) - _RETIMED_S, area.holds)
+        matched = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
+        inside = association.part(area.holds(association.sounds)[association.matches["sound"]])
+        self._evidence.forget_span(frame, float(association.sounds["time_s"][0]) - _RETIMED_S, area.holds)
         self._keep_evidence(inside)
         if frame_state.passes_due == 1:
             self._witness(heard, inside, effort)

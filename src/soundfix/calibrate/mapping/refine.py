@@ -37,13 +37,14 @@ _CREST_CHANGE = 0.3  # a solve whose share was further out is repeated, since th
 _FIRST_GUST_MPS = 0.4  # what the air's gusts are first taken to be
 # Reports were matched with the map as it was. A placement that bent this much, with this many times its
 # new variance, may have been matched wrongly, so it counts as new for another solve.
-_MISHEARD_M, _MISHEARD_RATIO = 15.0, 2.0
+_MISHEARD_M = 15.0
+_MISHEARD_RATIO = 2.0
 # Of a frame's sigma of scale: an inherited one yields only below the first, and any other below the second.
-_SURER_SCALE, _VAGUER_SCALE = 0.5, 1.5
+_SURER_SCALE = 0.5
+_VAGUER_SCALE = 1.5
 _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale overrule it
-_BENT_SIGMAS = (
-    2.0  # a free solve that moves half the inherited placements so far overrules them; 0.6 is usual
-)
+# A free solve that moves half the inherited placements so far overrules them; 0.6 is usual.
+_BENT_SIGMAS = 2.0
 _SLOW_CLOCK_SHARE = 0.2  # of a report's sigma; a busy site's clocks are sharper, and bend no map
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
@@ -166,10 +167,8 @@ class Refiner:
     def _adopt_poses(self, frame: int, fitted: Problem, pose: Ints, warp: Warp) -> Table:
         """Given each placement's pose or NO_ROW, return the `TIMEBASE` that corrects its site times."""
         placements, solved = self._working_map.placements, pose != NO_ROW
-        fixes, left_out = (
-            np.zeros(len(pose), TIMEBASE),
-            (self._working_map.frame_of_placements() == frame) & ~solved,
-        )
+        fixes = np.zeros(len(pose), TIMEBASE)
+        left_out = (self._working_map.frame_of_placements() == frame) & ~solved
         _, fixes["offset_s"][left_out] = warp.at(left_m := placements["position_m"][left_out])
         self._working_map.restate_placements(left_out, position_m=left_m + warp.carry(left_m))
         poses = {name: fitted.poses[name][pose[solved]] for name in ("position_m", "frame_from_array")}
@@ -282,11 +281,9 @@ class Refiner:
 
     def _rescale(self, frame: int, job: Job, speed_mps: Floats, geometry_sigma: float) -> None:
         """Bring the frame to true metres, about its middle, if the air now tells better than before."""
-        working_map, frame_state, heard = (
-            self._working_map,
-            self._working_map.frame_states[frame],
-            job.problem.observations,
-        )
+        working_map = self._working_map
+        frame_state = self._working_map.frame_states[frame]
+        heard = job.problem.observations
         time_s, temperature_c = job.reports["site_time_s"], job.reports["temperature_c"]
         found = measure_scale(heard["clock"], time_s, temperature_c, speed_mps, self._humidity_percent)
         if found is None and frame_state.assumed:
@@ -303,9 +300,9 @@ class Refiner:
         if vaguer and abs(found.factor - 1) < _REFUTING_SIGMAS * sigma:
             return
         centre_m = working_map.placements["position_m"][job.placements].mean(axis=0)
-        motion = Sim3(found.factor, shift_m=(1 - found.factor) * centre_m)
-        working_map.rescale(frame, motion, sigma)
-        self._evidence.transform(frame, motion)
+        new_from_old = Sim3(found.factor, shift_m=(1 - found.factor) * centre_m)
+        working_map.rescale(frame, new_from_old, sigma)
+        self._evidence.transform(frame, new_from_old)
 
 
 def _solve(order: _Order, workers: Workers | None = None) -> _Answer:

@@ -17,10 +17,12 @@ from soundfix.model.location import SIGMAS_95
 _PLAUSIBLE_C = (-45.0, 55.0)
 _RISE_PER_C = 1 / (2 * 288.0)  # the relative rise in speed for each degree, at ordinary temperatures
 # One thermometer's error, until there are enough to tell, and how many thermometers that guess is worth.
-_THERMOMETER_SIGMA_C, _PRIOR_THERMOMETERS = 2.0, 3.0
+_THERMOMETER_SIGMA_C = 2.0
+_PRIOR_THERMOMETERS = 3.0
 # Sound instruments in one air differ by no more than this. The rest of their spread is heat from outside,
 # which only ever adds, so its mean is taken to have a sigma of this many times its spread.
-_INSTRUMENT_SIGMA_C, _HEAT_PER_SPREAD = 1.25, 1.4
+_INSTRUMENT_SIGMA_C = 1.25
+_HEAT_PER_SPREAD = 1.4
 _SHARED_SIGMA_C = 0.15  # what the thermometers of one solve get wrong together, and those of the next do not
 # No frame's metres are surer than this, since a delay of 0.35% of every travel time shows in nothing.
 _UNSEEN_DELAY_SIGMA = 0.0035 / SIGMAS_95
@@ -28,13 +30,16 @@ _UNSEEN_DELAY_SIGMA = 0.0035 / SIGMAS_95
 _WORST_SIGMAS = 2.0
 # Night is this coolest share of the readings, by the hour. If the other hours read this much warmer against
 # the speed of sound, the thermometers hang in the sun.
-_HOUR_S, _NIGHT_SHARE, _SUNLIT_C = 3600.0, 0.33, 1.0
+_HOUR_S = 3600.0
+_NIGHT_SHARE = 0.33
+_SUNLIT_C = 1.0
 _SETTING_SIGMA_C = 1.5
 _SAME_AIR_S = 300.0  # even a front changes the air little in this time
 _OUTLIER_SIGMAS = 3.0
 # Thermometers that are far from the rest may be the right ones if they are this share of all, or if they are
 # this many and most of the rest read exactly alike, as stuck ones do.
-_RIVAL_SHARE, _RIVAL_THERMOMETERS = 0.25, 3
+_RIVAL_SHARE = 0.25
+_RIVAL_THERMOMETERS = 3
 SIGMAS_PER_MEDIAN = 1.48
 
 

@@ -12,7 +12,8 @@ from soundfix.model.acoustics import dry_speed_mps
 from soundfix.model.arrays import Floats, Ints, Table
 
 # Sigmas of the speed, as shares of it. Patches of air this wide differ by a fifth of a degree.
-_PATCH_SIGMA, _PATCH_M = 3.5e-4, 1500.0
+_PATCH_SIGMA = 3.5e-4
+_PATCH_M = 1500.0
 _LAPSE_SIGMA_PER_M = 9e-6  # 5 °C a kilometre of height, of either sign: cold air also pools in valleys
 _LEAST_READING_SIGMA = 5e-4  # 0.3 °C: no thermometer speaks better for the paths around it
 _OUTLIER_SIGMAS = 2.5  # a thermometer in the sun counts as no further out than this

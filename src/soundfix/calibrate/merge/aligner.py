@@ -33,13 +33,16 @@ _REPORTS = 1000  # of each array; shared sounds may be rare, so it takes a long 
 # Sigmas of position, height, tilt and heading. An array may be anywhere, but frames are level and arrays are
 # near the ground. Then how far a vote puts an array out, and how far that array puts its frame out.
 _ANYWHERE = (300.0, 25.0, 0.03, 1.0)
-_VOTE_BLUR, _PROBE_BLUR = (70.0, 15.0, 0.03, 0.12), (40.0, 10.0, 0.03, 0.08)
+_VOTE_BLUR = (70.0, 15.0, 0.03, 0.12)
+_PROBE_BLUR = (40.0, 10.0, 0.03, 0.08)
 _IN_PLACE_BLUR = (5.0, 3.0, 0.01, 0.01, 0.01, 1e-7)  # and of lag and drift, between parts of one sound map
 _HELD_SHARE = 0.01  # of those; a prior this tight lets nothing move
 _DRIFT_SIGMA = 6e-6  # between two frames, each of which keeps the mean rate of its first few crystals
 # Log-likelihood ratios: of a probe that is worth a fit, of one that need not wait for better, and of a fit.
 # Of 352 fits in wrong places, none scored over 14.
-_PROBE_SCORE, _CLEAR_PROBE_SCORE, _SURE_SCORE = 8.0, 30.0, 45.0
+_PROBE_SCORE = 8.0
+_CLEAR_PROBE_SCORE = 30.0
+_SURE_SCORE = 45.0
 _MIN_SPOTS = 7.0  # three fix an alignment, and the rest prove it
 # The sigma of the guest's swing about the joint. Two like parts share it, and each mostly slides, so their
 # arrays are a fifth of this out. Much looser, and two frames are truer than one.
@@ -64,12 +67,10 @@ class Aligner:
     def __init__(
         self, guest: int, host: int, working_map: WorkingMap, intake: Intake, landmarks: Table, effort: Effort
     ) -> None:
-        self._working_map, self._intake, self._landmarks, self._effort = (
-            working_map,
-            intake,
-            landmarks,
-            effort,
-        )
+        self._working_map = working_map
+        self._intake = intake
+        self._landmarks = landmarks
+        self._effort = effort
         self._guest, self._host, self._frame_of = guest, host, working_map.frame_of_arrays()
         resector = self._resector(np.zeros(0, np.int64))
         own, other = resector.receipt_error(guest), resector.receipt_error(host)
@@ -117,7 +118,7 @@ class Aligner:
             yield max(doubtful, key=lambda each: each[0])[1:]
 
     def _judged(self, found: RigidFit) -> RigidFit | Unaligned:
-        guest_m = found.alignment.motion.apply(self._places_m(self.timed(self._guest)))
+        guest_m = found.alignment.host_from_guest.apply(self._places_m(self.timed(self._guest)))
         if found.num_spots < _MIN_SPOTS:
             return Unaligned.FEW_SPOTS
         if np.sqrt(np.square(found.sigmas_m(guest_m)).mean()) > _MOST_SWING_M:
@@ -131,10 +132,8 @@ class Aligner:
         sample, atlas = resector.sample(array, None, _REPORTS), resector.atlas(self._other(array))
         if atlas is None or sample is None or sample.run_length < PLACEMENT_REPORTS:
             return None
-        own, level = (
-            self._own(array).about(float(np.median(sample.heard["array_time_s"]))),
-            sample.heard.copy(),
-        )
+        own = self._own(array).about(float(np.median(sample.heard["array_time_s"])))
+        level = sample.heard.copy()
         level["doa"] = level["doa"] @ own.frame_from_array.T
         lag_s = self._lag.offset_s if self._is_guest(array) else -self._lag.offset_s
         scope = Scope(RoughClock(own.offset_s - lag_s, self._lag.sigma_s), upside_down=False)
@@ -154,16 +153,19 @@ class Aligner:
         """Fit the arrays round a probe, starting from its pose in the other frame."""
         in_guest, in_host = (self._own(probe), there) if self._is_guest(probe) else (there, self._own(probe))
         turn = _heading(in_host.frame_from_array @ in_guest.frame_from_array.T)
-        motion = Sim3(scale, turn, in_host.position_m - scale * turn @ in_guest.position_m)
+        host_from_guest = Sim3(scale, turn, in_host.position_m - scale * turn @ in_guest.position_m)
         arrays = np.append(self._nearest(self._guest, in_guest), self._nearest(self._host, in_host))
         blur = sigmas(*_PROBE_BLUR, self._lag.sigma_s, _DRIFT_SIGMA)
-        return self._fit(arrays, Alignment(motion, self._lag.offset_s), in_host.position_m, blur)
+        return self._fit(arrays, Alignment(host_from_guest, self._lag.offset_s), in_host.position_m, blur)
 
     def _widened(self, found: RigidFit) -> RigidFit:
         """Fit again with witnesses from ever more of the meeting, since one end sets the turn poorly."""
         sides, reach_m = (self.timed(self._guest), self.timed(self._host)), self._working_map.half_range_m
         while True:
-            places_m = found.alignment.motion.apply(self._places_m(sides[0])), self._places_m(sides[1])
+            places_m = (
+                found.alignment.host_from_guest.apply(self._places_m(sides[0])),
+                self._places_m(sides[1]),
+            )
             chosen, furthest_m = [], 0.0
             for arrays, own_m, other_m in zip(sides, places_m, places_m[::-1], strict=True):
                 meeting = (
@@ -185,7 +187,9 @@ class Aligner:
     ) -> RigidFit:
         resector = self._resector(arrays)
         witnesses = [
-            each for array in arrays.tolist() if (each := self._witness(array, resector, start.motion))
+            each
+            for array in arrays.tolist()
+            if (each := self._witness(array, resector, start.host_from_guest))
         ]
         self._effort.spend(Task.FIT_REPORT, sum(len(witness.case.heard) for witness in witnesses))
         return fit_rigidly(witnesses, start, pivot_m, self._prior if prior is None else prior, blur)

@@ -1,4 +1,4 @@
-"""Joins frames that have come to share sounds. Survey passes then close the seam.
+"""Joins frames that have come to share sounds. Passes then close the seam.
 
 Until it can be joined, a smaller frame would publish those sounds a second time, in other axes. So its
 arrays that hear them are withheld.
@@ -27,19 +27,22 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Reason
 
 # A frame is tried again when its reports have grown by this share, within these bounds for each array.
-_WAIT_SHARE, _WAIT_REPORTS = 0.15, (10.0, 100.0)
+_WAIT_SHARE = 0.15
+_WAIT_REPORTS = (10.0, 100.0)
 _DILUTED_SHARE = 0.8  # it is also tried when quieter arrays have joined it, and cut their mean to this share
 _WITHHELD_HALF_RANGES = 1.2  # from a shared sound; three arrays that hear it are rarely left beyond
 _SEAM_HALF_RANGES = 1.0  # an array this near to the other frame's nearest, beyond the gap, is on the seam
 _HOSTS = 3  # the largest; trying every pair of frames would cost the square of their number
 # Of each frame, in one try: at least so many, and more as its rim grows, with the root of its arrays.
-_PROBES, _PROBES_A_ROOT = 8, 0.5
+_PROBES = 8
+_PROBES_A_ROOT = 0.5
 _OVERLAP_ODDS = 10.0  # an array near sounds that both frames locate is this much likelier to be of use
 _BENT_RIM_M = 8.0  # frames are least true at their rims, which a rigid fit cannot follow
 _SAME_AIR_SIGMA = 0.003  # of the ratio of two frames' speeds of sound: 2 °C, more while a front passes
 # A fragment waits this long to be shown. It would publish its neighbours' sounds a second time, and most
 # are merged sooner than their few sounds can prove that. A larger frame waits only until it has enough.
-_PROBATION_S, _FRAGMENT_ARRAYS = 120.0, 50
+_PROBATION_S = 120.0
+_FRAGMENT_ARRAYS = 50
 # The largest frame is a fragment too while it has under this share of the arrays that could be linked.
 # A later frame may well outgrow it, and would then publish its sounds again.
 _SEED_SHARE = 0.3
@@ -188,11 +191,11 @@ class Merger:
         return self._evidence.landmarks.compress(self._evidence.landmarks["frame"] == frame)
 
     def _absorb(self, frame: int, host: int, found: RigidFit) -> None:
-        motion, shift_s = found.alignment
+        host_from_guest, shift_s = found.alignment
         working_map = self._working_map
-        working_map.transform(frame, motion)
+        working_map.transform(frame, host_from_guest)
         working_map.shift_time(frame, shift_s)
-        self._evidence.transform(frame, motion, shift_s, into=host)
+        self._evidence.transform(frame, host_from_guest, shift_s, into=host)
         self._open_seam(frame, host, found)
         working_map.absorb_frame(frame, host)
 

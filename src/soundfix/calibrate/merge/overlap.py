@@ -7,16 +7,20 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Table
 
 # Frames are on the service's clock to within the first. With no times of receipt, it is the second.
-_USUAL_LAG_S, _LONGEST_LAG_S = 0.4, 3.5
+_USUAL_LAG_S = 0.4
+_LONGEST_LAG_S = 3.5
 _SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also too early
 _MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
-_SQUARE_M, _MAX_SHARED_SOUNDS = 500.0, 1500  # about one earshot; and the guest's newest
-_MIN_SHARED, _SHARED_SURPRISE = 4, 14.0  # in one pair of squares at one lag; in nats
+# Sounds are compared in squares of about one earshot, and only the guest's newest so many.
+_SQUARE_M = 500.0
+_MAX_SHARED_SOUNDS = 1500
+# So many sounds must agree in one pair of squares at one lag, and beat chance by these nats.
+_MIN_SHARED = 4
+_SHARED_SURPRISE = 14.0
 _BURST_S = 2.0  # two bursts of fire meet many times by one chance, so doubles this close count as one
 _CHANCE_LAGS = 10  # chance is counted over lags this many times those of doubles
-_SHARED_SHARE = (
-    0.03  # with fewer doubles than this, setting arrays aside would lose more sounds than it saves
-)
+# With fewer doubles than this, setting arrays aside would lose more sounds than it saves.
+_SHARED_SHARE = 0.03
 TELLING_SOUNDS = _MIN_SHARED / _SHARED_SHARE
 """A frame with fewer sounds can share more than that share of them, and yet too few to show it."""
 

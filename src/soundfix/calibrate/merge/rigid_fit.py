@@ -20,7 +20,9 @@ from soundfix.model.arrays import Floats
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
 
-_COOLING, _NUM_STEPS = 0.5, 9  # a step passes on this share of the blur's variance, so 40 m cools to 2 m
+# Each step passes on this share of the blur's variance, so these steps take 40 m to 2 m.
+_COOLING = 0.5
+_NUM_STEPS = 9
 _SECONDING_SCORE = 15.0  # no fit in a wrong place has scored so much
 _FIRST_QUANTILE = 0.2  # the very first of an array's matches may be chance
 
@@ -28,7 +30,7 @@ _FIRST_QUANTILE = 0.2  # the very first of an array's matches may be chance
 class Alignment(NamedTuple):
     """What takes the guest's places and times into the host's."""
 
-    motion: Sim3
+    host_from_guest: Sim3
     shift_s: float
 
 
@@ -119,12 +121,19 @@ def fit_rigidly(
 
 def _in_host(witness: Witness, alignment: Alignment, drift: float) -> tuple[Case, Guess]:
     """Return a witness's case and pose in the host's axes, on the clock of its sounds."""
-    own, case, motion, side = witness.own, witness.case, alignment.motion, 1 if witness.of_guest else -1
+    own, case, host_from_guest, side = (
+        witness.own,
+        witness.case,
+        alignment.host_from_guest,
+        1 if witness.of_guest else -1,
+    )
     own = own._replace(offset_s=own.offset_s - side * alignment.shift_s, drift=own.drift + side * drift)
     if not witness.of_guest:
-        return replace(case, landmarks=motion.sounds(case.landmarks)), own
-    frame_from_array = motion.rotation @ own.frame_from_array
-    return case, own._replace(position_m=motion.apply(own.position_m), frame_from_array=frame_from_array)
+        return replace(case, landmarks=host_from_guest.sounds(case.landmarks)), own
+    frame_from_array = host_from_guest.rotation @ own.frame_from_array
+    return case, own._replace(
+        position_m=host_from_guest.apply(own.position_m), frame_from_array=frame_from_array
+    )
 
 
 def _moves(arm_m: Floats, of_guest: bool) -> Floats:
@@ -135,6 +144,9 @@ def _moves(arm_m: Floats, of_guest: bool) -> Floats:
 
 
 def _stepped(alignment: Alignment, step: Floats, pivot_m: Floats) -> Alignment:
-    turn, motion = Rotation.from_rotvec(step[TURN]).as_matrix(), alignment.motion
-    shift_m = turn @ (motion.shift_m - pivot_m) + pivot_m + step[POSITION]
-    return Alignment(Sim3(motion.scale, turn @ motion.rotation, shift_m), alignment.shift_s - step[OFFSET])
+    turn, host_from_guest = Rotation.from_rotvec(step[TURN]).as_matrix(), alignment.host_from_guest
+    shift_m = turn @ (host_from_guest.shift_m - pivot_m) + pivot_m + step[POSITION]
+    return Alignment(
+        Sim3(host_from_guest.scale, turn @ host_from_guest.rotation, shift_m),
+        alignment.shift_s - step[OFFSET],
+    )

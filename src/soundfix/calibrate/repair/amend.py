@@ -26,11 +26,14 @@ from soundfix.model.calibration import NO_ROW, Reason, Refusal
 
 _OVERFIT = 1.3  # landmarks' errors are not independent, so a resection's sigmas are widened
 _LEAST_OFFSET_SIGMA_S = 1e-3  # paths' biases leave as much, however many sounds are matched
-_SAME_SPOT_M, _SAME_SPOT_SIGMAS = 2.0, 3.0  # within their sum, a move cannot be told from the map's error
+# Within this distance plus so many sigmas, a move cannot be told from the map's error.
+_SAME_SPOT_M = 2.0
+_SAME_SPOT_SIGMAS = 3.0
 YOUNG_SUPPORT = 60
 """A resection on fewer sounds is reviewed when its reports have doubled."""
 # So many reports tell a clock better than a tracker that had begun to follow its change, by about this much.
-_REFIT_REPORTS, _REFIT_BLUR_S = 20, 0.003
+_REFIT_REPORTS = 20
+_REFIT_BLUR_S = 0.003
 _TICK_S = 1e-5  # a clock's end is exclusive, and is rounded on its way through site time
 
 
@@ -126,7 +129,7 @@ class Amender:
         matched = found.case.landmarks[found.verdict.landmarks[found.verdict.explained]]
         placed["bending_covariance_m2"] += from_landmarks_m2(matched["sigma_m"])
         # Errors add up from one newcomer to the next, so one beyond the solved map waits for a solve.
-        checked = neighbour["shown"] and not (neighbour["unsurveyed"] and newcomer)
+        checked = neighbour["shown"] and not (neighbour["awaits_pass"] and newcomer)
         working_map.place(placed)
         self._write_placement(array, found, checked)
         self.retime(array, found)
@@ -134,10 +137,8 @@ class Amender:
     def correct(self, array: int, frame: int, case: Case, start: Guess) -> None:
         """Fit a placement and its clock again, where they have not changed but can be known better."""
         working_map, watched = self._working_map, self._working_map.arrays[array]
-        placed, clock = (
-            working_map.placements[watched["placement"] :][:1],
-            working_map.clocks.take([watched["clock"]]),
-        )
+        placed = working_map.placements[watched["placement"] :][:1]
+        clock = working_map.clocks.take([watched["clock"]])
         blur = 2 * blur_of(placed[0], clock[0])
         found = fit(case, start, FREE_PLACEMENT, blur, sigmas())
         working_map.clear_watch(array)
@@ -170,11 +171,9 @@ class Amender:
         self._working_map.changes.measure(int(old["array"]), moved_m, turned_rad)
 
     def _write_placement(self, array: int, found: Fit, checked: bool) -> None:
-        working_map, widened, watched = (
-            self._working_map,
-            _OVERFIT * found.sigmas,
-            self._working_map.arrays[array],
-        )
+        working_map = self._working_map
+        widened = _OVERFIT * found.sigmas
+        watched = self._working_map.arrays[array]
         rows = np.array([watched["placement"]], np.int64)
         working_map.restate_placements(
             rows,

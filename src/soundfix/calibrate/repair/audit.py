@@ -27,17 +27,22 @@ from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, 
 from soundfix.model.calibration import Reason, Refusal
 
 # An audit reads three minutes at peak. A slight change is first tried where the watch's fading sums begin.
-_AUDITED_REPORTS, _LEANING_REPORTS = 140, 40
+_AUDITED_REPORTS = 140
+_LEANING_REPORTS = 40
 _AILING_SHARE = 0.45  # of the support that the array usually has
 # With no explanation, an array is set aside when it has sent this many reports and missed this many sounds.
-_DEAF_REPORTS, _DEAF_SOUNDS, _DEAF_SHARE = 14, 9.0, 0.12
+_DEAF_REPORTS = 14
+_DEAF_SOUNDS = 9.0
+_DEAF_SHARE = 0.12
 _HABIT_PRIOR = 3.0  # in sounds; with fewer behind it, an array is taken to hear as well as any
 _PATIENCE = 0.2  # an ailing array is examined again when its run has grown by this share
 # A placement that sounds from one side have fixed can be this far out.
-_CORRECTION_M, _CORRECTION_RAD = 25.0, math.radians(20.0)
+_CORRECTION_M = 25.0
+_CORRECTION_RAD = math.radians(20.0)
 _MISPLACED_M = 300.0  # wrong placements that matched sounds were 60 to 110 m out
 # A review reads so many reports, and replaces a young fit if it matches this many times as many sounds.
-_REVIEWED_REPORTS, _REFIT_GROWTH = 160, 1.3
+_REVIEWED_REPORTS = 160
+_REFIT_GROWTH = 1.3
 _ACQUITTAL = 0.6  # what is left of the symptoms of an array that shows no change
 
 
@@ -52,7 +57,7 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
     examined = _Audit(sample, working_map, resector)
     if missing and examined.young and examined.undo_misplacement(amender, examined.seek_nearby()):
         return
-    support, expected = examined.hearing() if missing else (1.0, 0.0)
+    support, expected = examined.support() if missing else (1.0, 0.0)
     ailing = support <= _AILING_SHARE * expected
     changes = examined.large_changes() if ailing else []
     leans = leaning(working_map.arrays[[array]])[0]
@@ -84,10 +89,8 @@ class _Audit:
         watched = working_map.arrays[sample.array]
         placement, clock = working_map.placements[watched["placement"]], working_map.clocks[watched["clock"]]
         self._sample, self._resector, self._placement = sample, resector, placement
-        self._frame, self._held = (
-            int(working_map.regions["frame"][placement["region"]]),
-            guess_of(placement, clock),
-        )
+        self._frame = int(working_map.regions["frame"][placement["region"]])
+        self._held = guess_of(placement, clock)
         own = working_map.clocks[
             (working_map.clocks["placement"] == watched["placement"]) & ~working_map.clocks["rough"]
         ]
@@ -95,16 +98,14 @@ class _Audit:
         self._just_retimed = bool(retimed) and len(sample.reports) < _AUDITED_REPORTS
         """A short move may come with a reboot, or pass for a step. No report from before it is then read."""
         self._case = resector.case(sample, self._frame, placement["position_m"], CARRY_M)
-        self._working_map, self._row, self._blur = (
-            working_map,
-            int(watched["placement"]),
-            blur_of(placement, clock),
-        )
+        self._working_map = working_map
+        self._row = int(watched["placement"])
+        self._blur = blur_of(placement, clock)
         self._diagnosis = Diagnosis(self._case, self._held, self._blur)
         self.young = placement["num_observations"] < YOUNG_SUPPORT
         """Whether a misfit is likelier the placement's own error than a change."""
 
-    def hearing(self) -> tuple[float, float]:
+    def support(self) -> tuple[float, float]:
         """Return the support in the run, and what the array's habit before the run would give."""
         support = self._diagnosis.verdict.matched * self._diagnosis.verdict.weights
         before, run = slice(self._sample.run_start), self._sample.run

@@ -41,7 +41,8 @@ MOVE = Kind(
     Reason.MOVED, np.append(FREE_PLACEMENT[:-1], DRIFT_CHANGE), sigmas(12.0, 4.0, 0.15, 0.25, 0.01), 30.0
 )
 # Smaller changes than these are within what a map's own errors and the weather can mimic.
-_LEAST_STEP_S, _LEAST_MOVE_M = 0.004, 5.0
+_LEAST_STEP_S = 0.004
+_LEAST_MOVE_M = 5.0
 _LEAST_BLUR_SHARE = 0.1  # of a slight change; it leaves room in unknowns that the search held still
 _TELLING = 1.0  # a report that gains this much is clearly on one side of the change
 

@@ -22,12 +22,16 @@ _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 _SIFTED_REPORTS = 2500  # they are picked from so many, since birds can make fifty for each one of use
 # A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
-_THOROUGH_REPORTS, _THOROUGH_BUDGET_S = 60, 1.0
+_THOROUGH_REPORTS = 60
+_THOROUGH_BUDGET_S = 1.0
 _RINGS = 4  # in one round; the map must be solved before it grows much further
 _RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
 # An array on the rim has under this share of the neighbours that one at this quantile has.
-_RIM_SHARE, _INNER_QUANTILE = 0.8, 0.75
-_SAME_SOUND_S, _SAME_SOUND_M = 0.5, 170.0  # a fix from one side may be this far out, along the range
+_RIM_SHARE = 0.8
+_INNER_QUANTILE = 0.75
+# A fix from one side may be this far out, in time and along the range.
+_SAME_SOUND_S = 0.5
+_SAME_SOUND_M = 170.0
 
 
 class Registrar:
@@ -48,7 +52,7 @@ class Registrar:
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
 
-    def recruit(self, newest: Table, effort: Effort) -> None:
+    def register(self, newest: Table, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
         arrays = self._working_map.arrays
         # The few arrays that a large site's first map lacks must not hold up its first epoch.
@@ -71,10 +75,8 @@ class Registrar:
     def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
         """Seek the arrays that are due, in turn. Return those that were placed."""
         working_map, arrays = self._working_map, self._working_map.arrays
-        sent, ready = (
-            arrays["num_reports"] - arrays["since_reports"],
-            arrays["num_reports"] >= arrays["due_reports"],
-        )
+        sent = arrays["num_reports"] - arrays["since_reports"]
+        ready = arrays["num_reports"] >= arrays["due_reports"]
         due = np.flatnonzero((arrays["placement"] == NO_ROW) & ready & (sent >= _LEAST_REPORTS))
         if not len(due) or not len(self._evidence.landmarks):
             return due[:0]

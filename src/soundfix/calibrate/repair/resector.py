@@ -24,18 +24,26 @@ CARRY_M = 600.0  # an array that has moved is sought this far away first
 _EARSHOT_M = 1500.0  # about twice the range at which half the arrays hear a shot
 _MARGIN_S = 2 * LAG_REACH_S + 4.0  # a rough clock's error either way, and a sound's flight over an earshot
 # In the work of fitting one report: that of filing one, and that of starting a search for a clock.
-_FILING_WORK, _SEARCH_WORK = 0.25, 20
+_FILING_WORK = 0.25
+_SEARCH_WORK = 20
 _POOR_SHARE = 0.5  # of the sounds that it should hear; one young placement in twenty matches fewer
 _LEAF_LANDMARKS = 64  # the tree is built every round and asked little, so large leaves are cheaper
 _PROMPT_QUANTILE = 0.85  # of array time less receipt: high, so among the least delayed, yet no lone fault
 # Where this share of the arrays round a sound lack clocks, a doubted one needs so many spots, so far apart.
-_NEIGHBOURS, _DOUBTED_SHARE, _LEAST_SPOTS, _SPOT_M = 9, 0.6, 3, 120.0
+_NEIGHBOURS = 9
+_DOUBTED_SHARE = 0.6
+_LEAST_SPOTS = 3
+_SPOT_M = 120.0
 # Or so many arrays, with so many reports each, must point at the one spot within this.
-_FACING_ARRAYS, _FACING_REPORTS, _FACING_RAD = 5, 3, np.radians(5.0)
+_FACING_ARRAYS = 5
+_FACING_REPORTS = 3
+_FACING_RAD = np.radians(5.0)
 _RECEIVED_S = 4.0  # after its sound, by when a near array's live report has come
 _BACKLOG_S = 1.0  # a run that is so far behind its array's live deliveries is mostly a backlog
 # How well receipt tells a clock is learned from this many arrays, with no more reports than a new one has.
-_MIN_RECEIPT_ARRAYS, _RECEIPT_ARRAYS, _RECEIPT_REPORTS = 4, 60, 30
+_MIN_RECEIPT_ARRAYS = 4
+_RECEIPT_ARRAYS = 60
+_RECEIPT_REPORTS = 30
 _RECEIPT_QUANTILE = 0.85  # of their errors, which is taken as a sigma, since the tails are long
 _LEAST_RECEIPT_SIGMA_S = 0.03  # however alike they are, it must not outweigh the sounds
 
@@ -105,10 +113,8 @@ class Resector:
         Those from before the run are only the ones that its present clock covers, if it has one. With
         `among`, they are the likeliest lone sounds among that many of the newest.
         """
-        reports, clock = (
-            self._reports[self._starts[array] : self._starts[array + 1]],
-            self._working_map.arrays["clock"][array],
-        )
+        reports = self._reports[self._starts[array] : self._starts[array + 1]]
+        clock = self._working_map.arrays["clock"][array]
         covered = np.zeros(len(reports), bool)
         if clock != NO_ROW:
             covered = reports["array_time_s"] >= self._working_map.clocks["from_array_time_s"][clock]
@@ -178,10 +184,8 @@ class Resector:
         usual = self.receipt_error(frame)
         clock = usual._replace(offset_s=sample.rough_offset_s + usual.offset_s)
         wide = Scope(clock._replace(sigma_s=LAG_REACH_S / 2), True, position_m, reach_m)
-        heard, path_sigma_s_per_m = (
-            sample.heard[sample.run],
-            self._working_map.calibration.noise.path_sigma_s_per_m,
-        )
+        heard = sample.heard[sample.run]
+        path_sigma_s_per_m = self._working_map.calibration.noise.path_sigma_s_per_m
         found = find_placement(heard, atlas, Scope(clock, False, position_m, reach_m), path_sigma_s_per_m)
         if hears_poorly(found) if isinstance(found, Fit) else thorough:
             found = find_placement(heard, atlas, wide, path_sigma_s_per_m)

@@ -46,7 +46,10 @@ HEARD = np.dtype(
 
 # The order of a guess's eight unknowns: a shift, a small turn about the frame's axes, offset and drift.
 NUM_UNKNOWNS = 8
-POSITION, TURN, OFFSET, DRIFT = slice(0, 3), slice(3, 6), 6, 7
+POSITION = slice(0, 3)
+TURN = slice(3, 6)
+OFFSET = 6
+DRIFT = 7
 
 # However quiet the forest, a report follows its sound within about 2 s, wherever the array is.
 _MIN_CHANCE_HZ = 0.5

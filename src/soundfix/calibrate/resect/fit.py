@@ -44,7 +44,9 @@ EARSHOT = 2.0  # in half ranges; hardly any array hears a sound from further off
 _LONGEST_FLIGHT_S = 6.0  # of any sound in earshot
 _DOF = 4  # of the Student-t laws of all errors, whose tails hold late onsets and near echoes
 _PEAK = 0.375  # the density of a Student-t law with _DOF degrees of freedom at its centre
-_GATE, _WIDEST_GATE_S = 8.0, 1.2  # in sigmas; and in seconds
+# A match lies within so many sigmas, and within so many seconds.
+_GATE = 8.0
+_WIDEST_GATE_S = 1.2
 _DIRECT_SHARE = 0.8  # of sounds in earshot, those reported by the direct path and delivered
 _STRAY_SHARE = 0.5  # of reports, those that no located sound explains
 _FADE = 5  # the power of range with which detection fades
@@ -54,7 +56,9 @@ _COOLING = 0.3  # the share of the blur's variance that one step passes on
 _MAX_STEPS = 16  # the widest blur has cooled to a sharp fit's in about eight
 _SETTLED = 1.3  # the blur's variance over the fit's, times (1 - _COOLING)
 _LIKELY_MATCH = 0.3  # a probability; below it a report has no one landmark
-_SPOT_RAD, _SPOT_RANGE_SHARE = 0.2, 0.3  # sounds this near in bearing and range check each other little
+# Sounds this near in bearing and in range check each other little.
+_SPOT_RAD = 0.2
+_SPOT_RANGE_SHARE = 0.3
 
 _Ranges = TypeVar("_Ranges", float, Floats)
 
@@ -274,11 +278,9 @@ def _arrivals(
     landmarks: Table, position_m: Floats, path_sigma_s_per_m: float, blur: Floats
 ) -> tuple[Floats, Floats, Ints]:
     """Return, for the landmarks in earshot, when each arrives, how far off a report may be, and its row."""
-    arrival_s, reach_s, near = (
-        np.empty(len(landmarks)),
-        np.empty(len(landmarks)),
-        np.empty(len(landmarks), np.int64),
-    )
+    arrival_s = np.empty(len(landmarks))
+    reach_s = np.empty(len(landmarks))
+    near = np.empty(len(landmarks), np.int64)
     count = 0
     for j in range(len(landmarks)):
         landmark = landmarks[j]

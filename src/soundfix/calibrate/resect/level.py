@@ -11,7 +11,8 @@ from soundfix.model.sensing import sensing_of
 # Sounds come from near the ground: most lie this close to the array's level plane.
 _ELEVATION_SPREAD_RAD = math.radians(8.0)
 # The plane is fitted once for each of these multiples of that. Its own plane weighs this share of a report.
-_LEVELLING_SPREADS, _UPRIGHT_WEIGHT = (3.0, 1.5, 1.0, 1.0), 0.05
+_LEVELLING_SPREADS = (3.0, 1.5, 1.0, 1.0)
+_UPRIGHT_WEIGHT = 0.05
 
 
 def levelling(doa: Floats) -> Floats:

@@ -18,9 +18,12 @@ from soundfix.model.jit import compiled
 # A report that is less likely to be lone than this adds only work.
 LEAST_LONE = 0.01
 # A source fades from memory over this many reports, a minute or two of a chorus, and is then forgotten.
-_MEMORY_REPORTS, _FORGOTTEN_REPORTS = 120.0, 300
+_MEMORY_REPORTS = 120.0
+_FORGOTTEN_REPORTS = 300
 # Two reports of one source differ by about this much in bearing, in decibels, and in the log of their length.
-_SPREAD_RAD, _SPREAD_DB, _SPREAD_LOG = math.radians(5.0), 4.0, 0.3
+_SPREAD_RAD = math.radians(5.0)
+_SPREAD_DB = 4.0
+_SPREAD_LOG = 0.3
 _FAR_SPREADS = 5.0  # the density is under a hundredth of its peak here
 _SHORTEST_S = 1e-3  # keeps the log of a length finite
 # Reports nearer in time than this may be a volley or an echo, which other arrays hear too.

@@ -25,23 +25,31 @@ _NUM_RIVALS = 3
 _MIN_HEARD_SHARE = 0.3  # of the sounds that an array there should have reported
 
 # A pair votes for a clock if its directions agree this well. Votes this near in lag are one pile.
-_SAME_WAY_RAD, SAME_LAG_S = 0.35, 0.025
+_SAME_WAY_RAD = 0.35
+SAME_LAG_S = 0.025
 _FAINT_VOTE = 0.6  # of a sound from beyond the half range
 # Scores are log-likelihood ratios, in nats. A clock has about e^7 values to be lucky in.
-_CLOCK_SCORE, _CLOCK_LEAD, _CLOCK_MATCHES = 19.0, 8.0, 2.8
+_CLOCK_SCORE = 19.0
+_CLOCK_MARGIN = 8.0
+_CLOCK_MATCHES = 2.8
 
 # In 2,269 searches of about e^9 places each, no false placement with enough spots scored over 21.
-_PLACEMENT_SCORE, _USUAL_LUCK, _PLACEMENT_LEAD = 19.0, 11.0, 14.0
+_PLACEMENT_SCORE = 19.0
+_USUAL_LUCK = 11.0
+_PLACEMENT_MARGIN = 14.0
 _UPSIDE_DOWN_LEAD_SHARE = 0.25  # that is rare, and paths' biases alone can favour a mirror image
 # Two spots fix a placement with nothing to spare, even if one is heard by its echo. However often they
 # sound, more must bear it out. The gain is in nats, with each spot counted once.
-_MIN_SPOTS, _MIN_SPOTS_GAIN = 4.75, 18.0
+_MIN_SPOTS = 4.75
+_MIN_SPOTS_GAIN = 18.0
 # A placement replaces another only if it is as sharp as the first. A newcomer may be as vague as the second:
 # it is not published, but it helps to locate the sounds beyond the map, and those then sharpen it.
-_SHARP_SIGMA_M, _VAGUEST_SIGMA_M = 13.0, 26.0
+_SHARP_SIGMA_M = 13.0
+_VAGUEST_SIGMA_M = 26.0
 _SAME_PLACE_M = 25.0
 # The errors of a pile: in position and height, then in tilt and heading.
-_VOTE_CELLS, _VOTE_RAD = (0.7, 0.15), (0.1, 0.12)
+_VOTE_CELLS = (0.7, 0.15)
+_VOTE_RAD = (0.1, 0.12)
 _MIRROR_BLUR_SHARE = 1 / 3  # an image of a fit starts nearer its answer than a pile does
 _MIRROR_ROUNDS = 3  # of reweighting, by which the line passes through most sounds, not between them
 _FIT_OVERHEAD_REPORTS = 100  # a fit of no reports costs as much as this many
@@ -64,7 +72,7 @@ def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | Refusal:
     if best.support + 1 < _MIN_HEARD_SHARE * best.expected:
         return Refusal.UNHEARD
     rivals = [found for found in fits if abs(found.guess.offset_s - best.guess.offset_s) > width_s]
-    return best if all(best.score > rival.score + _CLOCK_LEAD for rival in rivals) else Refusal.RIVAL
+    return best if all(best.score > rival.score + _CLOCK_MARGIN for rival in rivals) else Refusal.RIVAL
 
 
 def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m: float) -> Fit | Refusal:
@@ -91,7 +99,7 @@ def find_placement(heard: Table, atlas: Atlas, scope: Scope, path_sigma_s_per_m:
         found for found in fits if math.dist(found.guess.position_m, best.guess.position_m) > _SAME_PLACE_M
     ]
     upside_down = best.guess.frame_from_array[2, 2] < 0
-    lead = _PLACEMENT_LEAD + upside_down * _UPSIDE_DOWN_LEAD_SHARE * best.varied_score
+    lead = _PLACEMENT_MARGIN + upside_down * _UPSIDE_DOWN_LEAD_SHARE * best.varied_score
     leads = all(best.varied_score > rival.varied_score + lead for rival in rivals)
     return (refusal_of(best, luck, _VAGUEST_SIGMA_M) or best) if leads else Refusal.RIVAL
 

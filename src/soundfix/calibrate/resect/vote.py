@@ -21,7 +21,8 @@ from soundfix.model.jit import compiled
 
 # A vote falls on the four cells around its point. That spans what a step of heading and a bearing's own
 # error move it by, at the usual range.
-_CELLS_A_RANGE, _NUM_HEADINGS = 6.5, 36
+_CELLS_A_RANGE = 6.5
+_NUM_HEADINGS = 36
 _VOTING_RANGES = (0.1, 1.4)  # in half ranges: a nearer sound is too steep, and a further one too vague
 _BEARING_WIDTH_RAD = 0.25  # within which a true pair's bearing lies, at the nearest heading
 _CAUGHT_SHARE = 0.6  # of the true pairs, those whose votes fall on the pile
@@ -106,10 +107,8 @@ class Atlas:
 
     def _vote(self, heard: Table, level: Floats, scope: Scope) -> Table:
         """Return each cell's highest `_PILE`."""
-        time_s, azimuth_rad = (
-            heard["array_time_s"] - scope.clock.offset_s,
-            np.arctan2(level[:, 1], level[:, 0]),
-        )
+        time_s = heard["array_time_s"] - scope.clock.offset_s
+        azimuth_rad = np.arctan2(level[:, 1], level[:, 0])
         flight_s = self._earshot_m / self.cell_m * self.cell_s
         first, stop = self._weight_before[np.searchsorted(self._times_s, [time_s[0] - flight_s, time_s[-1]])]
         charge = self._audible * np.float32(_CAUGHT_SHARE * (stop - first) / self._weight_before[-1])

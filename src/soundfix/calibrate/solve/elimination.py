@@ -38,11 +38,9 @@ def invert_sounds(starts: Ints, rows: Rows, covariance: Floats) -> None:
         xx = xy = xz = yy = yz = zz = xt = yt = zt = tt = 0.0
         for i in range(starts[j], starts[j + 1]):
             for k in range(3):
-                x, y, z = (
-                    np.float64(by_node[i, k, 0]),
-                    np.float64(by_node[i, k, 1]),
-                    np.float64(by_node[i, k, 2]),
-                )
+                x = np.float64(by_node[i, k, 0])
+                y = np.float64(by_node[i, k, 1])
+                z = np.float64(by_node[i, k, 2])
                 xx, xy, xz = xx + x * x, xy + x * y, xz + x * z
                 yy, yz, zz = yy + y * y, yz + y * z, zz + z * z
             t = np.float64(by_node[i, 2, OFFSET])
@@ -101,11 +99,9 @@ def _eliminate(
         for k in range(5 * width):
             own[k] = errors * rows.ground_error[j] if k >= 4 * width else 0.0
         for i in range(starts[j], starts[j + 1]):
-            n, m, height = (
-                NODE_SIZE * evidence.node[i],
-                3 * (i - starts[j]),
-                weight * evidence.ground_share[i],
-            )
+            n = NODE_SIZE * evidence.node[i]
+            m = 3 * (i - starts[j])
+            height = weight * evidence.ground_share[i]
             a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
             wind, slow = _four(by_wind, i), _six(by_air, i)
             error = errors * rows.error[i, 0], errors * rows.error[i, 1], errors * rows.error[i, 2]
@@ -135,11 +131,9 @@ def _eliminate(
                 )
             own[4 * width + k] += weight * own[2 * width + k]
         for i in range(starts[j], starts[j + 1]):
-            n, m, height = (
-                NODE_SIZE * evidence.node[i],
-                3 * (i - starts[j]),
-                weight * evidence.ground_share[i],
-            )
+            n = NODE_SIZE * evidence.node[i]
+            m = 3 * (i - starts[j])
+            height = weight * evidence.ground_share[i]
             a, b, d = _eight(by_node, i, 0), _eight(by_node, i, 1), _eight(by_node, i, 2)
             wind, slow = _four(by_wind, i), _six(by_air, i)
             for k in range(width):

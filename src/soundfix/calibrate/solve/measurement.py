@@ -35,7 +35,9 @@ from soundfix.model.vectors import between, top_of, turned, vector
 
 NODE_SIZE = 8
 AIR_SIZE = 3  # speed, and wind along x and y
-HEIGHT, OFFSET, DRIFT = 2, 6, 7
+HEIGHT = 2
+OFFSET = 6
+DRIFT = 7
 
 NODE = np.dtype(
     [

@@ -28,7 +28,9 @@ _LEAN_SIGMA_RAD = 0.3
 _MIN_UPRIGHT = 0.7  # the cosine of 45 degrees: beyond it an array has fallen, and says nothing of up
 _LOCAL_SPEED_SIGMA_MPS = 0.1  # a sixth of a degree between one area and the next
 _LOCAL_SPEED_DOF = 3.0
-_REHUNG_SIGMA_M, _REHUNG_DOF = 1.5, 3.0  # between two hangings on one tree
+# Two hangings on one tree differ by a Student-t law with this scale and these degrees of freedom.
+_REHUNG_SIGMA_M = 1.5
+_REHUNG_DOF = 3.0
 _MEDIAN_SQUARE = 1.39  # of a distance on the level, in squared sigmas of one axis
 _LATENESS_SIGMA_S = 0.01  # for each term, at a sound's reach; measured ones are 1 to 5 ms
 

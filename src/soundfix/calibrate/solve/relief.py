@@ -24,17 +24,24 @@ from soundfix.model.ground import plane_matrix
 from soundfix.model.measurement import MIN_RANGE_M, Sensing
 
 _TELLING_SHARE = 0.1  # of the arrays; so many full ones give the heights of the rest
-_LEAST_POSES, _LEAST_OBSERVATIONS = 12, 10  # the second is for each pose; with fewer, noise passes for hills
+# With fewer poses, or fewer observations for each, noise passes for hills.
+_LEAST_POSES = 12
+_LEAST_OBSERVATIONS = 10
 # Each stage has these factors on the priors of the components, weakest component first, and so many steps.
-_STAGES, _STEPS = ((10, 10, 10), (10, 10, 3), (30, 30, 1), (300, 300, 1)), 80
+_STAGES = ((10, 10, 10), (10, 10, 3), (30, 30, 1), (300, 300, 1))
+_STEPS = 80
 COST_ITERATIONS = 25
 """A guess takes as long as this many iterations of a solve."""
 _FIRST_SLOPE = 0.05  # of the random start
 # Sigmas: of the ground's slope, of what a plane leaves of that, and of an array's lean from the mean top.
-_SLOPE, _ROUGHNESS, _LEAN_RAD = 0.3, 0.15, 0.25
+_SLOPE = 0.3
+_ROUGHNESS = 0.15
+_LEAN_RAD = 0.25
 _SHARED_LEAN = 0.95  # the share of the mean lean that is free, since a level map may lie on a hillside
 _NEAR_M = 200.0  # nearer than this, a direction swings with the errors of the map
-_AZIMUTH_SIGMA_RAD, _ELEVATION_SIGMA_RAD = 0.02, 0.1  # of the model itself
+# These are the errors of the model itself.
+_AZIMUTH_SIGMA_RAD = 0.02
+_ELEVATION_SIGMA_RAD = 0.1
 _ROUNDED_RAD = 0.03  # smooths the corner of an elevation's size
 _STEEPEST_COSINE = 0.7  # a steeper direction is no small angle
 _DOF = 4.0

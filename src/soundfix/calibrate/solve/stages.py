@@ -16,9 +16,11 @@ from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.workers import Workers
 
 # Steps stop once they move the unknowns by less than this many sigmas. The first two only start the third.
-_ROUGHLY, _FINELY = 0.3, 0.05
+_ROUGHLY = 0.3
+_FINELY = 0.05
 # Shares of a sound's reach. Directions alone place a sound far worse than times do.
-_DIRECTIONS_NEAR_SHARE, _JOINT_NEAR_SHARE = 0.4, 0.1
+_DIRECTIONS_NEAR_SHARE = 0.4
+_JOINT_NEAR_SHARE = 0.1
 
 
 def calibrate(problem: Problem, workers: Workers | None = None) -> Steps:

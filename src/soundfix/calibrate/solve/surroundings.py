@@ -22,7 +22,8 @@ from soundfix.model.measurement import MIN_RANGE_M, Sensing
 # Sounds from one place share the error of its ground, and each repeats it, which wears the hills down. So the
 # ground's sigma grows with the site's slope, up to the first factor where only flat arrays heard the sound,
 # and the second where only full ones did.
-_GENTLE_SLOPE, _GROUND_MARGINS = 0.04, (1.5, 5.0)
+_GENTLE_SLOPE = 0.04
+_GROUND_MARGINS = (1.5, 5.0)
 # Every sound behind a ridge repeats the error of its crest: so twice a path's climb is added to the
 # elevation's sigma, and a third of its detour to the time's.
 _RIDGE_SIGMAS = {"elevation_sigma_rad": 2.0, "time_sigma_s": 1e-3}

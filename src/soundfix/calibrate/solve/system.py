@@ -21,7 +21,8 @@ from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Ints, Table
 
 # Small patches save rounds, above all at a narrow neck, but the stitch's cost grows faster than their number.
-_ARRAYS_PER_PATCH, _FEW_PATCHES = (16, 28), 150
+_ARRAYS_PER_PATCH = (16, 28)
+_FEW_PATCHES = 150
 _MAX_ROUNDS = 300  # a thin strip takes about 100
 _NEGLIGIBLE_COST = 1e-100
 

@@ -13,7 +13,9 @@ from soundfix.model.arrays import Floats
 
 _SHAPE_TIES = 3  # a similarity fits two exactly
 _MOST_TIES = 64  # their rows are dense; the surest are used
-_DOF, _REWEIGHTINGS = 4.0, 4  # while the map is vague, a wrong tie may not have been found out yet
+# Ties are weighed robustly, since a wrong one may not be found out while the map is vague.
+_DOF = 4.0
+_REWEIGHTINGS = 4
 
 
 def tie_rows(now: Problem) -> tuple[sparse.csr_array, Floats]:

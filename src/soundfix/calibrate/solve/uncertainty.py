@@ -41,7 +41,8 @@ _MAX_LEVERAGE = 0.6  # beyond it a time has set its own sound, and its residual 
 _MIN_SKEW_TIMES = 200
 # Air that is steadily warmer on one side looks like a bent site. The speed is taken to differ across the
 # site by this much, which is a sixth of a degree, and by this share of the differences that were seen.
-_HIDDEN_SLOPE_SIGMA, _HIDDEN_SHARE = 3e-4, 0.5
+_HIDDEN_SLOPE_SIGMA = 3e-4
+_HIDDEN_SHARE = 0.5
 
 
 def assess(fitted: Problem, seed: int = 0, workers: Workers | None = None) -> Uncertainty:
@@ -176,10 +177,8 @@ def smoother(positions_m: Floats, weights: Floats) -> sparse.csr_array:
 
 def _unevenness(air: Table, heard_air: Ints) -> float:
     """Return how much the speed differed between areas at one time, as a share of it."""
-    speed_mps, period = (
-        air["speed_mps"][heard_air],
-        np.unique(air["period"], return_inverse=True)[1][heard_air],
-    )
+    speed_mps = air["speed_mps"][heard_air]
+    period = np.unique(air["period"], return_inverse=True)[1][heard_air]
     mean_mps = np.bincount(period, speed_mps)[period] / np.bincount(period)[period]
     return float(np.std(speed_mps / mean_mps))
 

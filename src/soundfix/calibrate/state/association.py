@@ -23,7 +23,8 @@ from soundfix.model.tables import joined, renumbering
 _MIN_LOG_ODDS = 5.0
 # Among this many strays a second over the usual, a sound with few reports may be a bird, whose onsets follow
 # no learned law, or owe one of them to a raindrop.
-_SURGE_HZ, _LEAST_SUPPORT_IN_SURGE = 0.1, 5
+_SURGE_HZ = 0.1
+_LEAST_SUPPORT_IN_SURGE = 5
 # As many arrays as report a sound stand within 0.9 of its half range, or 0.75 if half of them miss it.
 _RANGE_PER_CROWD_RADIUS = 1.3
 _VAGUE_CLOCK_S = 0.015  # with sharper clocks, a lasting source's reports seldom agree on a bang
@@ -60,7 +61,7 @@ class Association:
         workers: Workers | None = None,
         earlier: Table = NO_RUNS,
     ) -> "Association":
-        """`earlier` is the `sounding` of the hearing that this one carries on from."""
+        """`earlier` is the `sounding` of the association that this one carries on from."""
         effort.spend(Task.ASSOCIATE_REPORT, len(reports))
         found = associate_in_slices(
             reports, working_map.snapshot(), workers or InProcess(), options=_OPTIONS, earlier=earlier

@@ -16,7 +16,9 @@ from soundfix.model.calibration import CHANGE, NO_ROW, Reason
 _KEPT_OF_A_KIND = 3  # enough to show a habit; the largest site's table then stays under 20 MB
 # Gusts and paths' biases make a good clock seem to step by up to this much. That is followed, not recorded.
 _LEAST_STEP_S = 0.025
-_SAME_MOMENT_S, _SAME_STEP_SHARE = 5.0, 0.3  # two records that agree so well are of one step
+# Two records that agree this well in time and in size are of one step.
+_SAME_MOMENT_S = 5.0
+_SAME_STEP_SHARE = 0.3
 
 
 class ChangeLog:

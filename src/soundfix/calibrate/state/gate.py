@@ -22,7 +22,9 @@ from soundfix.model.calibration import Refusal
 # Of 2,000 placements that were first shown on this many distinct spots or more, none was 30 m out.
 CONFIRMING_SPOTS = 10
 PLAIN_SPOTS = 16  # With this many, no rival place need be sought.
-_SPOT_RAD, _SPOT_LOG_RANGE = 0.4, 0.6  # sounds in one such cell round an array check each other little
+# Sounds in one such cell of bearing and range round an array check each other little.
+_SPOT_RAD = 0.4
+_SPOT_LOG_RANGE = 0.6
 _CELLS = 64  # more than there are of either, at any range on the Earth
 
 

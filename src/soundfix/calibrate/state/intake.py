@@ -15,12 +15,15 @@ from soundfix.model.report import HEARTBEAT_KIND, MAX_ARRAYS, REPORT
 from soundfix.model.tables import Recent
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
-_REPORTS_PER_ARRAY, _CAPACITY = 1000, (20_000, 3_000_000)
+_REPORTS_PER_ARRAY = 1000
+_CAPACITY = (20_000, 3_000_000)
 # In birdsong it takes this many, which are kept while unplaced arrays have sent this share of the reports.
-_STARTING_REPORTS_PER_ARRAY, _STARTING_SHARE = 2500, 0.05
+_STARTING_REPORTS_PER_ARRAY = 2500
+_STARTING_SHARE = 0.05
 _ROOM_PER_REPORT = 50  # a name that has said little claims no more room than this for each report
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
-_MISSED_DELIVERIES, _MIN_SILENCE_S = 40.0, 60.0
+_MISSED_DELIVERIES = 40.0
+_MIN_SILENCE_S = 60.0
 _BACKLOG_REPORTS = 3  # a backlog counts as so many, which is enough for a search as soon as it has drained
 
 
@@ -31,11 +34,9 @@ class Intake:
         self._working_map = working_map
         self._recent = Recent(REPORT)
         self.last_id = -1
-        self.jumps, self.leads, self._namesakes = (
-            Jumps(working_map),
-            Leads(working_map),
-            Namesakes(working_map),
-        )
+        self.jumps = Jumps(working_map)
+        self.leads = Leads(working_map)
+        self._namesakes = Namesakes(working_map)
         self._boots = Boots(working_map)
         self._barred = np.zeros(MAX_ARRAYS, bool)
         self._barred[: len(working_map.arrays)] = self._namesakes.shared

@@ -21,20 +21,28 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 
 # A stream's counter may fall back so far, for a report that was held up, and rise so far over lost ones.
-_SEQS_BACK, _SEQS_ON = 8, 32
+_SEQS_BACK = 8
+_SEQS_ON = 32
 _APART_SEQS = 48  # nearer streams may be one counter, out of order; two devices' soon drift this far apart
 _NEXT_SEQS = 3  # reports that were held up are scattered along a counter, and seldom this close
 # In rain a report may be held up behind this many. It would displace a stream every few seconds, so it is
 # passed over if the two have taken a turn this lately.
-_HELD_SEQS, _TURN_GAP_S = 200, 5.0
+_HELD_SEQS = 200
+_TURN_GAP_S = 5.0
 # A stream that has gained or lost this much on the service's clock is a backlog, and begins again.
-_GAINED_S, _LOST_S = 3.0, LONGEST_DELAY_S
+_GAINED_S = 3.0
+_LOST_S = LONGEST_DELAY_S
 # Each stream must take so many turns, over so long. A wrap or a reboot gives one or two. Where the clocks are
 # as far apart as a backlog is late, it takes longer to be sure.
-_TURNS, _SPAN_S, _FAR_SPAN_S = 3, 20.0, 100.0
-_USED_SEQS, _REUSED_SEQS = 62, 12  # so many values are remembered, and so many used again make two counters
+_TURNS = 3
+_SPAN_S = 20.0
+_FAR_SPAN_S = 100.0
+# So many values of a counter are remembered, and so many that are used again show two counters.
+_USED_SEQS = 62
+_REUSED_SEQS = 12
 # A name is its device's own again when one stream has gone on alone for so many reports and so long.
-_ALONE_REPORTS, _ALONE_S = 60, 600.0
+_ALONE_REPORTS = 60
+_ALONE_S = 600.0
 
 _STREAM = np.dtype(
     [

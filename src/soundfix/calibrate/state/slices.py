@@ -25,7 +25,8 @@ from soundfix.model.tables import joined, renumbering
 SLICE_REPORTS = 450_000  # about 200 MB while they are associated
 _SHARED_REPORTS = 30_000  # fewer take less time than sending the calibration to the workers
 # A slice also reads the sounds around it, whose echoes it must know, and the far reports of its own.
-_MARGIN_S, _MARGIN_HALF_RANGES = 6.0, 2.0
+_MARGIN_S = 6.0
+_MARGIN_HALF_RANGES = 2.0
 _NARROWEST_MARGINS = 4.0  # in a narrower slice, the margins would be over a third of the work
 
 _Job = tuple[Table, Calibration, Mask, LocatorOptions, Table]

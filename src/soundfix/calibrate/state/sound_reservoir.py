@@ -46,12 +46,15 @@ KEPT_REPORT = np.dtype(
 
 MIN_SUPPORT = 3  # fewer reports of a sound cannot check each other
 # Sounds within a square this wide share their paths' biases, so only a few of them count.
-_SPOT_M, _SOUNDS_PER_SPOT = 60.0, 3
+_SPOT_M = 60.0
+_SOUNDS_PER_SPOT = 3
 _SPOT_BITS = 20  # number the squares along one axis of any site on the Earth
 # At the usual twenty reports a sound, these reach back over an array's last few hundred reports.
-_LANDMARKS_PER_ARRAY, _SPARE_LANDMARKS = 10, 3000
+_LANDMARKS_PER_ARRAY = 10
+_SPARE_LANDMARKS = 3000
 # An array keeps its best sounds, and about as many again stay for its neighbours' sake.
-_BEST_PER_ARRAY, _BEST_PER_SITE = 100, 700_000
+_BEST_PER_ARRAY = 100
+_BEST_PER_SITE = 700_000
 _SLACK = 1.5  # how far the reservoir may swell between prunings
 _FADING_S = 7 * 86_400.0  # a sound this much older is e times less likely to stay
 _SHARP_M = 1.0  # beyond this sharpness a sound is limited by its paths' biases
@@ -81,22 +84,29 @@ class SoundReservoir:
             age = np.arange(len(self.landmarks), 0, -1) / self.landmarks["weight"].clip(1 / 3)
             self.landmarks = self.landmarks.take(np.sort(np.argsort(age)[:capacity]))
 
-    def add(self, hearing: Association, landmarks: Table, working_map: WorkingMap, followed: bool) -> None:
+    def add(
+        self, association: Association, landmarks: Table, working_map: WorkingMap, followed: bool
+    ) -> None:
         """Offer trusted sounds to the reservoir, with their landmarks row for row.
 
         Their air and clocks must not have been fitted to them, or they would only confirm the map.
         """
-        sounds, reports = recast(landmarks, KEPT_SOUND), recast(hearing.reports, KEPT_REPORT)
-        sounds["kind"], sounds["followed"] = hearing.sounds["kind"], followed
+        sounds, reports = recast(landmarks, KEPT_SOUND), recast(association.reports, KEPT_REPORT)
+        sounds["kind"], sounds["followed"] = association.sounds["kind"], followed
         sounds["id"], self._next_id = self._next_id + np.arange(len(sounds)), self._next_id + len(sounds)
-        worth = hearing.sounds["support"] / (landmarks["sigma_m"] ** 2 + _SHARP_M**2)
+        worth = association.sounds["support"] / (landmarks["sigma_m"] ** 2 + _SHARP_M**2)
         # With Gumbel noise, keeping the highest is a random draw in proportion to worth.
         sounds["merit"] = np.log(worth) + self._rng.gumbel(size=len(sounds)) + sounds["time_s"] / _FADING_S
-        reports["sound"], reports["site_time_s"] = hearing.matches["sound"], hearing.matches["site_time_s"]
-        reports["placement_id"] = working_map.placements["id"][hearing.placements(working_map)]
-        reports["clock_sigma_s"] = hearing.clock_sigma_s(working_map)
+        reports["sound"], reports["site_time_s"] = (
+            association.matches["sound"],
+            association.matches["site_time_s"],
+        )
+        reports["placement_id"] = working_map.placements["id"][association.placements(working_map)]
+        reports["clock_sigma_s"] = association.clock_sigma_s(working_map)
         # Nearly every match from beyond earshot is chance, and so long a path has great leverage on a hinge.
-        reports = reports[hearing.matches["range_m"] < EARSHOT * landmarks["half_range_m"][reports["sound"]]]
+        reports = reports[
+            association.matches["range_m"] < EARSHOT * landmarks["half_range_m"][reports["sound"]]
+        ]
         self._arrivals.append((sounds, reports))
         self._num_arrived += len(reports)
         if self._num_arrived > (_SLACK - 1) * len(self.reports):
@@ -142,13 +152,15 @@ class SoundReservoir:
         self._gather()
         self.reports["site_time_s"][self.reports["placement_id"] == placement_id] -= earlier_s
 
-    def transform(self, frame: int, motion: Sim3, shift_s: float = 0.0, into: int | None = None) -> None:
+    def transform(
+        self, frame: int, new_from_old: Sim3, shift_s: float = 0.0, into: int | None = None
+    ) -> None:
         """Move a frame's sounds in space and time, and perhaps into another frame."""
         self._gather()
         self.reports["site_time_s"][self.sounds["frame"][self.reports["sound"]] == frame] += shift_s
         for table in (self.landmarks, self.sounds):
             rows = table["frame"] == frame
-            table[rows] = motion.sounds(table[rows])
+            table[rows] = new_from_old.sounds(table[rows])
             table["time_s"][rows] += shift_s
             table["frame"][rows] = frame if into is None else into
         self.landmarks = merged_landmarks(self.landmarks)
@@ -190,10 +202,8 @@ class SoundReservoir:
     def _keep(self, reports: Mask) -> None:
         """Keep these reports, but no sound that is left with too few to check each other."""
         supported = np.bincount(self.reports["sound"][reports], minlength=len(self.sounds)) >= MIN_SUPPORT
-        self.sounds, self.reports = (
-            self.sounds[supported],
-            self.reports[reports & supported[self.reports["sound"]]],
-        )
+        self.sounds = self.sounds[supported]
+        self.reports = self.reports[reports & supported[self.reports["sound"]]]
         self.reports["sound"] = renumbering(supported)[self.reports["sound"]]
 
 

@@ -11,7 +11,8 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
 # A report is repeated by one from the same direction that is further off than an echo, and within the second.
-_GAPS_S, _SAME_WAY_COSINE = (0.75, 4.0), np.cos(np.radians(12.0))
+_GAPS_S = (0.75, 4.0)
+_SAME_WAY_COSINE = np.cos(np.radians(12.0))
 _MOST_BETWEEN = 4  # reports of one array
 _SAME_GAP_S = 0.04
 _REPEATED_SHARE = 1 / 3  # of a sound's reports; the others' repeats may not have come yet

@@ -12,12 +12,14 @@ from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
 
-_STREAM_S, _STREAM_CHORD = 6.0, 0.2  # an array's reports of one saw are this near in time and in direction
+# An array's reports of one saw are this near in time and in direction.
+_STREAM_S = 6.0
+_STREAM_CHORD = 0.2
 _STREAMED_SHARE = 0.5  # of a sound's reports
 
 
 def without_chance_bangs(heard: Association, around: Table) -> Association:
-    """Return the hearing without the sounds whose reports are mostly out of steady streams.
+    """Return the association without the sounds whose reports are mostly out of steady streams.
 
     `around` has the reports from just before and after it that no sound has been taken for.
     """

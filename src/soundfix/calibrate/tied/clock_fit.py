@@ -50,12 +50,10 @@ class ClockFit:
     """The posterior of n clocks, given (n, pools) times, mean leads and precisions."""
 
     def __init__(self, crystals: Crystals, times_s: Floats, leads_s: Floats, precisions: Floats) -> None:
-        self._crystals, self._times_s, self._leads_s, self._precisions = (
-            crystals,
-            times_s,
-            leads_s,
-            precisions,
-        )
+        self._crystals = crystals
+        self._times_s = times_s
+        self._leads_s = leads_s
+        self._precisions = precisions
         noise_s2 = 1 / (precisions + 1 / _EMPTY_VARIANCE_S2)
         total_s2 = crystals.covariance_s2(times_s, times_s) + noise_s2[:, :, None] * np.eye(times_s.shape[1])
         self._whitening = np.linalg.inv(np.linalg.cholesky(total_s2))

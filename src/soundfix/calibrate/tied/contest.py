@@ -19,7 +19,8 @@ from soundfix.model.tables import joined
 _MOST_REPORTS = 3000
 _GAP_S = 30.0
 # The survey loses if the other map's sounds hold this many reports, and this many times as many as its own.
-_LEAST_REPORTS, _REFUTING_RATIO = 100, 2.0
+_LEAST_REPORTS = 100
+_REFUTING_RATIO = 2.0
 
 
 class Contest:

@@ -54,10 +54,8 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     # The times' errors are correlated through the clock, and the angles' are independent.
     by_time, by_angles = slopes[:, :, TIME], slopes[:, :, AZIMUTH:].reshape(len(grid), -1, _POSE_TERMS)
     time_precision = np.linalg.inv(clock_s2[:, :width, :width] + variances[:, :, TIME, None] * np.eye(width))
-    time_pull, angle_pull = (
-        time_precision @ by_time,
-        by_angles / variances[:, :, AZIMUTH:].reshape(len(grid), -1, 1),
-    )
+    time_pull = time_precision @ by_time
+    angle_pull = by_angles / variances[:, :, AZIMUTH:].reshape(len(grid), -1, 1)
     misfits, sigmas = _priors(table, ground_m)
     covariances = np.linalg.inv(
         by_time.mT @ time_pull + by_angles.mT @ angle_pull + np.eye(_POSE_TERMS) / sigmas[:, None] ** 2
@@ -120,11 +118,9 @@ def _clock_prior(
     run_rows = receipts.present(int(evidence.stations["array"].max()) + 1)[stations["array"]]
     runs = receipts.runs[run_rows]
     now_s = runs["reference_array_time_s"][:, None]
-    times_s, boots, sigmas_s = (
-        np.broadcast_to(now_s, grid.shape).copy(),
-        np.full(grid.shape, NO_ROW),
-        0.0 * grid,
-    )
+    times_s = np.broadcast_to(now_s, grid.shape).copy()
+    boots = np.full(grid.shape, NO_ROW)
+    sigmas_s = 0.0 * grid
     rows = grid[filled]
     times_s[filled], boots[filled] = seen["array_time_s"][rows], seen["boot"][rows]
     own = boots == runs["boot"][:, None]

@@ -17,7 +17,7 @@ from soundfix.model.calibration import MIRROR, NO_ROW, UNKNOWN_HEADING_RAD, Cali
 from soundfix.model.tables import renumbering
 from soundfix.model.tie import MIRRORED, Tie, in_one_site
 
-_CLEAR_LEAD = 0.7  # A station votes if one hand suits it by this much more, as two sounds 25° apart do.
+_CLEAR_MARGIN = 0.7  # A station votes if one hand suits it by this much more, as two sounds 25° apart do.
 _LEAST_VOTES = 8  # So many stations must vote for the mirror image.
 _VOTES_PER_RIVAL = 3.0  # Arrays that hang upside down, and echoes, give up to a fifth of the votes to it.
 
@@ -35,7 +35,7 @@ def looks_mirrored(evidence: Evidence) -> bool:
     np.add.at(sums, seen["station"], np.exp(1j * (bearings_rad[:, None] + np.outer(heard_rad, [-1, 1]))))
     leads = np.abs(sums) ** 2 @ [-1, 1]
     return bool(
-        (leads > _CLEAR_LEAD).sum() >= max(_LEAST_VOTES, _VOTES_PER_RIVAL * (leads < -_CLEAR_LEAD).sum())
+        (leads > _CLEAR_MARGIN).sum() >= max(_LEAST_VOTES, _VOTES_PER_RIVAL * (leads < -_CLEAR_MARGIN).sum())
     )
 
 

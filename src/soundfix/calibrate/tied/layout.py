@@ -26,9 +26,11 @@ _SAME_SIGMAS = 3.0
 _HEIGHT_PER_HORIZONTAL = 2.0  # satellites are only ever overhead, so a fix is worse in height
 SHARED_SHARE = 0.5  # of a fix's error, since fixes of one day have one sky
 # With no altitude an array may be this far above or below its neighbours, which lengthens its paths too.
-_UNKNOWN_HEIGHT_M, _UNKNOWN_SLANT_M = 30.0, 2.0
+_UNKNOWN_HEIGHT_M = 30.0
+_UNKNOWN_SLANT_M = 2.0
 # A compass among trees, and an array that hangs up to 30° askew.
-_COMPASS_SIGMA_RAD, _HANGING_SIGMA_RAD = 0.12, 0.25
+_COMPASS_SIGMA_RAD = 0.12
+_HANGING_SIGMA_RAD = 0.25
 _SAME_SITE_M = 10_000.0  # within this, a changed survey keeps its origin
 
 

@@ -73,7 +73,7 @@ class Learner:
 
     def learn(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
         """Match the settled reports by the map as it stands. Return whether it has learned anything."""
-        working_map, self._lesson_s = self._chart_of(calibration, now_s), now_s
+        working_map, self._lesson_s = self._map_of(calibration, now_s), now_s
         self.unsettled, waiting, has_cleared = self._absences.sift(
             self.unsettled, working_map, now_s - self._settling_s(), effort
         )
@@ -85,10 +85,15 @@ class Learner:
         evidence = self._evidence
         unaimed = 1 - float(has_heading(working_map.placements).mean())
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
-        hearing = Association.of(self.unsettled, working_map, effort)
-        done = hearing.settled(now_s - self._settling_s())
-        around = joined(self._unmatched, hearing.reports[~done & (hearing.matches["sound"] == NO_ROW)])
-        self.unsettled, heard = hearing.reports[~done], without_chance_bangs(hearing.part(done), around)
+        association = Association.of(self.unsettled, working_map, effort)
+        done = association.settled(now_s - self._settling_s())
+        around = joined(
+            self._unmatched, association.reports[~done & (association.matches["sound"] == NO_ROW)]
+        )
+        self.unsettled, heard = (
+            association.reports[~done],
+            without_chance_bangs(association.part(done), around),
+        )
         free = (heard.matches["sound"] == NO_ROW) & ~heard.matches["lasting"]
         strays = free & ~heard.matches["echo"] & (heard.matches["clock"] != NO_ROW)
         self._habits.count(now_s, int(strays.sum()), len(heard.sounds))
@@ -102,7 +107,7 @@ class Learner:
         if not kept.any():
             return has_changed or bool(trusted.any())
         sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, self._receipts.usual_delay_s)
-        self._add(sounds, heard.reports, sound, free, hearing.sounds, effort)
+        self._add(sounds, heard.reports, sound, free, association.sounds, effort)
         return True
 
     def use_test_sounds(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
@@ -141,7 +146,7 @@ class Learner:
             for start in starts
         )
 
-    def _chart_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
+    def _map_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
         working_map = WorkingMap.resume(calibration)
         # A heading that no sound has borne out may be wrong, and would then keep every sound from showing it.
         unheard = working_map.placements["num_observations"] == 0

@@ -46,7 +46,7 @@ def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
 
 
 def as_evidence(heard: Association, kept: Mask, regions: Table, usual_delay_s: float) -> tuple[Table, Ints]:
-    """Return some of a hearing's sounds as `SOUND` rows, and for each report its row among them or NO_ROW."""
+    """Return some associated sounds as `SOUND` rows, and for each report its row among them or NO_ROW."""
     found = heard.sounds[kept]
     sounds, air = recast(found, SOUND), regions[found["region"]]
     sounds["time_s"] += usual_delay_s
@@ -72,10 +72,8 @@ def sightings(
     for row, each in enumerate(sounds):
         reach_m = _REACH_HALF_RANGES * evidence.noise.half_range_m[each["kind"]]
         travel_s = reach_m / each["air_mps"][0]
-        apart_m, before_s = (
-            np.linalg.norm(others["position_m"] - each["position_m"], axis=1),
-            each["time_s"] - others["time_s"],
-        )
+        apart_m = np.linalg.norm(others["position_m"] - each["position_m"], axis=1)
+        before_s = each["time_s"] - others["time_s"]
         elsewhere = apart_m > 2 * SPOT_M + 2 * _SAME_SIGMAS * each["sigma_m"]
         rivals = (np.abs(before_s) < travel_s) & (elsewhere | (before_s > 2 * _EARLY_S))
         if evidence.noise.clutter_hz * travel_s > _MOST_CHANCE or (rivals & (apart_m < 2 * reach_m)).any():

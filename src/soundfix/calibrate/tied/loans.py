@@ -103,9 +103,7 @@ def _stay_of(lender: Calibration, row: int, roster: Roster) -> Stay | None:
     sigma_m = math.sqrt(max(own_m2, shared_m2 / SHARED_SHARE**2))
     east, north, _ = placement["frame_from_array"][:, 0]
     heading_deg = (math.degrees(math.atan2(east, north)) - earth.true_north_deg(origin, lat, lon)) % 360
-    name, aimed = (
-        roster.arrays.names[placement["array"]],
-        has_heading(placement) and not are_mirrored(placement),
-    )
+    name = roster.arrays.names[placement["array"]]
+    aimed = has_heading(placement) and not are_mirrored(placement)
     tie = Tie(name, lat, lon, SIGMAS_68 * sigma_m, heading_deg=heading_deg if aimed else None)
     return Stay(tie, float(placement["from_s"]), float(placement["until_s"]))

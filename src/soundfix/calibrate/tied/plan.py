@@ -81,11 +81,9 @@ class Plan:
         """Bring the stations up to date. Return whether those that had been fitted must be fitted again."""
         if not self._is_stale and len(heard) == len(self._heard):
             return False
-        index, self._heard, self._is_stale = (
-            self._roster.arrays.index,
-            np.array(sorted(heard), np.int64),
-            False,
-        )
+        index = self._roster.arrays.index
+        self._heard = np.array(sorted(heard), np.int64)
+        self._is_stale = False
         self.tied["array"] = [index.get(stay.tie.array, NO_ROW) for stay in self._stays]
         self._listed, old = stations.of_arrays(self.tied, self._heard, self._changes), evidence.stations
         if resuming := not len(old):

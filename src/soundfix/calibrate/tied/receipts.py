@@ -136,10 +136,8 @@ class Receipts:
 
     def present(self, num_arrays: int) -> Ints:
         """Return each array's newest run, which is the one whose last report was made last; or NO_ROW."""
-        rows, order = (
-            np.full(num_arrays, NO_ROW),
-            np.argsort(self.runs["last_s"] - self.runs["offset_s"], kind="stable"),
-        )
+        rows = np.full(num_arrays, NO_ROW)
+        order = np.argsort(self.runs["last_s"] - self.runs["offset_s"], kind="stable")
         rows[self.runs["array"][order]] = order
         return rows
 
@@ -187,7 +185,7 @@ class Receipts:
         """Begin a run with each of these reports."""
         runs = np.zeros(len(reports), RUN)
         runs["array"], runs["boot"] = reports["array"], reports["boot"]
-        # If a later boot's clock is mended, the backfill need read nothing from before that boot.
+        # If a later boot's clock is repaired, the backfill need read nothing from before that boot.
         runs["first_id"] = reports["id"] * np.isin(reports["array"], self.runs["array"])
         self.heard.update(reports["array"].tolist())
         runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
@@ -237,10 +235,10 @@ class Receipts:
         self._base_s[run] = receipts["fitted_s"]
         pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
         typical = single & (receipts["beat"] | (not self.has_beats))
-        teaching, arrays = (
-            np.flatnonzero(typical & (counts[run] >= (_LAW_RUN if self.has_beats else _LEAST_RECEIPTS))),
-            runs["array"][receipts["run"]],
+        teaching = np.flatnonzero(
+            typical & (counts[run] >= (_LAW_RUN if self.has_beats else _LEAST_RECEIPTS))
         )
+        arrays = runs["array"][receipts["run"]]
         for _ in range(_FIRST_STEPS if young.mean() > _YOUNG_SHARE else 1 + young.any()):
             held_out_s = self._reweigh(pool, run, ages_s)[teaching]
             if len(teaching) >= _LAW_RECEIPTS:
@@ -293,10 +291,8 @@ class Receipts:
         # The next weights are taken at a point part of the way there, since a whole step can overshoot.
         receipts["fitted_s"] += moves_s / self._gains(receipts)
         variances_s2 = np.diagonal(covariances_s2, axis1=1, axis2=2)[:, :-2].ravel()[pool]
-        leverages, delays_s = (
-            (precisions * variances_s2).clip(0, 0.5),
-            receipts["fitted_s"] - receipts["lead_s"],
-        )
+        leverages = (precisions * variances_s2).clip(0, 0.5)
+        delays_s = receipts["fitted_s"] - receipts["lead_s"]
         return np.asarray(delays_s + (delays_s - usual_s) * leverages / (1 - leverages))
 
     def _write_lines(self, rows: Ints, now_s: float) -> None:

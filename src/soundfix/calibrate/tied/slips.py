@@ -27,13 +27,17 @@ UNAIMED_COST = 30
 _MOST_REPORTS = 600
 _MOST_TIMES = 3000  # Times alone cost little, so this many are kept.
 # The reports between trials double from the first of these to the last, so that long rain costs little.
-_FIRST_GAP, _LAST_GAP = 150, 9600
+_FIRST_GAP = 150
+_LAST_GAP = 9600
 # A trial is made only if so many arrays have matched under this share of their reports.
-_IDLE_ARRAYS, _IDLE_SHARE = 5, 1 / 3
+_IDLE_ARRAYS = 5
+_IDLE_SHARE = 1 / 3
 _LEAST_SUPPORT = 7  # fewer reports fit wrong places too often
 # A run has slipped if the next rows' places match so many of its reports, such a share of them, and so many
 # times what its own places do. A saw's chance bangs match up to a quarter.
-_LEAST_MATCHED, _LEAST_SHARE, _REFUTING_RATIO = 50, 0.4, 4.0
+_LEAST_MATCHED = 50
+_LEAST_SHARE = 0.4
+_REFUTING_RATIO = 4.0
 _SPOT_M = 40.0  # a chance fit repeats with its source, so sounds within this distance count once
 _VOUCHING_SHARE = 0.15  # of the mean row's matches; a row beside a run that has fewer is part of it
 _BUSY_SHARE = 0.3  # of the reports of a usual row of the run

@@ -67,7 +67,7 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
     from_s, until_s = (own[end] + clocks["offset_s"] for end in ("from_s", "until_s"))
     clocks["placement"] = station
     # A station's start long before the run bounds nothing. As a bound it would be read by the run's line
-    # weeks from its reports, where each refit moves it by seconds, and that passes for a mended clock.
+    # weeks from its reports, where each refit moves it by seconds, and that passes for a repaired clock.
     near = receipts.true_clocks | (pairs["first_s"] < from_s + _UNHEARD_S)
     clocks["from_array_time_s"][near] = np.maximum(clocks["from_array_time_s"], from_s)[near]
     clocks["until_array_time_s"] = np.minimum(clocks["until_array_time_s"], until_s)

@@ -12,7 +12,8 @@ LEAST_OFFSET_VARIANCE = 1e-10  # in square seconds, against rounding
 _GUST_MEMORY = 0.995  # for each sound
 _PRIOR_SOUNDS = 10  # what is known of the gusts is worth at least so many perfect ones
 # The locator's air is up to an epoch old. What the estimate usually moves in that time is its error too.
-_SWING_S, _SWING_MEMORY_S = 30.0, 120.0
+_SWING_S = 30.0
+_SWING_MEMORY_S = 120.0
 _GUST_VARIANCE = (0.05**2, 6.0**2)  # from still air to a storm
 
 

@@ -1,7 +1,7 @@
 """A Kalman filter for each clock and each region's air, run one sound at a time.
 
 Their errors are taken to be independent afterward, which makes the cost linear in the reports. That suits a
-busy site. A slow one needs `together`.
+busy site. A slow one needs `joint_filter.py`.
 """
 
 from soundfix.calibrate.state.association import Association
@@ -27,12 +27,12 @@ _MOST_TAKEN = 0.98  # of a clock's variance, by one report; a robust weight can 
 _WIND_MEMORY_S = 900.0
 
 
-def follow(hearing: Association, landmarks: Table, working_map: WorkingMap) -> Table:
+def follow(association: Association, landmarks: Table, working_map: WorkingMap) -> Table:
     """Update the working map's clocks and air from trusted sounds, and their landmarks with what was solved.
 
     Return a `FOLLOWED` row for each report.
     """
-    rows, order, starts = rows_by_sound(hearing, landmarks, working_map)
+    rows, order, starts = rows_by_sound(association, landmarks, working_map)
     _follow_sounds(landmarks, starts, order, rows, working_map.clocks, working_map.regions)
     return rows
 

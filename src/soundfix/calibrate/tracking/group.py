@@ -31,10 +31,13 @@ _WIND = slice(-2, None)
 _NEIGHBOURS = 8  # the ring round an array, against which its clock's error is stated
 # A clock that was set from sounds has the error of about so many that are nearest, of those as sharp as this.
 # Among vaguer ones it was set from receipts.
-_WITNESSES, _WITNESS_SIGMA_S = 3, 0.05
+_WITNESSES = 3
+_WITNESS_SIGMA_S = 0.05
 # Sigmas of offset and drift. Two frames keep the mean rates of different crystals, and a seam aligns only
 # their offsets. Clocks that come with their own sigmas alone may share errors too, over a few earshots.
-_SEAM_SIGMAS, _SHARED_SIGMAS, _SHARED_M = (0.03, 1e-5), (0.005, 2e-6), 1500.0
+_SEAM_SIGMAS = (0.03, 1e-5)
+_SHARED_SIGMAS = (0.005, 2e-6)
+_SHARED_M = 1500.0
 _WIND_MEMORY_S = 2 * MAX_AIR_VARIANCE[1] / AIR_WALK[1]  # fading so, the wind's walk settles at its limit
 _KNOWN_S = 1e-3  # the air's error is stated as if each clock were known this well, since the rest cancels
 _LEAST_DRIFT_VARIANCE = 1e-18  # against rounding

@@ -42,7 +42,9 @@ FOLLOWED = np.dtype(
 )
 
 # A sound's unknowns: its place, its time, and its air's speed and wind.
-_SIZE, _TIME, _AIR = 7, 3, 4
+_SIZE = 7
+_TIME = 3
+_AIR = 4
 PLACE_PRECISION = (100.0**-2, 100.0**-2, 8.0**-2, 1.0)  # about the associator's answer; metres and seconds
 _DOF = 4.0  # the tails of onset errors and of bearings
 _REWEIGHTINGS = 3  # the associator's answer is already near
@@ -50,14 +52,14 @@ _LEAST_FREE = 1e-6  # of a row's variance, where it alone has set its sound
 
 
 def rows_by_sound(
-    hearing: Association, landmarks: Table, working_map: WorkingMap
+    association: Association, landmarks: Table, working_map: WorkingMap
 ) -> tuple[Table, Ints, Ints]:
     """Return `FOLLOWED` rows, yet to be judged. Those of sound j are order[starts[j] : starts[j + 1]]."""
-    placements, matches = working_map.placements[hearing.placements(working_map)], hearing.matches
-    time_s, azimuth_rad, _ = hearing.sigmas(working_map)
+    placements, matches = working_map.placements[association.placements(working_map)], association.matches
+    time_s, azimuth_rad, _ = association.sigmas(working_map)
     rows = np.zeros(len(matches), FOLLOWED)
-    rows["array_time_s"], rows["clock"] = hearing.reports["array_time_s"], matches["clock"]
-    rows["doa"] = np.matvec(placements["frame_from_array"], hearing.reports["doa"])
+    rows["array_time_s"], rows["clock"] = association.reports["array_time_s"], matches["clock"]
+    rows["doa"] = np.matvec(placements["frame_from_array"], association.reports["doa"])
     rows["position_m"], rows["weight"] = placements["position_m"], landmarks["weight"][matches["sound"]]
     rows["top"], rows["sensing"] = placements["frame_from_array"][:, :, 2], placements["sensing"]
     misplaced_s = placements["position_sigma_m"] / landmarks["speed_mps"][matches["sound"]]

@@ -41,12 +41,14 @@ _LEAST_SOUNDS_HZ_PER_KM2 = 1e-3
 _LEAST_CLUTTER_HZ = 2e-3
 # A frame is cramped for a sound if its arrays' RMS range is under this many half ranges. Such sounds are seen
 # to fade only if their hearers' mean square range is under this share of all the arrays'.
-_CRAMPED_HALF_RANGES, _FADED_SHARE = 0.3, 0.8
+_CRAMPED_HALF_RANGES = 0.3
+_FADED_SHARE = 0.8
 _RANGE_SCALE = (0.6, 1.5)
 # A greater lag is an error in the speed of sound, which is for the calibration to find.
 _MOST_LAG_S = 0.02
 _OUTLIER_SIGMAS = 3.0
-_LATE_SHARE, _LATE_S = (0.02, 0.3), (0.02, 0.1)
+_LATE_SHARE = (0.02, 0.3)
+_LATE_S = (0.02, 0.1)
 # Of reliability and of level in decibels. Firmware that always sends one value proves nothing by it.
 _LEAST_CUE_SIGMA = (0.05, 3.0)
 
@@ -338,10 +340,8 @@ def _learn_detection(window: _Window, noise: Noise, placements: Table) -> tuple[
     range_scale = placements["range_scale"].astype(float)
     relative_range = range_m / (half_range_m[sound] * range_scale[placement])
     knot, size = np.rint(relative_range / RANGE_KNOTS[1]).astype(np.int64), len(RANGE_KNOTS)
-    hits, trials = (
-        np.bincount(knot, heard, size)[:size],
-        np.bincount(knot, minlength=size)[:size].astype(float),
-    )
+    hits = np.bincount(knot, heard, size)[:size]
+    trials = np.bincount(knot, minlength=size)[:size].astype(float)
     detection = _blend(noise.detection, hits, trials, window.site_memory)
     expected = np.bincount(placement, np.interp(relative_range, RANGE_KNOTS, detection), len(placements))
     surplus = _blend(1.0, np.bincount(placement, heard, len(placements)), expected, window.array_memory)
@@ -357,10 +357,8 @@ def _learn_clutter(window: _Window, noise: Noise, placements: Table) -> tuple[No
     placement, echo_hz = window.placement[free], window.matches["echo_hz"][free]
     clutter_hz = placements["clutter_hz"].astype(float)
     is_clutter = clutter_hz[placement] / (clutter_hz[placement] + echo_hz)
-    counts, listening = (
-        np.bincount(placement, is_clutter, len(placements))[window.listening],
-        window.listening,
-    )
+    counts = np.bincount(placement, is_clutter, len(placements))[window.listening]
+    listening = window.listening
     typical_hz = max(counts.mean() / window.duration_s, _LEAST_CLUTTER_HZ)
     # Until there is a past, each array is drawn toward the others by the worth of two reports.
     pooled_s, past_s = 2 / typical_hz, window.array_memory * window.duration_s

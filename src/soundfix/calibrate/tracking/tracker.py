@@ -6,7 +6,7 @@ of its sound has had time to arrive. Until then it is associated again each roun
 
 import numpy as np
 
-from soundfix.calibrate.clocks.filters.filter_bank import Rivals
+from soundfix.calibrate.clocks.filters.filter_bank import FilterBank
 from soundfix.calibrate.clocks.filters.joint_filter import JointClockFilter
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.resect.case import LANDMARK
@@ -31,7 +31,8 @@ _FLIGHT_SPREAD_S = 2.2  # from the first array that hears a sound to all but the
 _LEAST_RADIO_WAIT_S = 0.3  # however quick the radio, site time may be this far from the service's
 _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this often in a long stretch
 _MOST_OWED_REPORTS = 400_000  # further behind, the oldest are passed over, or it might never catch up
-_LESSON_REPORTS_PER_ARRAY, _MAX_LESSON_REPORTS = 40, 400_000
+_LESSON_REPORTS_PER_ARRAY = 40
+_MAX_LESSON_REPORTS = 400_000
 
 
 class Tracker:
@@ -40,13 +41,11 @@ class Tracker:
     def __init__(
         self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir, workers: Workers
     ) -> None:
-        self._working_map, self._intake, self._evidence, self._workers = (
-            working_map,
-            intake,
-            evidence,
-            workers,
-        )
-        self._rivals, self._together = Rivals(working_map), JointClockFilter(working_map)
+        self._working_map = working_map
+        self._intake = intake
+        self._evidence = evidence
+        self._workers = workers
+        self._filter_bank, self._joint_filter = FilterBank(working_map), JointClockFilter(working_map)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
         self._sounding = NO_RUNS
@@ -61,7 +60,7 @@ class Tracker:
         return _FLIGHT_SPREAD_S + max(self._working_map.radio.slow_s, _LEAST_RADIO_WAIT_S)
 
     def advance(self, now_s: float, effort: Effort) -> list[Association]:
-        """Settle what can be settled, and return it. Frames with fresh clocks are left to their survey."""
+        """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes."""
         working_map = self._working_map
         followed = working_map.clock_states() > ClockState.FRESH
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
@@ -86,7 +85,7 @@ class Tracker:
         """
         self._next_id, self.newest = self._intake.last_id + 1, self.newest[:0]
         kept = (now[: len(then)] for now, then in zip(self._rows(), self._lesson_rows, strict=True))
-        if not (self._together.slow and all(map(np.array_equal, kept, self._lesson_rows))):
+        if not (self._joint_filter.slow and all(map(np.array_equal, kept, self._lesson_rows))):
             self._lesson = []
 
     def _rows(self) -> tuple[Ints, Ints]:
@@ -97,33 +96,31 @@ class Tracker:
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
         timely, late = read_receipts(reports, working_map, 2 * self.wait_s, live)
-        hearing = Association.of(
+        association = Association.of(
             joined(self._unsettled, timely), working_map, effort, self._workers, self._sounding
         )
-        self._sounding = hearing.sounding
-        done = hearing.settled(now_s - self.wait_s)
-        self._unsettled, self.newest = (
-            hearing.reports[~done],
-            hearing.part(~done).trusted().landmarks(working_map),
-        )
-        settled = hearing.part(done)
+        self._sounding = association.sounding
+        done = association.settled(now_s - self.wait_s)
+        self._unsettled = association.reports[~done]
+        self.newest = association.part(~done).trusted().landmarks(working_map)
+        settled = association.part(done)
         trusted = settled.trusted()
         landmarks = trusted.landmarks(working_map)
         evidence.weigh(landmarks)
         evidence.add(trusted, landmarks, working_map, followed=True)
-        self._rivals.align()
-        self._together.count_reports(now_s)
-        if self._together.slow:
+        self._filter_bank.align()
+        self._joint_filter.count_reports(now_s)
+        if self._joint_filter.slow:
             effort.spend(Task.JOINT_SOUND, len(landmarks))
-            rows, moved = self._together.follow(trusted, landmarks)
+            rows, moved = self._joint_filter.follow(trusted, landmarks)
         else:
             rows, moved = follow(trusted, landmarks, working_map), np.zeros((len(working_map.arrays), 2))
         watch(settled, trusted, rows, late, working_map)
-        for array, step_s in self._rivals.race(rows):
+        for array, step_s in self._filter_bank.race(rows):
             evidence.forget_reports(
                 working_map.placements["id"][working_map.arrays["placement"][array]], step_s
             )
-        self._rivals.carry(moved, now_s)
+        self._filter_bank.carry(moved, now_s)
         evidence.remember(landmarks, working_map)
         self._learn(settled, effort)
         return settled
@@ -132,7 +129,7 @@ class Tracker:
         if len(settled.reports):
             self._lesson.append(settled)
             self._lesson_rows = self._rows()
-        count = sum(len(hearing.reports) for hearing in self._lesson)
+        count = sum(len(association.reports) for association in self._lesson)
         if (
             count < min(_LESSON_REPORTS_PER_ARRAY * len(self._working_map.placements), _MAX_LESSON_REPORTS)
             or not count
@@ -142,14 +139,14 @@ class Tracker:
         learn(lesson, self._working_map, effort)
 
 
-def learn(hearing: Association, working_map: WorkingMap, effort: Effort) -> None:
+def learn(association: Association, working_map: WorkingMap, effort: Effort) -> None:
     """Move the working map's noise laws toward what some reports show."""
-    effort.spend(Task.LEARN_REPORT, len(hearing.reports))
-    hearing = without_chorus(hearing)
+    effort.spend(Task.LEARN_REPORT, len(association.reports))
+    association = without_chorus(association)
     # The laws are to cover a report's whole error. If they left out the gusts, which are learned as what
     # the laws leave out, one of the two would swallow the other.
-    used, matches = hearing.matches["sound"] != NO_ROW, hearing.matches.copy()
-    heard = hearing.part(used)
+    used, matches = association.matches["sound"] != NO_ROW, association.matches.copy()
+    heard = association.part(used)
     matches["sigma"][used, 0] = np.hypot(heard.sigmas(working_map)[0], heard.clock_sigma_s(working_map))
-    learned = learn_noise(hearing.reports, Sounds(hearing.sounds, matches), working_map.snapshot())
+    learned = learn_noise(association.reports, Sounds(association.sounds, matches), working_map.snapshot())
     working_map.restate_noise(learned)

@@ -1,8 +1,8 @@
-"""Cheap running tests that pick the arrays worth examining. They cry wolf freely; `mend` decides.
+"""Cheap running tests that pick the arrays worth examining. They cry wolf freely; `repair` decides.
 
 A large change makes an array's reports stop matching sounds, which a cumulative sum notices. A small one
 leaves them matched but leaning one way, which fading sums of residuals notice. A small step of a clock is
-left to `rivals`.
+left to `filter_bank.py`.
 """
 
 import math
@@ -19,12 +19,14 @@ from soundfix.model.jit import compiled
 MISFIT_ALARM = 5.0  # a log-likelihood ratio
 _SYMPTOM_ALARM = 5.6  # in sigmas; a lasting lean of 0.6 sigma a report reaches it
 _CHANGED_STRAY_SHARE = 0.93  # of a changed array's reports; a few still match by chance
-_STRAY_SHARE, _STRAY_MEMORY = (0.25, 0.8), 200.0  # the bounds on an array's usual share, and in reports
+_STRAY_SHARE = (0.25, 0.8)  # the bounds on an array's usual share, and in reports
+_STRAY_MEMORY = 200.0
 _SYMPTOM_FADING = 0.975  # for each matched report
 _MAX_SURPRISE = 3.5  # in sigmas; one wild report is no symptom
 _LATE_WEIGHT = 0.15  # an untimely report is a stray only if the clock has jumped far
 _SYMPTOM_PARTS = [0, 0, 1, 2, 2]  # which of time, bearing and elevation shows each
-TIME_SYMPTOMS, DIRECTION_SYMPTOMS = slice(2), slice(2, None)
+TIME_SYMPTOMS = slice(2)
+DIRECTION_SYMPTOMS = slice(2, None)
 _STRAY, _MATCHED, _UNSURE, _LATE = range(4)
 
 

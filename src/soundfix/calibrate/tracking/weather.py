@@ -17,7 +17,8 @@ _SURGING_SHARE = 0.1
 # At the usual density of arrays a sound has this many reports for each of its forerunners.
 _REPORTS_PER_FORERUNNER = 10.0
 # A song repeats, and its arrays are on average under this share as far off as those of the sounds that carry.
-_SONG_LONE_SHARE, _SONG_RANGE_SHARE = 0.3, 0.6
+_SONG_LONE_SHARE = 0.3
+_SONG_RANGE_SHARE = 0.6
 # Those are at this quantile of the ground that sounds cover, which a chorus cannot fill.
 _CARRYING_QUANTILE = 0.75
 _MOST_SONG_REPORTS = 6  # where most reports are in sounds with more, there is no chorus
@@ -67,7 +68,7 @@ def without_chorus(lesson: Association) -> Association:
     return lesson.part(matched | sampled) if np.sum(~matched & ~sampled) > matched.sum() else lesson
 
 
-def swamped(hearing: Association, working_map: WorkingMap) -> Mask:
+def swamped(association: Association, working_map: WorkingMap) -> Mask:
     """Return the reports made among more strays than a wrong map could cause by matching no sound."""
     sounds_hz = _REPORTS_PER_FORERUNNER * working_map.calibration.noise.forerunner_hz
-    return np.asarray(hearing.matches["surge_hz"] > sounds_hz)
+    return np.asarray(association.matches["surge_hz"] > sounds_hz)

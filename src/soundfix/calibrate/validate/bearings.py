@@ -34,7 +34,7 @@ SIGHTING = np.dtype(
         ("id", "i8"),  # of the report
         ("sound", "i8"),  # the id of its sound's first report
         ("array", "i8"),
-        ("rebooted", "?"),  # its array had a stand-in; the others only help to place the sound
+        ("rebooted", "?"),  # its array had a receipt clock; the others only help to place the sound
         ("time_s", "f8"),
         ("late_s", "f8"),  # against the sound's fit
         ("late_var", "f8"),  # without its clock's error
@@ -56,7 +56,9 @@ _CARRIED_M = (
     60.0,
 )  # a crew repeats a layout elsewhere with care, or roughly; rougher ones fit no sound
 _CURVATURE_S = 0.012  # the error of taking a fit's times as linear in the sound's place
-_FREE_M, _FREE_S = 300.0, 1.0  # far wider than the error of a sound's place and time
+# These are far wider than the errors of a sound's place and time.
+_FREE_M = 300.0
+_FREE_S = 1.0
 _STRAY_S = 0.5  # a sigma of the lateness of an echo or a stray that is taken for a direct report
 _STRAY_NATS = 3.0  # one report in twenty is such
 _MOST_STRAY_SHARE = 0.125  # with more allowed, any layout would fit
@@ -65,7 +67,7 @@ _UPRIGHT_WEIGHT = 0.3  # in sightings; an array is hung within about 20 degrees 
 
 
 def sightings_of(heard: Association, working_map: WorkingMap, rebooted: Mask) -> Table:
-    """Return a `SIGHTING` for each report of a hearing in which all have sounds. `rebooted` is by array."""
+    """Return a `SIGHTING` for each report. All must have sounds. `rebooted` is by array."""
     reports, matches = heard.reports, heard.matches
     placements, sounds = working_map.placements[heard.placements(working_map)], heard.sounds[matches["sound"]]
     clocks, path_m = working_map.clocks[matches["clock"]], sounds["position_m"] - placements["position_m"]

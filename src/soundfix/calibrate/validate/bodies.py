@@ -45,7 +45,7 @@ def rigid_bodies(placements: Table, proven: Mask, evidence: SoundReservoir) -> I
 
 
 def part(rows: Ints, working_map: WorkingMap, evidence: SoundReservoir, now_s: float) -> None:
-    """Make some placements of one frame a frame of their own, which a survey has yet to bear out."""
+    """Make some placements of one frame a frame of their own, which a pass has yet to bear out."""
     old = working_map.part_frame(rows, now_s)
     evidence.part(working_map.placements["id"][rows], len(working_map.frame_states) - 1)
     # Nothing says which side located a landmark, so the old frame hears that ground again.

@@ -2,7 +2,7 @@
 
 | Finding                                     | Answer                                                    |
 |---------------------------------------------|-----------------------------------------------------------|
-| A group was held to its frame, and is not   | It has changed. Its clocks are withdrawn, for the mender. |
+| A group was held to its frame, and is not   | It has changed. Its clocks are withdrawn, for the repairer. |
 | A group was never held, or soon fails again | It becomes a frame of its own, for the aligner.           |
 | A region has begun to miss more sounds      | Its clocks are set against each other, or else withdrawn. |
 | A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
@@ -10,7 +10,7 @@
 | A linked map locates what a frame cannot    | Its clocks are withdrawn.                                 |
 | A district hears some sounds off time       | Its ellipses are widened for a while.                     |
 | Residuals show a smooth bend                | Its ellipses are widened, and it is solved sooner.        |
-| It is not mended                            | Its placements are ended, and its arrays found afresh.    |
+| It is not repaired                            | Its placements are ended, and its arrays found afresh.    |
 | It fails a third time                       | They are dropped, and found afresh from then on.          |
 
 The arrays concerned stop being published at once. An answer that moves or renumbers placements waits until
@@ -48,34 +48,43 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import find_rows
 
 # The short window is a quarter of a minute at peak. The long one shows a fault where few sounds cross it.
-_SHORT_SOUNDS, _LONG_SOUNDS = 7, 42
-_MOST_EXAMINED, _EXAMINED_REPORTS = 6, 10  # conflicts in a look; and reports before one is examined again
+_SHORT_SOUNDS = 7
+_LONG_SOUNDS = 42
+# One look examines so many conflicts, and each waits for so many reports before its next turn.
+_MOST_EXAMINED = 6
+_EXAMINED_REPORTS = 10
 _RIDGE_WEIGHT = 0.5  # what is left of the weight of an array's misses, each time that a ridge explains them
 _ONSET_MARGIN_S = 4.0  # a change is dated by sounds some seconds apart, and tends to be dated early
 _STRAY_REPORTS = 5  # in a row; with fewer, an array beside a deaf district may be well
 # A run of misses up to this long is usual. A district is deaf when its runs are this much longer in all. An
-# array there that the mender has set aside, or lately found somewhere else, counts as so many.
-_USUAL_MISSES, _DEAF_MISSES, _MOVED_MISSES, _MOVED_LATELY_S = 1.5, 14.0, 4.0, 60.0
+# array there that the repairer has set aside, or lately found somewhere else, counts as so many.
+_USUAL_MISSES = 1.5
+_DEAF_MISSES = 14.0
+_MOVED_MISSES = 4.0
+_MOVED_LATELY_S = 60.0
 _GRAVE_NATS = 10.0  # on a shortfall of sounds; well districts, among ridges and camps too, reach about half
 _ELSEWHERE = Reason.MOVED, Reason.TURNED, Reason.RESIDUALS
 _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to miss
 # Shares of a slumped region's arrays that are steadily early or late. With fewer than the first, hardly a
 # sound comes out double. One step leaves at most half so. With over the second, and no cure in new
 # clocks, the map or its air is wrong.
-_STEPPED_SHARE, _MISPLACED_SHARE = 0.15, 0.65
+_STEPPED_SHARE = 0.15
+_MISPLACED_SHARE = 0.65
 # The strain round a cut reaches about two rings of arrays, or this share of the RMS radius of a larger group.
-_STRAINED_M, _STRAINED_RADII = 500.0, 0.9
-_UNMENDED_REPORTS = 40  # the mender has tried an array's old place and the ground round it by then
+_STRAINED_M = 500.0
+_STRAINED_RADII = 0.9
+_UNREPAIRED_REPORTS = 40  # the repairer has tried an array's old place and the ground round it by then
 _MOST_FAILURES = 3
 _UNBENDING_REPORTS = 45  # So many an array allow a solve without the priors from before a restart.
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
 # reports an array, and each time that they have doubled, or have filled the linker's window anew.
-_IDLE_SHARE, _IDLE_REPORTS = 0.1, 45
+_IDLE_SHARE = 0.1
+_IDLE_REPORTS = 45
 _SURE_REPORTS = 5  # a wrong map seldom matches so many by chance in a quiet round
 
 
 class Checker:
-    """Holds the windows of trials, and the faults that are not mended yet."""
+    """Holds the windows of trials, and the faults that are not repaired yet."""
 
     def __init__(
         self,
@@ -85,12 +94,10 @@ class Checker:
         solve_scheduler: SolveScheduler,
     ) -> None:
         self._solve_scheduler = solve_scheduler
-        self._working_map, self._intake, self._evidence, self._record = (
-            working_map,
-            intake,
-            evidence,
-            Record(working_map),
-        )
+        self._working_map = working_map
+        self._intake = intake
+        self._evidence = evidence
+        self._record = Record(working_map)
         self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
         self._slumps, self._reshaped, self._suspicion = HitRateCusum(), True, Suspicion(working_map)
         self._bending, self._bent_m = Bending(working_map), np.zeros(0)
@@ -103,9 +110,9 @@ class Checker:
         self._strained: dict[int, Ints] = {}
         """By frame: the ids of the placements round such groups and in deaf districts, until it is solved."""
 
-    def note(self, hearings: Sequence[Association], effort: Effort) -> None:
+    def note(self, associations: Sequence[Association], effort: Effort) -> None:
         """Take what the tracker has settled."""
-        for heard in hearings:
+        for heard in associations:
             trusted = heard.trusted()
             self._add(trials := hold_trials(heard, trusted, self._working_map), effort)
             placements = self._working_map.placements
@@ -115,20 +122,18 @@ class Checker:
             self._record.count_strays(heard, trusted)
             self._count_idleness(heard, trusted)
             self._bending.note(trusted)
-        if any(len(heard.sounds) for heard in hearings):
+        if any(len(heard.sounds) for heard in associations):
             self._answer_bends()
 
     def doubts_m(self) -> Floats:
-        """Return, by placement, the error on each axis that faults which are not mended yet may give it."""
-        rows, sigmas_m = (
-            self._working_map.arrays["placement"][: len(self._bent_m)],
-            self._suspicion.sigmas_m(),
-        )
+        """Return, by placement, the error on each axis that faults which are not repaired yet may give it."""
+        rows = self._working_map.arrays["placement"][: len(self._bent_m)]
+        sigmas_m = self._suspicion.sigmas_m()
         np.maximum.at(sigmas_m, rows[rows != NO_ROW], self._bent_m[rows != NO_ROW])
         return sigmas_m
 
-    def note_survey(self, heard: Association, trusted: Association, effort: Effort) -> None:
-        """Take a survey's last hearing, in place of what its arrays had heard with an earlier map."""
+    def note_pass(self, heard: Association, trusted: Association, effort: Effort) -> None:
+        """Take the sounds of a frame's last pass, in place of what its arrays heard with an earlier map."""
         self._forget(np.unique(heard.placements(self._working_map)))
         self._add(hold_trials(heard, trusted, self._working_map), effort)
 
@@ -190,16 +195,14 @@ class Checker:
             window.forget(self._working_map.placements["id"][rows])
 
     def _look(self, window: Window, effort: Effort) -> Findings | None:
-        """An open seam looks just like a crack, so placements that a survey is about to move are left out."""
+        """An open seam looks just like a crack, so placements that a pass is about to move are left out."""
         placements, frames = self._working_map.placements, self._working_map.frame_of_placements()
         moving = np.isin(frames, unsettled_frames(self._working_map))
-        moving &= placements["unsurveyed"] | placements["withheld"]
+        moving &= placements["awaits_pass"] | placements["withheld"]
         trials = window.trials(placements["id"][~moving & self._is_judged()])
         effort.spend(Task.TRIAL, len(trials))
-        row, places_m = (
-            find_rows(placements["id"], trials["placement_id"]),
-            apart_by_frame(placements["position_m"], frames),
-        )
+        row = find_rows(placements["id"], trials["placement_id"])
+        places_m = apart_by_frame(placements["position_m"], frames)
         weights = _RIDGE_WEIGHT ** self._record.entries["num_ridges"][placements["array"]]
         return Findings(trials, row, places_m, weights) if len(trials) else None
 
@@ -219,11 +222,9 @@ class Checker:
 
     def _answer_bends(self) -> None:
         """Only a new bend brings a solve forward, since one that a solve has left would outlast the next."""
-        frames, before_m, self._bent_m = (
-            self._working_map.frame_of_arrays(),
-            self._bent_m,
-            self._bending.sigmas_m(),
-        )
+        frames = self._working_map.frame_of_arrays()
+        before_m = self._bent_m
+        self._bent_m = self._bending.sigmas_m()
         for frame in np.setdiff1d(frames[self._bent_m > 0], frames[np.flatnonzero(before_m)]).tolist():
             if frame not in self._solve_scheduler.hastened_frames():
                 self._solve_scheduler.refine_soon(frame, _UNBENDING_REPORTS)
@@ -234,14 +235,12 @@ class Checker:
         arrays = self._arrays_of(np.flatnonzero(np.isin(working_map.placements["region"], slump.regions)))
         arrays = arrays[working_map.clock_states()[arrays] > ClockState.FRESH]
         changes = working_map.changes.table
-        mended = np.isin(changes["array"], arrays) & (changes["time_s"] > slump.since_s - _ONSET_MARGIN_S)
-        # Once the mender is finding the steps one by one, a second try would only hide the rest from it.
-        if len(arrays) < MIN_GROUP_ARRAYS or (slump.num_tries > 1 and mended.sum() >= MIN_GROUP_ARRAYS):
+        repaired = np.isin(changes["array"], arrays) & (changes["time_s"] > slump.since_s - _ONSET_MARGIN_S)
+        # Once the repairer is finding the steps one by one, a second try would only hide the rest from it.
+        if len(arrays) < MIN_GROUP_ARRAYS or (slump.num_tries > 1 and repaired.sum() >= MIN_GROUP_ARRAYS):
             return
-        found, rows = (
-            Resync(arrays, slump.since_s, working_map, self._intake, effort),
-            working_map.arrays["placement"][arrays],
-        )
+        found = Resync(arrays, slump.since_s, working_map, self._intake, effort)
+        rows = working_map.arrays["placement"][arrays]
         if found.share_out < _STEPPED_SHARE:
             return
         heard = Association.of(found.reports, found.draft, effort)
@@ -319,7 +318,7 @@ class Checker:
         moved = placements["from_s"] > found.trials["time_s"].max() - _MOVED_LATELY_S
         first_s = np.where(moved, placements["from_s"], first_s)
         watched = self._working_map.arrays[placements["array"]]
-        lately = watched["num_reports"] - watched["since_reports"] < _UNMENDED_REPORTS
+        lately = watched["num_reports"] - watched["since_reports"] < _UNREPAIRED_REPORTS
         moved |= np.isin(watched["reason"], _ELSEWHERE) & lately
         first_s = first_s.clip(max=found.trials["time_s"].max())
         doubt = own * np.where(moved, _MOVED_MISSES, (misses > 0) * (misses - _USUAL_MISSES))
@@ -395,10 +394,8 @@ class Checker:
 
     def _is_busy(self, since_s: float) -> Mask:
         """Return the placements that have sent more since this time than their usual false reports."""
-        placements, reports = (
-            self._working_map.placements,
-            self._intake.since(self._intake.first_id_after(since_s)),
-        )
+        placements = self._working_map.placements
+        reports = self._intake.since(self._intake.first_id_after(since_s))
         sent = np.bincount(reports["array"], minlength=len(self._working_map.arrays))[placements["array"]]
         span_s = reports["received_s"].max(initial=since_s) - since_s
         return np.asarray(sent > placements["clutter_hz"] * span_s)
@@ -437,27 +434,23 @@ class Checker:
         self._strained[frame] = np.union1d(self._strained.get(frame, ids), ids)
 
     def _withdraw(self, rows: Ints, changed_s: float, fault: Reason) -> None:
-        working_map, arrays, since_s = (
-            self._working_map,
-            self._take_out(rows, fault),
-            changed_s - _ONSET_MARGIN_S,
-        )
+        working_map = self._working_map
+        arrays = self._take_out(rows, fault)
+        since_s = changed_s - _ONSET_MARGIN_S
         since_id = self._intake.first_id_after(changed_s + 2 * _ONSET_MARGIN_S)
         timed = arrays[working_map.arrays["clock"][arrays] != NO_ROW]
         self._intake.end_segments(timed, changed_s, since_id, fault)
         self._evidence.forget_reports(working_map.placements["id"][rows], since_s)
         # The sounds that they have located since would bear their old clocks out.
-        area, frame = (
-            Area.around(working_map.placements[rows], working_map.half_range_m),
-            working_map.frame_of_placements()[rows[0]],
-        )
+        area = Area.around(working_map.placements[rows], working_map.half_range_m)
+        frame = working_map.frame_of_placements()[rows[0]]
         self._evidence.forget_landmarks(frame, lambda found: (found["time_s"] > since_s) & area.holds(found))
 
     def _reshape(self, now_s: float) -> bool:
-        """Part the loose groups, and end what is past mending. Return whether there was any of either."""
+        """Part the loose groups, and end what is past repair. Return whether there was any of either."""
         working_map, loose, self._loose = self._working_map, self._loose, []
         lost = (self._record.entries["fault"] != Reason.NONE) & (working_map.arrays["clock"] == NO_ROW)
-        lost &= working_map.arrays["num_reports"] - working_map.arrays["since_reports"] >= _UNMENDED_REPORTS
+        lost &= working_map.arrays["num_reports"] - working_map.arrays["since_reports"] >= _UNREPAIRED_REPORTS
         lost &= working_map.arrays["placement"] != NO_ROW
         dropped = np.isin(np.arange(len(working_map.placements)), working_map.arrays["placement"][lost])
         dropped &= ~working_map.placements["shown"]

@@ -22,20 +22,25 @@ from soundfix.model.tables import ranks
 
 # Where the map is right, an array hears about four in five near sounds on time. The window's own share
 # is used, within these bounds. Across a crack it hears this part of that, since a saw's onset is vague.
-_WHOLE_SHARES, _BROKEN_PART = (0.6, 0.8), 0.3
+_WHOLE_SHARES = (0.6, 0.8)
+_BROKEN_PART = 0.3
 _FAR_HIT_NATS = 0.05  # far sounds match across a crack too often to be evidence, but they link a thin window
 _SEVERED_SHARE = 0.25  # of the near sounds; a group that hears fewer of its neighbours' is not held by them
 _BANK_ARRAYS = 20  # on each side of a conflict; they locate enough sounds to be aligned by
 _SAME_CONFLICT_M = 1500.0  # two conflicts that are nearer have banks in common
-_HELD_LEAD = 10.0  # of hits over misses, which only a map that is right there reaches
+_HELD_MARGIN = 10.0  # of hits over misses, which only a map that is right there reaches
 # A crack is carried on across the whole frame, so one that is doubtful could part a third of a park. A group
 # of over so many arrays is cut off only by a conflict of these nats.
-_WIDE_ARRAYS, _WIDE_NATS = 400, 24.0
+_WIDE_ARRAYS = 400
+_WIDE_NATS = 24.0
 # Of the near sounds that an array hears, these shares are off time where the map is right, and in a warped
 # district. Rain and ridges make arrays miss sounds, but leave the rest on time.
-_OFF_TIME_SHARES, _WELL_OFF_TIME_SHARE = (0.04, 0.3), 0.08
+_OFF_TIME_SHARES = (0.04, 0.3)
+_WELL_OFF_TIME_SHARE = 0.08
 # A warp is sought among so many neighbours. They hear under this share of the near sounds on time.
-_WARP_ARRAYS, _WARPED_SHARE, _WARP_NATS = 24, 0.5, 10.0
+_WARP_ARRAYS = 24
+_WARPED_SHARE = 0.5
+_WARP_NATS = 10.0
 _MISPLACED_NATS = 8.0  # one trusted sound in some thousands is misplaced, so no one sound proves more
 _SHORT_PART = 0.65  # of the usual share on time; the rim of a wrong district hears no more
 _STRAINED_SHARES = (0.05, 0.2)  # off time where the map is right, and where it is 20 to 60 m out
@@ -112,8 +117,12 @@ class Findings:
         """Return until when a group and the other arrays heard each other's sounds, if they ever did here."""
         trials, across = self.trials, self._across(group)
         across = across[np.argsort(trials["time_s"][across], kind="stable")]
-        lead = np.cumsum(np.where(trials["fits"][across], 1.0, -1.0) * self._weights[across])
-        return float(trials["time_s"][across[lead.argmax()]]) if lead.max(initial=0) >= _HELD_LEAD else None
+        margin = np.cumsum(np.where(trials["fits"][across], 1.0, -1.0) * self._weights[across])
+        return (
+            float(trials["time_s"][across[margin.argmax()]])
+            if margin.max(initial=0) >= _HELD_MARGIN
+            else None
+        )
 
     @cached_property
     def missed_lately(self) -> tuple[Floats, Floats]:
@@ -142,7 +151,7 @@ class Findings:
         around, lack = self._districts[rows], _WARPED_SHARE * tried - fitted
         alarmed = self._district_nats(around, self._warp_nats) > _WARP_NATS
         chosen[around[alarmed & (lack[around].sum(axis=1) > 0)]] = True
-        # A fault that goes on beyond the district may be of the clocks, and is left to `slumps`.
+        # A fault that goes on beyond the district may be of the clocks, and is left to `HitRateCusum`.
         rest_is_well = (heard - fitted)[~chosen].sum() < _WELL_OFF_TIME_SHARE * heard[~chosen].sum()
         return chosen & bool(rest_is_well and tried[chosen].sum() < tried.sum() / 2)
 
@@ -150,8 +159,10 @@ class Findings:
         """Return until when some placements heard their sounds on time, if they clearly did so at first."""
         own = np.flatnonzero(np.isin(self.row, rows))
         own = own[np.argsort(self.trials["time_s"][own], kind="stable")]
-        lead = -np.cumsum((self._warp_nats * self._weights)[own])
-        return float(self.trials["time_s"][own[lead.argmax()]]) if lead.max(initial=0) > _WARP_NATS else None
+        margin = -np.cumsum((self._warp_nats * self._weights)[own])
+        return (
+            float(self.trials["time_s"][own[margin.argmax()]]) if margin.max(initial=0) > _WARP_NATS else None
+        )
 
     @cached_property
     def _warp_nats(self) -> Floats:

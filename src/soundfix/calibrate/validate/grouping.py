@@ -15,13 +15,16 @@ from scipy.sparse.csgraph import connected_components
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.jit import compiled
 
-MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the mender
+MIN_GROUP_ARRAYS = 4  # fewer cannot locate a sound and check it, so they are left to the repairer
 # In both directions together; arrays that match nothing form no group. A conflict is worth an alignment at
 # the first, and at the second it stands without one.
-_CONFLICT_NATS, _PARTING_NATS = 5.0, 12.0
+_CONFLICT_NATS = 5.0
+_PARTING_NATS = 12.0
 _JOINT_NATS = (240.0, 120.0, 60.0, 30.0, 0.0)  # groups that are not small are joined at each of these in turn
 _SMALL_ARRAYS = 12  # about as many as hear one sound
-_BOUND_NATS, _BARRED_NATS = 1e5, 1e9  # outweigh all evidence, and then all bonds
+# The first outweighs all evidence, and the second all bonds of the first kind.
+_BOUND_NATS = 1e5
+_BARRED_NATS = 1e9
 
 
 class _Edges(NamedTuple):

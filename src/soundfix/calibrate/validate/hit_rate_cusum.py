@@ -10,12 +10,15 @@ import numpy as np
 
 from soundfix.model.arrays import Ints, Table
 
-_FIRST_SHARE, _MOST_SHARE = 0.75, 0.85  # of the near trials that are hits: on most sites, and on the best
+# These shares of the near trials are hits on most sites, and on the best.
+_FIRST_SHARE = 0.75
+_MOST_SHARE = 0.85
 _MEMORY_TRIALS = 2000.0  # about a minute of a region at peak
 _SLUMPED_PART = 0.7  # of the usual share; it is what half the clocks leave by a step of 50 ms
 # A slump is reported at the first, which chance gives once in some hours. Regions that have reached
 # the second by then are taken to share it.
-_ALARM_NATS, _SHARING_NATS = 12.0, 4.0
+_ALARM_NATS = 12.0
+_SHARING_NATS = 4.0
 _ALARM_WEIGHT = 0.25  # a share that stays low with no cause found becomes the usual one, after a few alarms
 _MOST_TRIES = 3  # an early alarm leaves few sounds to set clocks by, and each round adds as many again
 _CURED_PART = (

@@ -4,12 +4,12 @@ Lone sounds are placed by their times alone, and each adds its evidence to the a
 they face, and on whether their layout is the old one. A handling changes only when the evidence decides, so
 it outlives a restart, which forgets the evidence.
 
-| The evidence says                       | The array's stand-in is used                                     |
-|-----------------------------------------|------------------------------------------------------------------|
-| Nothing yet                             | For sounds whose own bearings bear the arrays out                |
-| Untouched, or rehung                    | With a heading that is doubted slightly, or by 20 degrees        |
-| Turned, and the times fit the layout    | By times alone, until its sightings agree on a new heading       |
-| Turned, and the times have not said so  | Not at all. Its reports stay owed, and its region says so.       |
+| The evidence says | The array's receipt clock is used |
+|---|---|
+| Nothing yet | For sounds whose own bearings bear the arrays out |
+| Untouched, or rehung | With a heading that is doubted slightly, or by 20 degrees |
+| Turned, and the times fit the layout | By times alone, until its sightings agree on a new heading |
+| Turned, and the times have not said so | Not at all. Its reports stay owed, and its region says so. |
 """
 
 import numpy as np
@@ -34,9 +34,8 @@ from soundfix.model.calibration import NO_ROW, Handling, Reason
 from soundfix.model.handling import REHUNG_RAD, separate_doubts
 from soundfix.model.tables import joined, widened
 
-_MOST_NATS = (
-    10.0  # no facing falls further behind the best, so that one shot with seven hearers can revive it
-)
+# No facing falls further behind the best, so that one shot with seven hearers can revive it.
+_MOST_NATS = 10.0
 DECIDED_NATS = 4.0  # one facing beats another by this much
 LAYOUT_NATS = 8.0  # times alone must say so much for a layout, since nothing else checks them
 _UNTOUCHED_NATS = 2.0  # over rehung, which costs little if it is wrong
@@ -44,7 +43,8 @@ CHANCE_LOG_ODDS = 8.0  # false reports meet in a sound with up to these odds eve
 _LONE_S = 4.0  # rain, saws and a busy site make reports closer than this, whose rough times prove nothing
 _LEAST_REPORTS = 5  # times alone place no sound surely with fewer
 _LEAST_COHORT = 4  # so many rebooted hearers speak for the rebooted arrays round them too
-_STAND_IN_WAIT_S = 30.0  # a rebooted array that has reported gets its stand-in within this, if at all
+# A rebooted array that has reported gets its receipt clock within this, if at all.
+_RECEIPT_CLOCK_WAIT_S = 30.0
 _MOST_REPORTS = 2000  # in one round
 _MOST_SIGHTINGS = 50_000  # the newest are kept
 JOINT_SOUNDS = 12  # so many test a layout together; with eight, one that is 30 m out passes now and then
@@ -69,29 +69,27 @@ class Reboots:
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake, self.silences = working_map, intake, Silences(working_map)
         separate_doubts(working_map.placements)
-        self._entries, self._seen, self._next_id = (
-            np.zeros(len(working_map.arrays), _ENTRY),
-            np.zeros(0, SIGHTING),
-            0,
-        )
+        self._entries = np.zeros(len(working_map.arrays), _ENTRY)
+        self._seen = np.zeros(0, SIGHTING)
+        self._next_id = 0
         self._entries["boot_id"], self._entries["was_unproven"] = working_map.arrays["boot_id"], True
 
     def judge(self, settled_s: float, effort: Effort) -> None:
         """Take note of new reboots and clocks, and weigh the new sounds that began by this time."""
         working_map = self._working_map
         waiting = self._follow_boots()
-        standing_in = (
-            np.bincount(working_map.clocks["array"][working_map.stand_ins()], minlength=len(waiting)) > 0
+        by_receipts = (
+            np.bincount(working_map.clocks["array"][working_map.receipt_clocks()], minlength=len(waiting)) > 0
         )
         rows = working_map.arrays["placement"][
-            standing_in & (working_map.arrays["reason"] == Reason.REBOOTED)
+            by_receipts & (working_map.arrays["reason"] == Reason.REBOOTED)
         ]
         handling = working_map.placements["handling"]
         working_map.note_handling(rows[handling[rows] == Handling.NONE], Handling.DOUBTED)
-        judged = standing_in & (self._handling() != Handling.NONE)
-        # A sound is not taken up while some of its hearers are about to get their stand-ins.
+        judged = by_receipts & (self._handling() != Handling.NONE)
+        # A sound is not taken up while some of its hearers are about to get their receipt clocks.
         coming = self._intake.of(
-            waiting & ~standing_in, self._intake.first_id_after(settled_s - _STAND_IN_WAIT_S)
+            waiting & ~by_receipts, self._intake.first_id_after(settled_s - _RECEIPT_CLOCK_WAIT_S)
         )
         settled_s = min([settled_s, *(coming["received_s"][:1] - _LONE_S)])
         reports = self._new_reports(judged, settled_s)
@@ -112,7 +110,7 @@ class Reboots:
         """Return the clock rows that must not be published."""
         working_map = self._working_map
         displaced = working_map.placements["handling"][working_map.clocks["placement"]] == Handling.DISPLACED
-        return np.asarray(displaced & working_map.stand_ins())
+        return np.asarray(displaced & working_map.receipt_clocks())
 
     def _handling(self) -> Ints:
         """Return that of each array's present placement."""
@@ -217,7 +215,7 @@ class Reboots:
             if is_turned(axes, old_axes):
                 rehang(array, axes, _ROUGH_SIGMAS_RAD, working_map, self._intake)
             new = working_map.arrays["placement"][array]
-            working_map.move_stand_in(array)
+            working_map.move_receipt_clock(array)
             if new != row or unknown:
                 working_map.note_handling(new, Handling.REHUNG if new == row else Handling.REMEASURED)
 

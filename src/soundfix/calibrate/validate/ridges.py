@@ -21,9 +21,13 @@ from soundfix.model.arrays import Floats
 _PROBES = 4  # of each bank; they are the nearest to the conflict, so one of them will do if any does
 _MOST_REPORTS = 150  # of each array
 # Sound that climbs a ridge makes the gap look wider by up to about this much. The rest is the fit's error.
-_DETOUR_M, _SIGMAS = 15.0, 2.5
-_LEAD_NATS = 14.0  # by which another alignment must beat the map's own; chance matches add as much
-_BORNE_OUT_NATS = 2 * _LEAD_NATS  # by which the map's own must beat chance, where a search has found nothing
+_DETOUR_M = 15.0
+_SIGMAS = 2.5
+# Another alignment must beat the map's own by this much, since chance matches add as much.
+_MARGIN_NATS = 14.0
+_BORNE_OUT_NATS = (
+    2 * _MARGIN_NATS
+)  # by which the map's own must beat chance, where a search has found nothing
 _FAINT_NATS = 0.0  # a wrong map's own alignment does far worse than chance, by 50 nats or so
 
 
@@ -66,18 +70,18 @@ def examine(banks: Banks, first_id: int, working_map: WorkingMap, intake: Intake
     if (verdict := _verdict(found, places_m, speed_mps)) != Verdict.RIDGE:
         # A bank locates the sounds beyond it from one side, so their shared errors can draw any fit aside.
         probe = int(np.append(own, other)[0])
-        if found.score < aligner.fit_in_place(probe, held=True).score + _LEAD_NATS:
+        if found.score < aligner.fit_in_place(probe, held=True).score + _MARGIN_NATS:
             return Verdict.RIDGE
         # A bank that is turned about a few sounds still fits them, so a search can end in a wrong place.
         in_place = aligner.fit_in_place(probe)
-        if found.score < in_place.score + _LEAD_NATS:
+        if found.score < in_place.score + _MARGIN_NATS:
             return _verdict(in_place, places_m, speed_mps)
     return verdict
 
 
 def _verdict(found: RigidFit, places_m: Floats, speed_mps: float) -> Verdict:
     """Judge by what an alignment does to the (n, 3) places of the smaller bank."""
-    aligned_m, lag_m = found.alignment.motion.apply(places_m), found.alignment.shift_s * speed_mps
+    aligned_m, lag_m = found.alignment.host_from_guest.apply(places_m), found.alignment.shift_s * speed_mps
     moved_m = np.linalg.norm((aligned_m - places_m)[:, :2], axis=1)
     limit_m = _DETOUR_M + _SIGMAS * found.sigmas_m(aligned_m)
     if np.median(moved_m - limit_m) > 0:

@@ -41,7 +41,7 @@ def second_opinion(
     for frame in link_arrays(reports, speed_mps):
         if len(frame.arrays) >= OVERLAP_ARRAYS:
             witness = Witness(frame.arrays, reports, speed_mps, working_map, effort)
-            if witness.refutes_chart():
+            if witness.refutes_map():
                 num_wrong += len(frame.arrays)
                 num_misplaced += len(frame.arrays) * witness.refutes_places()
     if num_wrong <= _LINKED_SHARE * len(sample):

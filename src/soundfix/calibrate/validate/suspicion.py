@@ -12,7 +12,8 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import widened
 
 # The doubt grows from the first sigma to the second between these odds. Well sites reach 5 now and then.
-_NATS, _SIGMAS_M = (6.5, 20.0), (20.0, 40.0)
+_NATS = (6.5, 20.0)
+_SIGMAS_M = (20.0, 40.0)
 _REACH_HALF_RANGES = 1.5  # only a wrong district's rim shows it, and nothing shows which side is wrong
 _HELD_REPORTS = 100  # of each array; about two minutes at peak
 

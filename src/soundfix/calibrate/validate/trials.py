@@ -35,12 +35,14 @@ _NEAREST_ARRAYS = 10  # of a sound; about as many stand within its hearers' mean
 _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a clock that is a second out
 # An array that sends this many times as much as a sound's hearers, and so many more, is swamped by rain
 # or noise of its own. Its misses say nothing about the map.
-_SWAMPED_RATIO, _SWAMPED_REPORTS = 2.0, 4
+_SWAMPED_RATIO = 2.0
+_SWAMPED_REPORTS = 4
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
 # Where over this share of the sounds have fewer reports than this, as among birds, many of those owe one to
 # chance. They are misplaced, and the arrays beside them only seem to miss them.
-_FAINT_SHARE, _LOUD_SUPPORT = 0.6, 5
+_FAINT_SHARE = 0.6
+_LOUD_SUPPORT = 5
 _WORTH_A_LOOK = 12  # misses; a fault takes about as many to show, and a quiet site's round has one
 _RENEWED_SHARE = 0.25  # A look costs as much as the window holds, so it waits until this share is new.
 _LONGEST_WAIT_S = 20.0  # It waits no longer than this, so a quiet site's every sound can bring a look.
@@ -111,7 +113,7 @@ class Window:
             self._num_misses += int(np.count_nonzero(trials["near"] & ~trials["fits"]))
 
     def forget(self, placement_ids: Ints) -> None:
-        """Forget the trials of placements that have since been mended."""
+        """Forget the trials of placements that have since been repaired."""
         self._batches = [each[~np.isin(each["placement_id"], placement_ids)] for each in self._batches]
 
     def is_due(self, at_once: bool, may_wait: bool = False) -> bool:

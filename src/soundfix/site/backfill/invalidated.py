@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
@@ -84,7 +84,7 @@ def _taken_over(earlier: Epoch, epoch: Epoch, history: History) -> list[Invalida
     error_s = np.minimum(reading_error_s(probes, old, rows), GROSS_S)
     misread_s = np.where(moved_s > MISREAD_S + error_s, moved_s, 0.0).reshape(2, -1).max(axis=0)
     gains, misread_s = gains[misread_s > 0], misread_s[misread_s > 0]
-    stop_id, pins = history.head().next_report_id, are_pins(gains)
+    stop_id, pins = history.head().next_report_id, cover_one_report(gains)
     first_ids, dated = gains["first_id"].copy(), ~pins & (gains["from_array_time_s"] > -np.inf)
     if dated.any():
         since_s = site_time_s(gains[dated], gains["from_array_time_s"][dated]).min()

@@ -3,7 +3,7 @@
 Every report measures its array's clock against the neighbours'. Each rival predicts that measurement, and
 is scored by its likelihood. The steady rivals differ in how fast they let the rate wander, and the site
 takes the best. The others suppose a step. One starts again from the steady one whenever it falls behind,
-so its lead is a cumulative sum, its start is the moment of the step, and its state is the new clock.
+so its margin is a cumulative sum, its start is the moment of the step, and its state is the new clock.
 """
 
 import math
@@ -23,14 +23,18 @@ _WANDERS = tuple(WANDER * 3.0**level for level in range(5))
 # Each rival covers steps from about half its own to twice it. A larger one leaves no report matched.
 _STEPS_S = (0.005, -0.005, 0.01, -0.01, 0.02, -0.02, 0.04, -0.04)
 _STEP_SPREAD = 0.35  # the sigma of a step's size, as a share of it
-# The lead that declares a step. Where the air or the map misfits, every clock seems to step a little, so
-# it grows with the median lead of the nearest arrays.
-_STEP_NATS, _NEIGHBOURS_FACTOR, _NEIGHBOURS = (8.0, 40.0), 3.0, 16
+# The margin that declares a step. Where the air or the map misfits, every clock seems to step a little, so
+# it grows with the median margin of the nearest arrays.
+_STEP_NATS = (8.0, 40.0)
+_NEIGHBOURS_FACTOR = 3.0
+_NEIGHBOURS = 16
 _MOST_NATS_PER_REPORT = 2.5  # a volley that comes round a hill is not enough
 _SPENT_SHARE = 0.4  # of its step; a rival that has come this near to the steady one can gain little more
 _LEAST_STEP_S = 0.003  # paths' biases alone give as much
 _WANDER_MEMORY_REPORTS = 150.0  # for each array: five minutes at peak
-_WANDER_NATS, _WANDER_NATS_PER_REPORT = 15.0, 0.002  # more wander must win by this, as biases mimic some
+# More wander must win by these nats, in all and for each report, since biases mimic some.
+_WANDER_NATS = 15.0
+_WANDER_NATS_PER_REPORT = 0.002
 _DOF = 4.0  # the tails of onset errors, as in `follow`
 _NUM_STEADY = len(_WANDERS)
 
@@ -39,7 +43,7 @@ _RIVAL = np.dtype(
     [
         *_LINE,
         ("covariance", "f8", 3),  # of the offset, of both, and of the drift
-        ("lead", "f8"),  # over the steady one, in nats
+        ("margin", "f8"),  # over the steady one, in nats
         ("onset_s", "f8"),  # on the array's clock
     ]
 )
@@ -55,7 +59,7 @@ _RACE = np.dtype(
 )
 
 
-class Rivals:
+class FilterBank:
     """The race of each array's present clock. Call `align`, then follow some reports, then `race` them."""
 
     def __init__(self, working_map: WorkingMap) -> None:
@@ -79,10 +83,12 @@ class Rivals:
         count = _race(self._races, working_map.clocks, followed, self._level, scores)
         self._choose_wander(scores, count)
         self._hold()
-        leads = np.where(self._steps_s() > _LEAST_STEP_S, self._races["rivals"]["lead"][:, _NUM_STEADY:], 0.0)
+        margins = np.where(
+            self._steps_s() > _LEAST_STEP_S, self._races["rivals"]["margin"][:, _NUM_STEADY:], 0.0
+        )
         return [
-            (array, self._split(array, int(leads[array].argmax())))
-            for array in self._stepped(leads.max(axis=1))
+            (array, self._split(array, int(margins[array].argmax())))
+            for array in self._stepped(margins.max(axis=1))
         ]
 
     def carry(self, moved: Floats, now_s: float) -> None:
@@ -92,15 +98,15 @@ class Rivals:
         held["offset_s"] -= moved[:, 0] - moved[:, 1] * age_s
         held["drift"] -= moved[:, 1]
 
-    def _stepped(self, leads: Floats) -> list[int]:
+    def _stepped(self, margins: Floats) -> list[int]:
         working_map = self._working_map
         timed = np.flatnonzero(working_map.arrays["clock"] != NO_ROW)
-        if not len(suspected := timed[leads[timed] > _STEP_NATS[0]]):
+        if not len(suspected := timed[margins[timed] > _STEP_NATS[0]]):
             return []
         near = working_map.nearest(suspected, timed, _NEIGHBOURS)
-        usual = np.median(self._races["rivals"]["lead"][near].max(axis=2), axis=1)
+        usual = np.median(self._races["rivals"]["margin"][near].max(axis=2), axis=1)
         needed = np.minimum(_STEP_NATS[0] + _NEIGHBOURS_FACTOR * usual, _STEP_NATS[1])
-        return list(suspected[leads[suspected] > needed].tolist())
+        return list(suspected[margins[suspected] > needed].tolist())
 
     def _steps_s(self) -> Floats:
         """Return the size of each array's supposed steps, as their rivals now have them."""
@@ -161,7 +167,7 @@ def _align(races: Table, clocks: Table, present: Ints) -> None:
         offset_s, drift = clock["offset_s"] + clock["drift"] * since_s, clock["drift"]
         for k in range(len(rivals)):
             if new:
-                rivals[k]["offset_s"], rivals[k]["drift"], rivals[k]["lead"] = offset_s, drift, 0.0
+                rivals[k]["offset_s"], rivals[k]["drift"], rivals[k]["margin"] = offset_s, drift, 0.0
                 covariance = rivals[k]["covariance"]
                 covariance[0], covariance[1], covariance[2] = clock_covariance(clock, race["array_time_s"])
             else:
@@ -194,7 +200,7 @@ def _race(races: Table, clocks: Table, followed: Table, level: int, scores: Floa
             before["offset_s"] += before["drift"] * passed_s
             rival = rivals[_NUM_STEADY + k]
             apart = (rival["offset_s"] - rivals[level]["offset_s"]) / _STEPS_S[k]
-            if rival["lead"] <= 0 or apart < _SPENT_SHARE:
+            if rival["margin"] <= 0 or apart < _SPENT_SHARE:
                 _suppose(rival, before, rivals[level], _STEPS_S[k], report["array_time_s"])
         steady = 0.0
         for k in range(len(rivals)):
@@ -203,7 +209,7 @@ def _race(races: Table, clocks: Table, followed: Table, level: int, scores: Floa
                 scores[k] += score
                 steady = score if k == level else steady
             else:
-                rivals[k]["lead"] += min(score - steady, _MOST_NATS_PER_REPORT * report["weight"])
+                rivals[k]["margin"] += min(score - steady, _MOST_NATS_PER_REPORT * report["weight"])
         count += report["weight"]
     return count
 
@@ -224,7 +230,7 @@ def _suppose(rival: Table, before: Table, steady: Table, step_s: float, onset_s:
     for part in range(3):
         rival["covariance"][part] = steady["covariance"][part]
     rival["covariance"][0] += (_STEP_SPREAD * step_s) ** 2
-    rival["lead"], rival["onset_s"] = 0.0, onset_s
+    rival["margin"], rival["onset_s"] = 0.0, onset_s
 
 
 @kernel

@@ -22,7 +22,8 @@ from soundfix.model.calibration import NO_ROW
 _LARGEST_GROUP = 2 * ARRAYS_PER_REGION
 # A site is slow below this many reports a second for each region's worth of arrays, a fifteenth of the peak.
 # Above it, shared errors seep out quickly, and this filter would cost more than all the rest.
-_SLOW_REPORTS_HZ, _RATE_SPAN_S = 10.0, 120.0
+_SLOW_REPORTS_HZ = 10.0
+_RATE_SPAN_S = 120.0
 _TAIL_FACTOR = 1.4  # weighted rows overstate what Student-t errors tell, by (dof + 3) / (dof + 1)
 _LEAST_PRECISION = 1e-6  # stands for a missing direction's
 
@@ -48,10 +49,10 @@ class JointClockFilter:
             if not self.slow:
                 self._groups = {}
 
-    def follow(self, hearing: Association, landmarks: Table) -> tuple[Table, Floats]:
+    def follow(self, association: Association, landmarks: Table) -> tuple[Table, Floats]:
         """Do as `follow.follow` does. Also return (arrays, 2): the steps of each one's neighbours' clocks."""
         working_map, moved = self._working_map, np.zeros((len(self._working_map.arrays), 2))
-        rows, order, starts = rows_by_sound(hearing, landmarks, working_map)
+        rows, order, starts = rows_by_sound(association, landmarks, working_map)
         if len(landmarks):
             self._regroup(float(landmarks["time_s"][0]))
         for j, landmark in enumerate(landmarks):
@@ -75,11 +76,9 @@ class JointClockFilter:
 
     def _follow_sound(self, landmark: Table, members: Ints, rows: Table, moved: Floats) -> None:
         """One Kalman update, in which the sound's own place, time and gust count as correlated noise."""
-        working_map, clocks, air = (
-            self._working_map,
-            rows["clock"][members],
-            self._working_map.regions[landmark["region"]],
-        )
+        working_map = self._working_map
+        clocks = rows["clock"][members]
+        air = self._working_map.regions[landmark["region"]]
         heard = self._groups_of(clocks)
         for group, _ in heard:
             group.advance(float(landmark["time_s"]))

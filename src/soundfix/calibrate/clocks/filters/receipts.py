@@ -14,7 +14,8 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
 # In sigmas of a receipt: sounds have not yet sharpened a rough clock, and a vague one is read from receipts.
-_ROUGH_SIGMAS, _VAGUE_SIGMAS = 0.5, 2.0
+_ROUGH_SIGMAS = 0.5
+_VAGUE_SIGMAS = 2.0
 _LOST_SIGMAS = 10.0  # a lone report may have been held up, so it is believed only against a clock this vague
 CLOCK_SIGMAS = 3.0  # A receipt within so many sigmas of a clock's own error shows no step and no backlog.
 _RATE_SIGMA = 10e-6  # of a crystal's rate through the seasons

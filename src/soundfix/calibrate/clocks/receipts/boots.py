@@ -6,7 +6,7 @@ counter has been reset. No report is a reboot if an ended clock shows it to be f
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT
 from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, grown
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -16,8 +16,10 @@ from soundfix.model.tables import recast
 
 # A lower boot is live once its lead has held for so many deliveries and so long. On a radio that is too
 # uneven for that, it must only have stopped rising, for many more.
-_RESET_DELIVERIES, _RESET_S = 8, 20.0
-_UNEVEN_DELIVERIES, _UNEVEN_S = 60, 600.0
+_RESET_DELIVERIES = 8
+_RESET_S = 20.0
+_UNEVEN_DELIVERIES = 60
+_UNEVEN_S = 600.0
 _END_SIGMAS = 4.0  # of a clock's error; a boot's clock goes on so far beyond the first receipt from the next
 _UNFOLLOWED_S = 60.0  # a report may be this much older than the last that its clock was followed by
 
@@ -55,7 +57,7 @@ class Boots:
         other = reports["boot"] != working_map.arrays["boot"][reports["array"]]
         if other.any():
             clocks = working_map.clocks
-            ended = clocks.compress((clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks))
+            ended = clocks.compress((clocks["until_array_time_s"] < np.inf) & ~cover_one_report(clocks))
             ended["from_array_time_s"] = ended["updated_array_time_s"] - _UNFOLLOWED_S
             other[other] = ClockIndex(recast(ended, CLOCK)).read(reports[other])[0] != NO_ROW
         return np.asarray(other)
@@ -80,7 +82,7 @@ def ended_clocks(working_map: WorkingMap) -> Mask:
     present = (clocks["boot"] == watched["boot"]) & (clocks["first_id"] >= watched["boot_id"])
     until_s = clocks["until_array_time_s"]
     return np.asarray(
-        present & (clocks["from_array_time_s"] < until_s) & (until_s < np.inf) & ~are_pins(clocks)
+        present & (clocks["from_array_time_s"] < until_s) & (until_s < np.inf) & ~cover_one_report(clocks)
     )
 
 

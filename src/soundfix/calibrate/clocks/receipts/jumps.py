@@ -2,7 +2,7 @@
 
 A delivery's *lead* is its time less its receipt: the array's clock error less the radio's delay. Each array
 has a usual lead. Deliveries in a row that agree on another lead are a *run*. A run may be a clock that has
-stepped or a radio that has slowed, and `mending.steps` decides which. A backlog makes none that lasts,
+stepped or a radio that has slowed, and `clock_steps.py` decides which. A backlog makes none that lasts,
 because it drains, so that its lead keeps rising.
 """
 
@@ -21,17 +21,20 @@ _TOLERANCE_SIGMAS = 2.5  # of the radio's spread; about one delivery in twenty i
 _SLIGHT_SHARE = 0.25  # of that; a run begins this far from the usual lead, as one delivery in three is
 # A run is firm at these scores, if it is beyond the tolerance or if it is slight. A calm radio gives either
 # now and then, and the sounds acquit it.
-_FIRM_SCORE, _FIRM_SLIGHT_SCORE = 3, 5
+_FIRM_SCORE = 3
+_FIRM_SLIGHT_SCORE = 5
 _DRIFT = 15e-6  # the sigma of a cheap crystal's rate, by which a usual lead ages through a silence
 _LEAST_GAIN = 1 / 40  # the usual lead is the mean of about so many deliveries
 # A usual delivery takes this much from a run's score, and the score is capped so that a few will end it.
-_CONTRARY_SCORE, _MOST_SCORE = 2, 6
-_FIRST_RUNS = (
-    2  # a step's run is among the first after the usual lead, since one before may be of a slight one
-)
+_CONTRARY_SCORE = 2
+_MOST_SCORE = 6
+# A step's run is among the first after the usual lead, since one before may be of a slight one.
+_FIRST_RUNS = 2
 _FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
 # Heartbeats are regular if so many gaps in a row keep their period this well. One may span a few periods.
-_REGULAR_GAPS, _ON_BEAT_S, _MOST_BEATS = 3, 0.05, 4
+_REGULAR_GAPS = 3
+_ON_BEAT_S = 0.05
+_MOST_BEATS = 4
 
 JUMP = np.dtype(
     [

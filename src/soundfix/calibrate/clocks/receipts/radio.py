@@ -10,7 +10,9 @@ from soundfix.model.arrays import Floats, Ints, Table
 QUANTILES = (0.02, 0.25, 0.5, 0.75, 0.9)  # for a prompt delay, the spread, the usual one and a slow one
 _FIRST_DELAYS_S = (0.2, 0.3, 0.5, 0.7, 1.0)  # at those, until some are seen
 LONGEST_DELAY_S = 20.0  # a longer one is a backlog's
-_MEMORY_REPORTS, _MOST_WEIGHT = 2000.0, 0.1  # however many reports one look has, it may be at an odd moment
+# A look weighs by its share of so many reports, up to this weight, since it may be at an odd moment.
+_MEMORY_REPORTS = 2000.0
+_MOST_WEIGHT = 0.1
 _LOOK_REPORTS = 40  # the quartiles of fewer may be those of a few that were held up
 _SETTLED_WEIGHT = 0.5  # of a full memory
 _LEAST_SIGMA_S = 0.05  # site time is on the service's clock no better than this

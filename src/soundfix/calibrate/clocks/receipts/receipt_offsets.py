@@ -25,14 +25,21 @@ _DRIFT = 15e-6  # the sigma of a cheap crystal's rate
 MOST_DRIFT = 3 * _DRIFT
 """Seconds a second by which a lead can change through drift alone."""
 _LEAST_GAIN = 1 / 40  # a lead is the mean of about so many deliveries
-_STEADY_S, _STEADY_TOLERANCES = 10.0, 2.0  # no backlog keeps its lead for their sum
-_SURE_S, _LEAST_STEP_S = 60.0, 4.0  # a lead that has held so long and then moves so far was a clock's
-_MOST_SCORE, _RIVAL_LEAD = 4, 2
+# No backlog keeps its lead for this long plus so many of the radio's tolerances.
+_STEADY_S = 10.0
+_STEADY_TOLERANCES = 2.0
+# A lead that has held this long, and then moves this far, was a clock's.
+_SURE_S = 60.0
+_LEAST_STEP_S = 4.0
+_MOST_SCORE = 4
+_RIVAL_MARGIN = 2
 # A queue is empty when a delivery comes this long after the last, and so many times the gap before that.
-_IDLE_S, _IDLE_GAPS = 10.0, 4.0
+_IDLE_S = 10.0
+_IDLE_GAPS = 4.0
 _DRAIN_SHARE = 0.1  # of the time between two deliveries; a smaller gain is the end of one hold-up
 # A clock that was within a month of the date is set at each boot, to within this.
-_SET_S, _SET_ERROR_S = 30 * 86_400.0, 10.0
+_SET_S = 30 * 86_400.0
+_SET_ERROR_S = 10.0
 
 _HOLD = np.dtype(
     [
@@ -71,7 +78,7 @@ class Leads:
     def __init__(self, working_map: WorkingMap) -> None:
         self._working_map, self._rows = working_map, np.zeros(0, _LEADS)
         self.queued_ids = np.zeros(0, np.int64)
-        """The deliveries that came amid other arrays' backlogs, as `mending.stand_in` last found."""
+        """The deliveries that came amid other arrays' backlogs, as `receipt_clocks.py` last found."""
         self._know_arrays()
         timed = np.flatnonzero(working_map.arrays["clock"] != NO_ROW)
         clocks = working_map.clocks[working_map.arrays["clock"][timed]]
@@ -219,10 +226,10 @@ def _follow(reports: Table, boots: Ints, rows: Table, tolerance_s: float) -> Non
             if report["array_time_s"] > top["last_received_s"] + top["lead_s"]:
                 top["score"] = max(top["score"] - 1, 0)
             if rival["count"] and _side(rival, report, tolerance_s) == 0:
-                _extend(rival, report, tolerance_s, _MOST_SCORE + _RIVAL_LEAD)
+                _extend(rival, report, tolerance_s, _MOST_SCORE + _RIVAL_MARGIN)
             else:
                 _begin(rival, report, tolerance_s, max(lead_s - rival["lead_s"], 0.0) * (rival["count"] > 0))
-            needed = min(top["count"], _MOST_SCORE) + _RIVAL_LEAD
+            needed = min(top["count"], _MOST_SCORE) + _RIVAL_MARGIN
             if rival["score"] >= needed and _is_steady(rival, tolerance_s):
                 fallen = (
                     rival["first_id"] > top["last_id"] and top["lead_s"] - rival["lead_s"] > _LEAST_STEP_S

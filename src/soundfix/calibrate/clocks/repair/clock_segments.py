@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boots import ended_clocks
-from soundfix.calibrate.clocks.receipts.one_report_clocks import read_without_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import read_by_runs
 from soundfix.calibrate.clocks.receipts.receipt_offsets import steady_leads_s
 from soundfix.calibrate.clocks.repair.offsets import sharpen
 from soundfix.calibrate.clocks.repair.pairing import (
@@ -54,16 +54,25 @@ from soundfix.model.tables import joined
 _LOOK_S = 15.0  # between two looks for runs
 # A try waits until the runs have stopped growing, or have grown by this share. One that fails is repeated
 # when more arrays have clocks, and after this long, then after twice as long each time.
-_GROWTH, _RETRY_S = 0.5, 60.0
+_GROWTH = 0.5
+_RETRY_S = 60.0
 _STALLED_S = 45.0  # a present boot that has not been live this long after it began is not waited for
-_LEAST_REPORTS, _MOST_REPORTS, _MOST_TIMED_REPORTS = 3, 120, 400
-_MOST_RUNS, _MOST_RUNS_AN_ARRAY, _NEIGHBOURS = 1000, 4, 7  # in one try; the next goes on from its clocks
+_LEAST_REPORTS = 3
+_MOST_REPORTS = 120
+_MOST_TIMED_REPORTS = 400
+# One try takes at most so many runs, in all and of one array. The next goes on from its clocks.
+_MOST_RUNS = 1000
+_MOST_RUNS_AN_ARRAY = 4
+_NEIGHBOURS = 7
 _PAIRING_WORK = 25  # for each pair of runs, in the work of fitting one report
-_SIGMAS_S = (0.1, 0.04, 0.015)  # of the draft's clocks at each hearing
+_SIGMAS_S = (0.1, 0.04, 0.015)  # of the draft's clocks in each association
 _SHARED_SIGMA_S = 0.01  # clocks that are found from each other's sounds share an error
-_LEAST_WITNESSES, _WITNESS_SHARE = 2, 0.3  # of the neighbours with clocks that heard sounds during a run
+# So many neighbours must agree, and this share of those with clocks that heard sounds during a run.
+_LEAST_WITNESSES = 2
+_WITNESS_SHARE = 0.3
 _SET_S = 10.0  # a clock that is set at each boot is within this
-_ROOM_S, _BOUND_QUANTILE = 4.0, 0.1
+_ROOM_S = 4.0
+_BOUND_QUANTILE = 0.1
 _MARGIN_S = 5.0
 
 
@@ -137,13 +146,13 @@ class PastRuns:
         arrays = reports["array"]
         other = (reports["boot"] != watched["boot"][arrays]) | (reports["id"] < first_ids[arrays])
         reports = reports.compress(other & settled[arrays])
-        return reports.compress(read_without_pins(reports, working_map.clocks)[0] == NO_ROW)
+        return reports.compress(read_by_runs(reports, working_map.clocks)[0] == NO_ROW)
 
     def _stalled(self, now_s: float) -> Mask:
         """Return, by array, whether its present boot has brought only a backlog for some time."""
         working_map, watched = self._working_map, self._working_map.arrays
         stalled = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
-        stalled[working_map.clocks["array"][working_map.stand_ins() | ended_clocks(working_map)]] = False
+        stalled[working_map.clocks["array"][working_map.receipt_clocks() | ended_clocks(working_map)]] = False
         return np.asarray(
             stalled
             & ~self._intake.leads.live
@@ -200,7 +209,7 @@ class PastRuns:
         runs = [runs[k] for k in rows]
         clocks = self._rows(runs, offsets_s[rows], now_s)
         sure = self._verify(runs, clocks, known, frame, effort) if runs else np.zeros(0, bool)
-        # Without sounds to bear it out, a clock from live receipts is still as good as a stand-in.
+        # Without sounds to bear it out, a clock from live receipts is still as good as a receipt clock.
         clocks["offset_s"][~sure], clocks["offset_sigma_s"][~sure] = (
             by_receipt_s[rows][~sure],
             working_map.radio.sigma_s,
@@ -211,7 +220,7 @@ class PastRuns:
         present = clocks["until_array_time_s"] == np.inf
         working_map.add_clocks(clocks[~present])
         clocks["rough"] = True
-        working_map.set_stand_ins(clocks[present])
+        working_map.set_receipt_clocks(clocks[present])
         return len(clocks)
 
     def _rows(self, runs: list[_Run], offsets_s: Floats, now_s: float) -> Table:
@@ -367,9 +376,7 @@ def _turn(runs: list[_Run], most: int, turn: int) -> list[_Run]:
 
 
 def _bearings(reports: Table, times_s: Floats, working_map: WorkingMap) -> Bearings:
-    placement, aimed = (
-        working_map.placements[working_map.arrays["placement"][reports["array"][0]]],
-        reports["reliability"] > 0,
-    )
+    placement = working_map.placements[working_map.arrays["placement"][reports["array"][0]]]
+    aimed = reports["reliability"] > 0
     toward = (reports["doa"][aimed] @ placement["frame_from_array"].T)[:, :2] @ [1, 1j]
     return Bearings(complex(*placement["position_m"][:2]), times_s[aimed], np.exp(1j * np.angle(toward)))

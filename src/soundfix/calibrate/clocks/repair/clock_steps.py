@@ -34,23 +34,31 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 # So many suspects, each with another among its nearest, could locate a sound of their own.
-_LEAST_GROUP, _NEIGHBOURS = 3, 12
+_LEAST_GROUP = 3
+_NEIGHBOURS = 12
 _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # A common step needs so many votes, and so many times those for the old clocks. Chance gives one report in
 # fifty a vote for any one step.
-_STEP_VOTES, _STEP_LEAD = 6, 3.0
+_STEP_VOTES = 6
+_STEP_MARGIN = 3.0
 # So many votes acquit a suspect. One whose reports are too late to use needs more, and this share of its
 # reports, since to take that delay for usual would stop live locating.
-_ACQUITTING_VOTES, _UNUSABLE_VOTES, _UNUSABLE_SHARE = 2, 3, 0.3
+_ACQUITTING_VOTES = 2
+_UNUSABLE_VOTES = 3
+_UNUSABLE_SHARE = 0.3
 _UNANIMOUS_SHARE = 0.4  # of the pairs near the receipts' step; chance makes about a quarter of them
 # A run that nothing has decided in this time, and with a full vote's sounds, is a slow radio's. But it is a
 # step if it is so late that the tracker cannot use it, and this share of the arrays that deliver have one.
-_UNDECIDED_S, _UNUSABLE_S, _WHOLE_SHARE = 60.0, LONGEST_LAG_S, 0.75
+_UNDECIDED_S = 60.0
+_UNUSABLE_S = LONGEST_LAG_S
+_WHOLE_SHARE = 0.75
 _SOUNDED_SHARE = 0.25  # of such runs must have sounds in them, unless all are equally late
 _UNHEARD_SIGMA_S = 0.02  # clocks that stepped alike by their receipts are allowed to differ by this much
 _STRAGGLING_S = 60.0  # each clock steps when it next hears its time source, so a group's steps are spread
-_LEAD_S = 4.0  # a sound's first report is at most this long before any other
-_HEARD_REPORTS, _VOTING_REPORTS = 60, 20  # for each array: the most that are associated, and that vote
+_SOUND_SPAN_S = 4.0  # a sound's first report is at most this long before any other
+# At most so many reports of each array are associated, and so many vote.
+_HEARD_REPORTS = 60
+_VOTING_REPORTS = 20
 _VOTING_WORK = 6  # in the work of fitting one report
 
 
@@ -94,7 +102,7 @@ class _Votes:
         pile_s = self.steps_s[np.abs(self.steps_s - self.steps_s[sizes.argmax()]) < SAME_LAG_S]
         size_s, unanimous = float(np.median(pile_s)), len(pile_s) > _UNANIMOUS_SHARE * len(sizes)
         # On a large site some suspects are so by chance, and their old clocks say nothing of this step.
-        if len(pile_s) < _STEP_LEAD * self.for_old[np.abs(shifts_s - size_s) < abs(size_s) / 2].sum():
+        if len(pile_s) < _STEP_MARGIN * self.for_old[np.abs(shifts_s - size_s) < abs(size_s) / 2].sum():
             return None
         return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
 
@@ -120,10 +128,8 @@ class StepFinder:
         jumps.accept(np.flatnonzero(running & guessed))
         arrays = np.flatnonzero(running & timed & ~guessed)
         early_s, error_s = self._earliness_s(arrays)
-        firm, explained = (
-            jumps.are_firm(arrays),
-            np.abs(early_s) < error_s + self._reach_s(jumps.shifts_s(arrays)),
-        )
+        firm = jumps.are_firm(arrays)
+        explained = np.abs(early_s) < error_s + self._reach_s(jumps.shifts_s(arrays))
         jumps.accept(arrays[firm & explained])
         proven = (early_s > error_s + jumps.tolerance_s + working_map.radio.usual_s) | jumps.rows["reversed"][
             arrays
@@ -137,8 +143,8 @@ class StepFinder:
         grouped = (firm | straggling | self._leap_together(arrays, proven)) & ~following
         grouped[grouped] = self._have_company(arrays[grouped])
         # The other reports of a sound come within seconds. After that, only a new delivery adds anything.
-        following &= jumps.rows["last_received_s"][arrays] > self._looked_s - _LEAD_S
-        grouped &= (jumps.rows["last_received_s"][arrays[grouped]] > self._looked_s - _LEAD_S).any()
+        following &= jumps.rows["last_received_s"][arrays] > self._looked_s - _SOUND_SPAN_S
+        grouped &= (jumps.rows["last_received_s"][arrays[grouped]] > self._looked_s - _SOUND_SPAN_S).any()
         self._looked_s = float(working_map.arrays["last_received_s"].max(initial=-np.inf))
         stepped = False
         if len(followers := arrays[following]):
@@ -169,7 +175,7 @@ class StepFinder:
         reset_clocks(reports, working_map)
         jumps.accept(arrays[running])
         for frame in np.unique(working_map.frame_of_arrays()[arrays]).tolist():
-            self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
+            self._evidence.forget_span(frame, float(np.median(until_s)) - _SOUND_SPAN_S)
 
     def _end_segments(
         self, arrays: Ints, until_s: Floats, since_ids: Ints, first_ids: Ints, shown_s: Floats
@@ -237,16 +243,16 @@ class StepFinder:
         self._begin_again(np.flatnonzero(moved), holds["first_id"][moved], shown_s[moved])
 
     def _begin_again(self, arrays: Ints, first_ids: Ints, shown_s: Floats) -> None:
-        """Note the first reports after the steps of some arrays that lack clocks, and end their stand-ins."""
+        """Note the first reports after the steps of arrays with no clocks, and end their receipt clocks."""
         if not len(arrays):
             return
         working_map, leads = self._working_map, self._intake.leads
         working_map.begin_again(arrays, first_ids, self._intake.since(int(first_ids.min())))
-        working_map.note_steps(arrays, shown_s - _LEAD_S)
+        working_map.note_steps(arrays, shown_s - _SOUND_SPAN_S)
         leads.follow_steps(arrays, first_ids)
-        rows = np.flatnonzero(working_map.stand_ins() & np.isin(working_map.clocks["array"], arrays))
+        rows = np.flatnonzero(working_map.receipt_clocks() & np.isin(working_map.clocks["array"], arrays))
         holds = leads.holds[working_map.clocks["array"][rows]]
-        # After a restart the step is seen again, and the stand-in may already be of the run after it.
+        # After a restart the step is seen again, and the receipt clock may already be of the run after it.
         former = np.abs(holds["lead_s"] - working_map.clocks["offset_s"][rows]) > _UNUSABLE_S / 2
         until_s = array_time_s(working_map.clocks[rows], holds["first_received_s"])
         working_map.end_clocks(rows[former], until_s[former])
@@ -281,11 +287,9 @@ class StepFinder:
 
     def _try_group(self, group: Ints, proven: Mask, effort: Effort) -> bool:
         """Find out whether a group has stepped, and by how much if they all have alike."""
-        jumps, votes, shifts_s = (
-            self._intake.jumps,
-            self._vote(group, effort),
-            self._intake.jumps.shifts_s(group),
-        )
+        jumps = self._intake.jumps
+        votes = self._vote(group, effort)
+        shifts_s = self._intake.jumps.shifts_s(group)
         if (step := votes.common_step(shifts_s)) is None:
             rows, usual_s = jumps.rows[group], float(np.median(shifts_s))
             # Only an array that has kept its clock since before the runs began speaks against them.
@@ -331,16 +335,14 @@ class StepFinder:
         if stepped.sum() >= _LEAST_GROUP:
             # What these clocks have located since is a second copy, which would bear the old clocks out.
             for frame in np.unique(working_map.frame_of_arrays()[group[stepped]]).tolist():
-                self._evidence.forget_span(frame, float(np.median(until_s)) - _LEAD_S)
+                self._evidence.forget_span(frame, float(np.median(until_s)) - _SOUND_SPAN_S)
         return True
 
     def _withdraw(self, arrays: Ints, alike: Mask, step: _Step) -> Floats:
         """End some arrays' clocks at their steps, carry on those that stepped alike, and return the times."""
         working_map, rows = self._working_map, self._intake.jumps.rows[arrays]
-        ended, steps_s = (
-            working_map.arrays["clock"][arrays],
-            np.where(alike, step.size_s, self._intake.jumps.shifts_s(arrays)),
-        )
+        ended = working_map.arrays["clock"][arrays]
+        steps_s = np.where(alike, step.size_s, self._intake.jumps.shifts_s(arrays))
         until_s = site_time_s(working_map.clocks[ended], rows["first_array_time_s"] - steps_s)
         # An array that was cut off stepped at some time in its silence, and its backlog lies on both sides.
         silences_s = (rows["first_received_s"] - rows["usual_received_s"]).clip(0)
@@ -365,7 +367,7 @@ class StepFinder:
         near = working_map.arrays_near(group, EARSHOT * working_map.half_range_m) & (
             working_map.arrays["clock"] != NO_ROW
         )
-        first_id = intake.first_id_after(float(began_s.min()) - _LEAD_S)
+        first_id = intake.first_id_after(float(began_s.min()) - _SOUND_SPAN_S)
         reports = intake.of(near, first_id, _HEARD_REPORTS * int(near.sum()))
         rows = jumps.rows[["score", "first_id", "usual_id"]][reports["array"]]
         in_run = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])

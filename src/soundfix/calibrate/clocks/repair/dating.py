@@ -28,18 +28,30 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
 
 _LEAST_STEP_S = 0.15  # a smaller one neither doubles a sound nor misdates it
-_LATE_S, _LEAST_LATE = 8.0, 2  # a backlog has so many reports that are this late
+# A backlog has reports that are this late, and at least so many.
+_LATE_S = 8.0
+_LEAST_LATE = 2
 _LATE_SHARE = 0.25  # of the arrays that stepped alike
-_LULL_S, _LONGEST_WAIT_S = 3.0, 30.0  # a backlog is read once it has come in, or this often while it comes
+# A backlog is read after such a lull, or this often while it keeps coming.
+_LULL_S = 3.0
+_LONGEST_WAIT_S = 30.0
 _BEFORE_REPORTS = 5  # from before the backlog; they keep the cut from going further back
 # In nats: a report that came before it was made, one that came promptly, and one that fits a sound; times
 # that go back across the cut or elsewhere; and a cut away from the group's moment.
-_EARLY, _PROMPT, _FITTING, _DISORDER, _APART = 10.0, 2.0, 4.0, 8.0, 3.0
+_EARLY = 10.0
+_PROMPT = 2.0
+_FITTING = 4.0
+_DISORDER = 8.0
+_APART = 3.0
 _SLACK_S = 1.0  # reports are sent a little out of order
-_SAME_MOMENT_S, _SAME_STEP_S = 2.0, 1.0
+_SAME_MOMENT_S = 2.0
+_SAME_STEP_S = 1.0
 _OTHER_STEP_SHARE = 0.1  # of a step back; a report that is early by less is likelier of a further step
-_FIT_S, _FIT_SIGMAS = 0.05, 3.0
-_MOST_HEARD, _MOST_MOMENTS = 400, 500  # reports an array that are associated; moments that a group tries
+_FIT_S = 0.05
+_FIT_SIGMAS = 3.0
+# At most so many reports of an array are associated, and a group tries so many moments.
+_MOST_HEARD = 400
+_MOST_MOMENTS = 500
 _TICK_S = 1e-5
 
 
@@ -271,8 +283,8 @@ def _order(reports: Table) -> str:
 def _newest_steps(working_map: WorkingMap) -> tuple[Ints, Ints, Floats]:
     """Return the clock rows before and after each array's last step in its present boot and place, and it."""
     old, new = last_ended_clocks(working_map), working_map.arrays["clock"].astype(np.int64)
-    stand_ins = np.flatnonzero(working_map.stand_ins())
-    new[working_map.clocks["array"][stand_ins]] = stand_ins
+    receipt_clocks = np.flatnonzero(working_map.receipt_clocks())
+    new[working_map.clocks["array"][receipt_clocks]] = receipt_clocks
     old, new = (rows[(old != NO_ROW) & (new != NO_ROW)] for rows in (old, new))
     before, after = working_map.clocks[old], working_map.clocks[new]
     end_s = before["until_array_time_s"]

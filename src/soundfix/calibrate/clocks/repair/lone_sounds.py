@@ -6,14 +6,15 @@ they came live only if some of them were not late, or if their clocks are proven
 So did the reports of an array whose lead was steady.
 
 Invariant: such a report is read at its receipt, whatever else becomes of its array's clocks. Where they
-misread it, it gets a pin. Where the present clock misreads its array's last delivery, that has stepped.
+misread it, it gets a one-report clock. Where the present clock misreads its array's last delivery, that
+has stepped.
 """
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins, read_without_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report, read_by_runs
 from soundfix.calibrate.clocks.repair.queues import LONGEST_HELD_S, REACH_M
 from soundfix.calibrate.resect.search import DRIFT_SIGMA
 from soundfix.calibrate.state.association import Association
@@ -25,21 +26,27 @@ from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.report import REPORT
 from soundfix.model.tables import recast
 
-_CHECKED_REPORTS, _MOST_CHECKED = 60, 50_000  # the newest, for each array and in all; as many pins are kept
+# The newest so many reports are checked, for each array and in all. As many clocks are kept.
+_CHECKED_REPORTS = 60
+_MOST_CHECKED = 50_000
 _WAY_S = 4.0  # all the reports of a sound come within this
 # A report so soon after another of its array is an echo. Among more, each could fit the wrong sound.
-_ALONE_S, _MOST_ECHOES = 2.0, 1
+_ALONE_S = 2.0
+_MOST_ECHOES = 1
 _LEAST_MISREAD = 3  # fewer can make no event of their own
-_LEAST_SUPPORT, _LEAST_SHARE = 5, 0.6  # a sound's reports; and of all that its district delivered meanwhile
+# A lone sound has so many reports, and this share of all that its district delivered meanwhile.
+_LEAST_SUPPORT = 5
+_LEAST_SHARE = 0.6
 # Its receipts spread so many times as far as they misfit it. Those of a backlog, sent all at once, do not.
-_LEAST_SPREAD, _LEAST_MISFIT_S = 2.5, 0.08
+_LEAST_SPREAD = 2.5
+_LEAST_MISFIT_S = 0.08
 _CROWD_REPORTS = 100  # So many within one sound's reach and time are of five sounds or more.
 _TAIL_SHARE = 0.1  # Up to this share of a crowd are late through the radio's usual hold-ups.
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
 
 
 class LoneSounds:
-    """Owns the pins."""
+    """Owns the one-report clocks."""
 
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
@@ -51,7 +58,7 @@ class LoneSounds:
         """By the id of a report that came live: that of the first report of its sound."""
 
     def check(self, now_s: float, effort: Effort) -> Table:
-        """Bring the pins up to date. Return the reports that show their present clocks to have stepped."""
+        """Bring the one-report clocks up to date. Return the reports that show a present clock's step."""
         working_map, intake = self._working_map, self._intake
         reports = intake.reports[-min(_CHECKED_REPORTS * len(working_map.arrays), _MOST_CHECKED) :]
         state = (
@@ -65,16 +72,16 @@ class LoneSounds:
         _, late_s, error_s = self._lateness_s(reports)
         misread = ~(np.abs(late_s) < intake.leads.tolerance_s + error_s)
         self._hear(reports, misread & (reports["received_s"] < now_s - _WAY_S), effort)
-        self._release_pins()
-        self._pin(self._of_ended_runs(reports))
+        self._release()
+        self._cover(self._of_ended_runs(reports))
         live = reports[np.isin(reports["id"], list(self._sounds))]
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
         _, late_s, error_s = self._lateness_s(live)
         prompt = self._came_promptly(live, sounds, late_s)
-        # A clock that has since become vague about them says nothing against their pins.
-        self._unpin(live[~self._came_promptly(live, sounds, late_s - error_s)])
-        self._pin(live[prompt])
+        # A clock that has since become vague about them says nothing against their one-report clocks.
+        self._uncover(live[~self._came_promptly(live, sounds, late_s - error_s)])
+        self._cover(live[prompt])
         return self._stepped(live[prompt], sounds[prompt])
 
     def _of_ended_runs(self, reports: Table) -> Table:
@@ -101,7 +108,7 @@ class LoneSounds:
 
         A row that has been set since a report may be vague so far back, and older epochs then serve.
         """
-        rows, time_s = read_without_pins(reports, self._working_map.clocks)
+        rows, time_s = read_by_runs(reports, self._working_map.clocks)
         error_s, set_since = np.zeros(len(reports)), np.zeros(len(reports), bool)
         late_s = reports["received_s"] - time_s - self._working_map.radio.usual_s
         out = np.abs(late_s) > self._intake.leads.tolerance_s
@@ -182,45 +189,49 @@ class LoneSounds:
                 prompt[sounds == sound] = False
         return prompt
 
-    def _unpin(self, held_up: Table) -> None:
-        """Remove the pins that were made before any clock could say that their reports were late."""
+    def _uncover(self, held_up: Table) -> None:
+        """Remove the one-report clocks of reports that have since turned out to be late."""
         clocks, ids = self._working_map.clocks, np.setdiff1d(held_up["id"], self._untimed_ids)
-        self._working_map.void_clocks(np.flatnonzero(are_pins(clocks) & np.isin(clocks["first_id"], ids)))
+        self._working_map.void_clocks(
+            np.flatnonzero(cover_one_report(clocks) & np.isin(clocks["first_id"], ids))
+        )
 
-    def _pin(self, live: Table) -> None:
+    def _cover(self, live: Table) -> None:
         working_map, (_, late_s, error_s) = self._working_map, self._lateness_s(live)
         misread = ~(np.abs(late_s) < self._intake.leads.tolerance_s + error_s)
         live = live[
-            misread & ~np.isin(live["id"], working_map.clocks["first_id"][are_pins(working_map.clocks)])
+            misread
+            & ~np.isin(live["id"], working_map.clocks["first_id"][cover_one_report(working_map.clocks)])
         ]
         if len(live):
-            pins, shown_s = self._rough_clocks(live["array"]), live["array_time_s"]
-            pins["boot"], pins["first_id"] = live["boot"], live["id"]
-            pins["drift_sigma"], pins["wander"] = DRIFT_SIGMA, WANDER
-            pins["offset_s"] += shown_s - live["received_s"]
-            pins["reference_array_time_s"] = pins["updated_array_time_s"] = shown_s
-            pins["from_array_time_s"], pins["until_array_time_s"] = shown_s, np.nextafter(shown_s, np.inf)
-            working_map.add_clocks(pins)
+            singles, shown_s = self._rough_clocks(live["array"]), live["array_time_s"]
+            singles["boot"], singles["first_id"] = live["boot"], live["id"]
+            singles["drift_sigma"], singles["wander"] = DRIFT_SIGMA, WANDER
+            singles["offset_s"] += shown_s - live["received_s"]
+            singles["reference_array_time_s"] = singles["updated_array_time_s"] = shown_s
+            singles["from_array_time_s"], singles["until_array_time_s"] = (
+                shown_s,
+                np.nextafter(shown_s, np.inf),
+            )
+            working_map.add_clocks(singles)
 
-    def _release_pins(self) -> None:
+    def _release(self) -> None:
         """Remove those whose reports a sharp clock now reads alike, and the oldest of too many."""
         working_map, tolerance_s = self._working_map, self._intake.leads.tolerance_s
-        pins = working_map.clocks[rows := np.flatnonzero(are_pins(working_map.clocks))]
-        reports = recast(pins, REPORT)
-        reports["id"], reports["array_time_s"] = pins["first_id"], pins["from_array_time_s"]
-        reports["received_s"] = reports["array_time_s"] - pins["offset_s"] + working_map.radio.usual_s
+        singles = working_map.clocks[rows := np.flatnonzero(cover_one_report(working_map.clocks))]
+        reports = recast(singles, REPORT)
+        reports["id"], reports["array_time_s"] = singles["first_id"], singles["from_array_time_s"]
+        reports["received_s"] = reports["array_time_s"] - singles["offset_s"] + working_map.radio.usual_s
         read, late_s, _ = self._lateness_s(reports)
         sharp = clock_sigma_s(working_map.clocks[read], reports["array_time_s"]) < working_map.radio.sigma_s
         working_map.void_clocks(rows[sharp & (np.abs(late_s) < tolerance_s / 2)])
-        working_map.void_clocks(rows[np.argsort(pins["first_id"])[:-_MOST_CHECKED]])
+        working_map.void_clocks(rows[np.argsort(singles["first_id"])[:-_MOST_CHECKED]])
 
     def _stepped(self, live: Table, sounds: Ints) -> Table:
         """Return each array's first report with its present lead, if that is not its clock's."""
-        working_map, jumps, tolerance_s = (
-            self._working_map,
-            self._intake.jumps.rows,
-            self._intake.leads.tolerance_s,
-        )
+        working_map = self._working_map
+        jumps = self._intake.jumps.rows
+        tolerance_s = self._intake.leads.tolerance_s
         watched, lead_s = working_map.arrays[live["array"]], live["array_time_s"] - live["received_s"]
         clocks = working_map.clocks[watched["clock"]]
         shown_s = live["received_s"] + clocks["offset_s"]

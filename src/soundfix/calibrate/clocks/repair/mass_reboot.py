@@ -17,21 +17,26 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
-_NEIGHBOURS, _INNER_SHARE = 9, 0.75  # with so many of its nearest waiting, an array hears no located sound
-_SIGMA_SHARES, _LEAST_SIGMA_S = (1.0, 0.4, 0.15), 0.012  # of the radio's spread, at each hearing
+# An array hears no located sound if, of its nearest so many, this share wait for clocks.
+_NEIGHBOURS = 9
+_INNER_SHARE = 0.75
+# The clocks' sigma in each association is this share of the radio's spread, down to the least.
+_SIGMA_SHARES = (1.0, 0.4, 0.15)
+_LEAST_SIGMA_S = 0.012
 _SHARED_SHARE = 0.25  # of it is left in the sounds: the mean error of the receipts of all who hear one
 # Hearing starts so many reports an array before this share of the waiting had changed, to have sounds whole.
-_LEAD_REPORTS, _EARLY_QUANTILE = 2, 0.25
+_EARLIER_REPORTS = 2
+_EARLY_QUANTILE = 0.25
 _MOST_REPORTS = 80  # for each array; the rest of a long backlog would add nothing
 
 
-def district_landmarks(
+def landmarks_round(
     waiting: Ints, working_map: WorkingMap, intake: Intake, effort: Effort
 ) -> tuple[Table, float]:
     """Return the sounds around some arrays since they lost their clocks, and the sounds' shared error."""
     first_id = int(
         np.quantile(working_map.arrays["since_id"][waiting], _EARLY_QUANTILE)
-    ) - _LEAD_REPORTS * len(working_map.arrays)
+    ) - _EARLIER_REPORTS * len(working_map.arrays)
     near = working_map.arrays_near(waiting, REACH_M)
     clocks, most = clocks_by_receipt(waiting, working_map, intake), _MOST_REPORTS * int(near.sum())
     own = intake.since_change(np.isin(np.arange(len(near)), clocks["array"]))

@@ -17,7 +17,9 @@ from soundfix.calibrate.tracking.judge import PLACE_PRECISION, judge_sound, rows
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 
-_DOF, _REWEIGHTINGS = 4.0, 5  # the tails of the errors, as in `tracking.judge`
+# Errors have a Student-t law with these degrees of freedom, as in `tracking.judge`.
+_DOF = 4.0
+_REWEIGHTINGS = 5
 _NUM_UNKNOWNS = len(PLACE_PRECISION) + 3  # of a sound: its place and time, and its gust
 _SHARED_STEP_S = 0.3  # Receipts show any step that is much larger.
 _OVERFIT = 1.5  # a clock's sigma is first reckoned as if its neighbours were right
@@ -51,15 +53,15 @@ def sharpen(
     steps_s, prior_s = np.zeros(len(rows)), prior_s or sigmas_s[0]
     for sigma_s in sigmas_s:
         draft.restate_clocks(rows, offset_sigma_s=sigma_s)
-        hearing = Association.of(reports, draft, effort).trusted()
-        landmarks = hearing.landmarks(draft)
-        effort.spend(Task.LEARN_REPORT, _REWEIGHTINGS * len(hearing.reports))
+        association = Association.of(reports, draft, effort).trusted()
+        landmarks = association.landmarks(draft)
+        effort.spend(Task.LEARN_REPORT, _REWEIGHTINGS * len(association.reports))
         groups = _two_groups(steps_s) if stepped else np.zeros((len(rows), 0))
-        more_s, errors_s = _solve(hearing, landmarks, draft, rows, steps_s, prior_s, groups)
+        more_s, errors_s = _solve(association, landmarks, draft, rows, steps_s, prior_s, groups)
         draft.shift_clocks(rows, more_s)
         steps_s = steps_s + more_s
     # Judging the sounds moves them to where the final clocks put them.
-    _linearised(hearing, landmarks, draft)
+    _linearised(association, landmarks, draft)
     return Offsets(steps_s, np.minimum(_OVERFIT * errors_s, prior_s), landmarks)
 
 
@@ -74,10 +76,10 @@ def _two_groups(steps_s: Floats) -> Floats:
 
 
 def _linearised(
-    hearing: Association, landmarks: Table, working_map: WorkingMap
+    association: Association, landmarks: Table, working_map: WorkingMap
 ) -> tuple[Table, Ints, Floats]:
     """Return the `FOLLOWED` rows in order of sound, each one's sound, and its lines of `judge_sound`."""
-    rows, order, starts = rows_by_sound(hearing, landmarks, working_map)
+    rows, order, starts = rows_by_sound(association, landmarks, working_map)
     systems = [
         judge_sound(
             each,
@@ -90,13 +92,13 @@ def _linearised(
     ]
     return (
         rows[order],
-        hearing.matches["sound"][order],
+        association.matches["sound"][order],
         np.concatenate([np.zeros((0, 2, _NUM_UNKNOWNS + 2)), *systems]),
     )
 
 
 def _solve(
-    hearing: Association,
+    association: Association,
     landmarks: Table,
     working_map: WorkingMap,
     rows: Ints,
@@ -107,7 +109,7 @@ def _solve(
     """Return further steps for clocks that have `taken_s` some, and their errors, by robust least squares."""
     if not len(landmarks):
         return -taken_s, np.full(len(rows), prior_s)
-    followed, sound, system = _linearised(hearing, landmarks, working_map)
+    followed, sound, system = _linearised(association, landmarks, working_map)
     column = np.full(len(working_map.clocks), NO_ROW)
     column[rows] = np.arange(len(rows))
     free = np.flatnonzero((column := column[followed["clock"]]) != NO_ROW)

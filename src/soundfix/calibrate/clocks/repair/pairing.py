@@ -15,7 +15,9 @@ from soundfix.model.arrays import Floats, Ints
 
 _LEAST_CROSSING = 0.25  # the sine of the angle between two bearings; a flatter crossing says little of range
 _WIDTH_S = 0.12  # of a pile; bearings that are 2° out misplace a sound by about 30 m
-_LEAST_VOTES, _LEAD = 4, 1.8  # a pile needs so many votes, and so many times any other's
+# A pile needs so many votes, and so many times any other pile's.
+_LEAST_VOTES = 4
+_VOTE_MARGIN = 1.8
 _SWEEPS = 4
 
 SAME_DIFFERENCE_S = 2 * _WIDTH_S
@@ -44,7 +46,7 @@ def clock_difference(one: Bearings, other: Bearings, speed_mps: float, range_m: 
     if (sizes := pile_sizes(lags_s, _WIDTH_S)).max(initial=0) < _LEAST_VOTES:
         return 0.0, 0
     away_s = np.abs(lags_s - lags_s[sizes.argmax()])
-    if sizes.max() < _LEAD * sizes[away_s > 4 * _WIDTH_S].max(initial=0):
+    if sizes.max() < _VOTE_MARGIN * sizes[away_s > 4 * _WIDTH_S].max(initial=0):
         return 0.0, 0
     return float(np.median(lags_s[away_s < _WIDTH_S])), int(sizes.max())
 

@@ -7,7 +7,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
-from soundfix.calibrate.clocks.receipts.one_report_clocks import read_without_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import read_by_runs
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -20,7 +20,8 @@ LONGEST_HELD_S = 365 * 86_400.0
 """A clock that reads a report as later than this has started again, and tells nothing."""
 
 _TOGETHER_S = 10.0  # a queue sends the reports of a sound within this
-_LEAST_LATE, _LATE_PER_PROMPT = 3, 2
+_LEAST_LATE = 3
+_LATE_PER_PROMPT = 2
 
 
 def came_queued(arrays: Mask, working_map: WorkingMap, intake: Intake) -> Mask:
@@ -50,7 +51,7 @@ def came_queued(arrays: Mask, working_map: WorkingMap, intake: Intake) -> Mask:
 
 def _judge(reports: Table, working_map: WorkingMap, intake: Intake) -> tuple[Table, Mask]:
     """Return the reports that a clock can judge, and which of them came late."""
-    rows, time_s = read_without_pins(reports, working_map.clocks)
+    rows, time_s = read_by_runs(reports, working_map.clocks)
     late_s = reports["received_s"] - time_s - working_map.radio.usual_s
     reports, rows, late_s = (each[late_s < LONGEST_HELD_S] for each in (reports, rows, late_s))
     clocks = working_map.clocks.take(rows)

@@ -1,8 +1,8 @@
 """Gives an array that has lost its clock a rough one, read from its receipts, until sounds give a true one.
 
-In a quiet forest that can take days, and after a power cut no array would be left to locate with. With a
-stand-in its directions are used. A stand-in is a `rough` row of the array's boot that is open-ended, but is
-not its present clock: the array is not `calibrated`, and is neither followed nor audited.
+In a quiet forest that can take days, and after a power cut no array would be left to locate with. With this
+*receipt clock* its directions are used. It is a `rough`, open-ended segment of the array's boot, but is not
+its present clock: the array is not `calibrated`, and is neither followed nor audited.
 
 Only live deliveries are read. Until there is one the array has no clock, and its reports stay owed.
 """
@@ -25,13 +25,18 @@ STILL_IN_PLACE = (Reason.REBOOTED, Reason.CLOCK_STEPPED)
 # the true clock.
 _WAIT_S = 10.0
 _LONE_FACTOR = 2.0  # on the sigma of a clock that is read from one report
-_STALE_FACTOR = 1.5  # a stand-in is replaced, which costs an epoch, when its error is this many new sigmas
-_EARLY_SIGMAS = 3.0  # of a stand-in; it is wrong if a delivery seems to come so far ahead of its sound
+# A receipt clock is replaced, which costs an epoch, when its error is this many new sigmas.
+_STALE_FACTOR = 1.5
+_EARLY_SIGMAS = 3.0  # of a receipt clock; it is wrong if a delivery seems to come so far ahead of its sound
 
 
-def provide_stand_ins(working_map: WorkingMap, intake: Intake, now_s: float) -> None:
-    """Start or refresh the stand-ins of the rebooted arrays, and end those of any that no longer fit."""
-    watched, holds, rows = working_map.arrays, intake.leads.holds, np.flatnonzero(working_map.stand_ins())
+def provide_receipt_clocks(working_map: WorkingMap, intake: Intake, now_s: float) -> None:
+    """Start or refresh the receipt clocks of the rebooted arrays, and end those of any that no longer fit."""
+    watched, holds, rows = (
+        working_map.arrays,
+        intake.leads.holds,
+        np.flatnonzero(working_map.receipt_clocks()),
+    )
     rebooted = (watched["clock"] == NO_ROW) & np.isin(watched["reason"], STILL_IN_PLACE)
     held = working_map.clocks[rows]
     queued = came_queued(rebooted, working_map, intake)
@@ -51,7 +56,9 @@ def provide_stand_ins(working_map: WorkingMap, intake: Intake, now_s: float) -> 
         errors_s, ahead = _errors_s(clocks, held[~unfit], intake)
         # Of two readings that are each a guess, the later may be of a report that was held up.
         believed = ahead | intake.leads.steady[clocks["array"]]
-        working_map.set_stand_ins(clocks[believed & (errors_s > _STALE_FACTOR * clocks["offset_sigma_s"])])
+        working_map.set_receipt_clocks(
+            clocks[believed & (errors_s > _STALE_FACTOR * clocks["offset_sigma_s"])]
+        )
 
 
 def clocks_by_receipt(arrays: Ints, working_map: WorkingMap, intake: Intake) -> Table:
@@ -82,7 +89,7 @@ def last_lags_s(arrays: Ints, working_map: WorkingMap) -> Floats:
 
 
 def _begin_after_steps(clocks: Table, held: Table, working_map: WorkingMap) -> None:
-    """Keep new stand-ins to their own runs where a restart has forgotten the moments of the steps."""
+    """Keep new receipt clocks to their own runs where a restart has forgotten the moments of the steps."""
     ended = last_ended_clocks(working_map)[clocks["array"]]
     forgotten = np.flatnonzero(
         (ended != NO_ROW) & (working_map.arrays["stepped_array_time_s"][clocks["array"]] == -np.inf)
@@ -97,7 +104,7 @@ def _begin_after_steps(clocks: Table, held: Table, working_map: WorkingMap) -> N
 
 
 def _record_steps(clocks: Table, working_map: WorkingMap, intake: Intake) -> None:
-    """List the steps that some first stand-ins show, which has the events since then put right."""
+    """List the steps that some first receipt clocks show, which has the events since then put right."""
     for clock, row in zip(clocks, last_ended_clocks(working_map)[clocks["array"]].tolist(), strict=True):
         if row != NO_ROW:
             end_s, array = working_map.clocks["until_array_time_s"][row], int(clock["array"])

@@ -18,14 +18,21 @@ from soundfix.calibrate.state.working_map import WorkingMap, site_time_s
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.calibration import NO_ROW
 
-_SIGMAS_S = (0.07, 0.03, 0.012)  # of the draft's clocks at each hearing; receipts show steps of over 0.15 s
+_SIGMAS_S = (
+    0.07,
+    0.03,
+    0.012,
+)  # of the draft's clocks in each association; receipts show steps of over 0.15 s
 _MOST_REPORTS = 30  # for each array; more would add little
 _DOUBTFUL_SHARE = 0.3  # of them; the first may be from before the step, which is dated only roughly
 # A clock is out if it is this far from the commonest, in time and in its own sigmas.
-_LEAST_STEP_S, _STEP_SIGMAS = 0.025, 2.5
+_LEAST_STEP_S = 0.025
+_STEP_SIGMAS = 2.5
 _ALIKE_S = 0.012  # clocks that have stepped alike are found within this of their step
 # Most clocks have either not stepped or stepped alike. Each such group holds over this share of them.
-_MOST_COMMON, _COMMON_SHARE, _GATHERINGS = 2, 0.15, 2
+_MOST_COMMON = 2
+_COMMON_SHARE = 0.15
+_GATHERINGS = 2
 
 
 class Resync:

@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.clocks.repair.clock_segments import PastRuns
 from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
 from soundfix.calibrate.clocks.repair.dating import StepDater
 from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
-from soundfix.calibrate.clocks.repair.receipt_clocks import provide_stand_ins
+from soundfix.calibrate.clocks.repair.receipt_clocks import provide_receipt_clocks
 from soundfix.calibrate.clocks.repair.step_review import StepReview
 from soundfix.calibrate.clocks.repair.twin_steps import TwinSteps
 from soundfix.calibrate.state.effort import Effort
@@ -33,7 +33,7 @@ class SegmentRepairs:
     def complete(self, now_s: float, effort: Effort) -> None:
         """After a round's searches, check the new segments and cover the reports that have none."""
         self._review.review(now_s, effort)
-        provide_stand_ins(self._working_map, self._intake, now_s)
+        provide_receipt_clocks(self._working_map, self._intake, now_s)
         self._past_runs.seek(now_s, effort)
         self._record_overlaps()
         self._dater.date(now_s, effort, self.by_twins.ended_ids)
@@ -46,10 +46,8 @@ class SegmentRepairs:
         """
         working_map, clocks = self._working_map, self._working_map.clocks
         new = (clocks["id"] >= self._next_clock_id) & (clocks["until_array_time_s"] == np.inf)
-        older, self._next_clock_id = (
-            clocks[(clocks["until_array_time_s"] < np.inf) & ~are_pins(clocks)],
-            working_map.next_id,
-        )
+        older = clocks[(clocks["until_array_time_s"] < np.inf) & ~cover_one_report(clocks)]
+        self._next_clock_id = working_map.next_id
         if not new.any() or not len(older):
             return
         clocks = clocks[new & (clocks["first_id"] > 0)]

@@ -33,7 +33,7 @@ _KEPT_PAIRS = 20  # of earlier rounds; a step is found long before it has made s
 _HEARD_REPORTS = 30  # for each array: the newest so many are associated again
 _LEAST_JOINT = 2  # a sound with so many arrays of each group shows that the groups agreed then
 _LEAST_SORTED = 3  # a sound with so many sorted arrays is on site time
-_LEAD = 2  # an array is sorted by over so many times the votes for the other group
+_VOTE_MARGIN = 2  # an array is sorted by over so many times the votes for the other group
 _RINGS = 3  # in one round; the arrays of each ring locate the sounds that sort the next
 _SORTING_REPORTS = 60  # for each array; one that so many have not sorted is left to the audit
 _PROMPT_QUANTILE = 0.25  # of delays, which have a long tail and so are sharper here than at their median
@@ -85,7 +85,7 @@ class TwinSteps:
         self._pairs += (new := self._twins(trusted))
         self._num_new += len(new)
 
-    def mend(self, effort: Effort) -> None:
+    def repair(self, effort: Effort) -> None:
         """Step the clocks that the sounds so far show to have stepped."""
         if not self._has_news:
             return
@@ -173,9 +173,9 @@ class TwinSteps:
             if not len(unsorted := np.setdiff1d(near, step.sorted_arrays)):
                 break
             for_step, against = (votes[unsorted] for votes in self._vote(step, unsorted, effort))
-            stepped = unsorted[for_step > _LEAD * against]
+            stepped = unsorted[for_step > _VOTE_MARGIN * against]
             # One vote against may be from just before the array's own step.
-            kept = unsorted[against > np.maximum(_LEAD * for_step, 1)]
+            kept = unsorted[against > np.maximum(_VOTE_MARGIN * for_step, 1)]
             if not len(stepped) + len(kept):
                 break
             step.sorted_arrays = np.concatenate([step.sorted_arrays, stepped, kept])
@@ -186,12 +186,16 @@ class TwinSteps:
     def _vote(self, step: _Step, unsorted: Ints, effort: Effort) -> tuple[Ints, Ints]:
         """Return, by array, how many of its reports fit a sound with the step, and how many without it."""
         reports = self._reports_near(unsorted, step.frame, step.first_id)
-        mended = reports.copy()
-        mended["array_time_s"][np.isin(reports["array"], unsorted)] -= step.size_s
-        hearings = [Association.of(each, self._working_map, effort).trusted() for each in (mended, reports)]
-        early, late = _groups(_with_lag(self._twins(hearings[1]), abs(step.size_s)))
+        repaired = reports.copy()
+        repaired["array_time_s"][np.isin(reports["array"], unsorted)] -= step.size_s
+        associations = [
+            Association.of(each, self._working_map, effort).trusted() for each in (repaired, reports)
+        ]
+        early, late = _groups(_with_lag(self._twins(associations[1]), abs(step.size_s)))
         votes = []
-        for heard, twinned in zip(hearings, (late, early) if step.size_s > 0 else (early, late), strict=True):
+        for heard, twinned in zip(
+            associations, (late, early) if step.size_s > 0 else (early, late), strict=True
+        ):
             on_time = _count_hearers(heard, step.sorted_arrays) >= _LEAST_SORTED
             on_time &= heard.sounds["time_s"] > step.time_s
             voters = heard.reports["array"][on_time[heard.matches["sound"]]]

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import read_without_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import read_by_runs
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -22,8 +22,13 @@ _SPAN_PER_SPREAD = 4.0  # of times that are evenly spread
 _BACKLOG_SHARE = 0.05
 _OLDEST_BACKLOG_S = 30 * 86_400.0  # clocks that say more were never set
 # So many reports show a fall in the delay that is beyond their error, the radio's moods and any drift.
-_TREND_REPORTS, _TREND_SPREADS, _LEAST_FALL_S, _LEAST_FALL = 100, 12.0, 0.15, 0.002
-_DATING_REPORTS, _LEAST_BEFORE = 1000, 10  # an array's that are searched for a lag's start; in all, before it
+_TREND_REPORTS = 100
+_TREND_SPREADS = 12.0
+_LEAST_FALL_S = 0.15
+_LEAST_FALL = 0.002
+# So many reports of an array are searched for a lag's start, and so many in all must precede it.
+_DATING_REPORTS = 1000
+_LEAST_BEFORE = 10
 _LIVE_SHARE = (
     0.5  # of the arrays that have delivered; the median of fewer may be of backlogs that seem steady
 )
@@ -66,7 +71,7 @@ def live_lag_s(
 def lag_began(arrays: Mask, shift_s: float, working_map: WorkingMap, intake: Intake) -> Table | None:
     """Return the first of some arrays' deliveries with their present lag, if the reports before had none."""
     reports = intake.of(arrays, 0, _DATING_REPORTS * int(arrays.sum()))
-    delay_s = reports["received_s"] - read_without_pins(reports, working_map.clocks)[1]
+    delay_s = reports["received_s"] - read_by_runs(reports, working_map.clocks)[1]
     live = np.isfinite(delay_s) & intake.leads.are_held(reports)
     if live.any():
         # As a share of the lag: 0 for a report that has it, and 1 for one from before.
@@ -104,7 +109,7 @@ def lag_s(
     Where receipt only echoes the arrays' own clocks, as in a recording without it, their median is used.
     So it is for the `first` setting from a backlog, whose receipts only say how late the sounds could be.
     """
-    clock, site_time_s = read_without_pins(reports, working_map.clocks)
+    clock, site_time_s = read_by_runs(reports, working_map.clocks)
     read = clock != NO_ROW
     if not read.any():
         return 0.0
@@ -125,7 +130,7 @@ def lag_s(
 
 def _is_draining(reports: Table, working_map: WorkingMap) -> bool:
     """Return whether the delay of all arrays together is falling, however slowly for each to show it."""
-    delay_s = reports["received_s"] - read_without_pins(reports, working_map.clocks)[1]
+    delay_s = reports["received_s"] - read_by_runs(reports, working_map.clocks)[1]
     if (read := np.isfinite(delay_s)).sum() < _TREND_REPORTS:
         return False
     early, late = np.array_split(np.column_stack([reports["received_s"], delay_s])[read], 2)

@@ -13,14 +13,20 @@ from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 
 # Crystals drift by 12 ms between checks. So many reports an array hold a prompt one, and more add nothing.
-_CLOCK_CHECK_S, _CLOCK_CHECK_REPORTS, _CLOCK_READ_REPORTS = 600.0, 30, 120
+_CLOCK_CHECK_S = 600.0
+_CLOCK_CHECK_REPORTS = 30
+_CLOCK_READ_REPORTS = 120
 _CLOCK_TOLERANCE_S = 0.15  # a radio's least delay is known no better
 # A backlog looks like a site clock that is behind. But it drains, so a lag beyond this must be seen twice.
-_DOUBTFUL_LAG_S, _SECOND_CHECK_S, _SECOND_CHECK_REPORTS = 0.5, 60.0, 10
+_DOUBTFUL_LAG_S = 0.5
+_SECOND_CHECK_S = 60.0
+_SECOND_CHECK_REPORTS = 10
 _MOST_SHARED_DRIFT = 3 * SHARED_DRIFT_SIGMA
 # A quiet frame would wait days for that many reports. After this long, a few sounds' worth will do. Their
 # median is known to within this share of the radio's spread.
-_OVERDUE_S, _OVERDUE_REPORTS, _OVERDUE_SIGMAS = 3 * 3600.0, 60, 0.5
+_OVERDUE_S = 3 * 3600.0
+_OVERDUE_REPORTS = 60
+_OVERDUE_SIGMAS = 0.5
 
 
 class Timekeeper:
@@ -58,11 +64,9 @@ class Timekeeper:
 
     def _follow(self, frame: int, shift_s: float) -> bool:
         """Follow a sudden lag as a step, unless it is seen to be the link's. Return whether it was."""
-        working_map, intake, own = (
-            self._working_map,
-            self._intake,
-            self._working_map.frame_of_arrays() == frame,
-        )
+        working_map = self._working_map
+        intake = self._intake
+        own = self._working_map.frame_of_arrays() == frame
         if (first := lag_began(own, shift_s, working_map, intake)) is None:
             # Of a frame that is older than every report held, the past is not known to have had the lag.
             first = intake.reports[:1]
@@ -82,11 +86,9 @@ class Timekeeper:
 
     def _gain_s(self, frame: int) -> float | None:
         """Return what the service's clock has gained on uptime, once a frame's receipts show as much."""
-        working_map, intake, own = (
-            self._working_map,
-            self._intake,
-            self._working_map.frame_of_arrays() == frame,
-        )
+        working_map = self._working_map
+        intake = self._intake
+        own = self._working_map.frame_of_arrays() == frame
         if (gain := working_map.radio.shared_lags.gain) is None:
             return None
         reports = intake.of(own, intake.first_id_after(gain[1]), _CLOCK_READ_REPORTS * int(own.sum()))
@@ -94,7 +96,7 @@ class Timekeeper:
         return gain[0] if working_map.radio.shared_lags.is_gain(lag_s) else None
 
     def _step(self, frame: int, shift_s: float, first: Table) -> None:
-        """Mend a lag from one report on, as a step of all the clocks, which leaves the past as it was."""
+        """Repair a lag from one report on, as a step of all the clocks, which leaves the past as it was."""
         working_map, own = self._working_map, self._working_map.frame_of_arrays() == frame
         first_id, began_s = int(first["id"][0]), float(first["received_s"][0]) - working_map.radio.excess_s
         clocks = working_map.clocks
@@ -102,7 +104,7 @@ class Timekeeper:
             site_time_s(clocks, clocks["from_array_time_s"].clip(-1e10)) > began_s
         )
         in_frame = (working_map.frame_of_placements() == frame)[clocks["placement"]]
-        # A stand-in has been on the service's clock all along.
+        # A receipt clock has been on the service's clock all along.
         working_map.shift_clocks(later & in_frame & ~clocks["rough"], -shift_s)
         arrays = np.flatnonzero(own & ~np.append(later, True)[working_map.arrays["clock"]])
         rows = self._intake.end_segments(arrays, began_s, first_id)

@@ -39,7 +39,7 @@ class ClockSegments(ArrayRecords):
     def start_clocks(self, clocks: Table) -> None:
         """Add open-ended `TRACKED` rows, for their arrays' present placements and boots."""
         arrays = clocks["array"]
-        replaced = np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays))
+        replaced = np.flatnonzero(self.receipt_clocks() & np.isin(self.clocks["array"], arrays))
         self.arrays["clock"][arrays] = len(self.clocks) + np.arange(len(clocks))
         self.arrays["reason"][arrays] = Reason.NONE
         self.arrays["refusal"][arrays] *= ~self.placements["shown"][self.arrays["placement"][arrays]]
@@ -121,9 +121,9 @@ class ClockSegments(ArrayRecords):
         rows = (clocks["from_array_time_s"] == -np.inf) & (from_s > -np.inf) & same_boot[clocks["array"]]
         clocks["from_array_time_s"][rows] = array_time_s(clocks[rows], from_s[rows])
 
-    def set_stand_ins(self, clocks: Table) -> None:
-        """Make `TRACKED` rows their arrays' stand-ins, in the rows of any that they have already."""
-        known = np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], clocks["array"]))
+    def set_receipt_clocks(self, clocks: Table) -> None:
+        """Make `TRACKED` rows their arrays' receipt clocks, in the rows of any that they have already."""
+        known = np.flatnonzero(self.receipt_clocks() & np.isin(self.clocks["array"], clocks["array"]))
         rows = np.full(len(self.arrays), NO_ROW)
         rows[self.clocks["array"][known]] = known
         rows = rows[self._opened(clocks)["array"]]
@@ -151,7 +151,7 @@ class ClockSegments(ArrayRecords):
     def anchor_time(self, frame: int) -> None:
         """Note that live deliveries have put a frame's clocks on the service's time."""
         own = (self.frame_of_placements() == frame)[self.clocks["placement"]]
-        self.clocks["rough"][own & ~self.stand_ins()] = False
+        self.clocks["rough"][own & ~self.receipt_clocks()] = False
 
     def shift_clocks(self, rows: Rows, offsets_s: Floats | float) -> None:
         """Add to the offsets of some segments."""

@@ -64,10 +64,8 @@ class WorkingMap(Placements):
             working_map.arrays[name] = previous.arrays[name]
         reboots = previous.changes[previous.changes["what"] == Reason.REBOOTED]
         np.maximum.at(working_map.arrays["boot_id"], reboots["array"], reboots["first_id"])
-        working_map.placements, working_map.clocks = (
-            recast(previous.placements, PLACED),
-            recast(previous.clocks, TRACKED),
-        )
+        working_map.placements = recast(previous.placements, PLACED)
+        working_map.clocks = recast(previous.clocks, TRACKED)
         working_map.placements["id"], working_map.clocks["id"] = (
             np.arange(len(working_map.placements)),
             np.arange(len(working_map.clocks)),
@@ -133,7 +131,7 @@ class WorkingMap(Placements):
         """Make so many passes of a frame due, which also take in the sounds round these placements."""
         self.frame_states[frame].passes_due = count
         if rows is not None:
-            self.placements["unsurveyed"][rows] = True
+            self.placements["awaits_pass"][rows] = True
 
     def open_window(self, frame: int, first_id: int) -> None:
         """Have a frame's next passes read all reports from this id on."""
@@ -153,7 +151,7 @@ class WorkingMap(Placements):
         """Hand a frame's clocks to the tracker, and close any seam."""
         own, frame_state = self.frame_of_placements() == frame, self.frame_states[frame]
         self.clocks["fresh"][own[self.clocks["placement"]]] = False
-        self.placements["unsurveyed"][own] = False
+        self.placements["awaits_pass"][own] = False
         self.placements["withheld"][own] &= not frame_state.seamed
         frame_state.seamed, frame_state.window_id = False, None
 
@@ -223,8 +221,8 @@ class WorkingMap(Placements):
         return len(self.regions) - 1
 
     def _update_old_clocks(self) -> None:
-        """Fill in what release 0.4.0 did not store: which rows are stand-ins, and of the present boots."""
+        """Fill in what release 0.4.0 did not store: the marks of receipt clocks and of present boots."""
         clocks, watched = self.clocks, self.arrays[self.clocks["array"]]
-        clocks["rough"] |= self.stand_ins()
+        clocks["rough"] |= self.receipt_clocks()
         present = (clocks["boot"] == watched["boot"]) & (clocks["until_array_time_s"] == np.inf)
         clocks["first_id"][present] = np.maximum(clocks["first_id"], watched["boot_id"])[present]

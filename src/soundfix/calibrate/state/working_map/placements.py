@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from soundfix.calibrate.clocks.receipts.one_report_clocks import are_pins
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.state.working_map.clocks import ClockSegments
 from soundfix.calibrate.state.working_map.tables import (
     CLOCK_MEMORY_S,
@@ -32,7 +32,7 @@ class Placements(ClockSegments):
         A `from_s` is that of the first sound heard there, or -inf for as early as the array's past allows.
         """
         placements["id"], arrays = self._new_ids(len(placements)), placements["array"]
-        placements["unsurveyed"] = placements["provisional"] = True
+        placements["awaits_pass"] = placements["provisional"] = True
         old, dated = self.arrays["placement"][arrays], placements["from_s"] > -np.inf
         self.placements["until_s"][old[old != NO_ROW]] = placements["from_s"][old != NO_ROW]
         self.gaps.doubt(arrays[dated], placements["from_s"][dated])
@@ -77,9 +77,9 @@ class Placements(ClockSegments):
         """Say which of these placements' arrays may have been carried off when they rebooted."""
         self.placements["unproven"][rows] = unproven
 
-    def move_stand_in(self, array: int) -> None:
-        """Have an array's stand-in belong to its present placement."""
-        self.clocks["placement"][self.stand_ins() & (self.clocks["array"] == array)] = self.arrays[
+    def move_receipt_clock(self, array: int) -> None:
+        """Have an array's receipt clock belong to its present placement."""
+        self.clocks["placement"][self.receipt_clocks() & (self.clocks["array"] == array)] = self.arrays[
             "placement"
         ][array]
 
@@ -103,7 +103,7 @@ class Placements(ClockSegments):
 
     def vacate(self, arrays: Ints, reason: Reason = Reason.UNLINKED) -> None:
         """End the placements of some arrays that lack clocks, each where its last clock ends."""
-        self.void_clocks(np.flatnonzero(self.stand_ins() & np.isin(self.clocks["array"], arrays)))
+        self.void_clocks(np.flatnonzero(self.receipt_clocks() & np.isin(self.clocks["array"], arrays)))
         rows = self.arrays["placement"][arrays]
         rows = rows[rows != NO_ROW]
         until_s, clocks = self.gaps.heard_s.copy(), self.clocks[np.isin(self.clocks["placement"], rows)]
@@ -127,7 +127,7 @@ class Placements(ClockSegments):
         present = np.zeros(len(self.clocks) + 1, bool)
         present[self.arrays["clock"]] = True
         last_heard_s = self.clocks["updated_array_time_s"] - self.clocks["offset_s"]
-        kept = present[:-1] | are_pins(self.clocks) | (last_heard_s > now_s - CLOCK_MEMORY_S)
+        kept = present[:-1] | cover_one_report(self.clocks) | (last_heard_s > now_s - CLOCK_MEMORY_S)
         kept &= ~placements[self.clocks["placement"]]
         new_placement, new_clock = renumbering(~placements), renumbering(kept)
         self.placements, self.clocks = self.placements[~placements], self.clocks[kept]

@@ -32,7 +32,7 @@ PLACED = extended(
     ("id", "i8"),
     ("shown", "?"),  # it has passed `state.gate`
     ("withheld", "?"),  # not published for now, since a larger frame locates the sounds that it hears
-    ("unsurveyed", "?"),  # the sounds round it are to be heard again by the frame's next passes
+    ("awaits_pass", "?"),  # the sounds round it are to be heard again by the frame's next passes
     ("tie_lat_lon", "f8", 2),  # of a tie that agreed with its frame's others
     ("tie_sigma_m", "f8"),  # 0 without one
     ("inherited", "?"),  # from before a restart, and not yet outgrown by the evidence heard since
@@ -41,7 +41,7 @@ TRACKED = extended(
     CLOCK,
     ("id", "i8"),
     ("updated_array_time_s", "f8"),  # its sigmas include the wander up to here
-    ("fresh", "?"),  # one straight line through a survey's window, not yet followed by the tracker
+    ("fresh", "?"),  # one straight line through the passes' window, not yet followed by the tracker
 )
 WEATHER = extended(
     REGION,
@@ -77,7 +77,7 @@ WATCHED = extended(
 # These fields say what a row belongs to, what time it covers and what state it is in.
 _STATE_FIELDS = frozenset({
     "id", "array", "boot", "placement", "region", "frame", "from_s", "until_s", "from_array_time_s",
-    "until_array_time_s", "first_id", "shown", "withheld", "unsurveyed", "inherited", "provisional",
+    "until_array_time_s", "first_id", "shown", "withheld", "awaits_pass", "inherited", "provisional",
     "unproven", "handling", "fresh", "rough", "fault",
 })  # fmt: skip
 
@@ -123,9 +123,9 @@ class FrameState:
     assumed: tuple[float, float] | None = None
     """The speed of sound that it was founded with, and that speed's relative error."""
     passes_due: int = 0
-    """Survey passes still to run."""
+    """The passes still to run."""
     window_id: int | None = None
-    """The first report that it was linked from, until its first survey ends."""
+    """The first report that it was linked from, until its first passes end."""
     rough: bool = False
     """It is as the linker left it."""
     seamed: bool = False

@@ -52,7 +52,7 @@ class ClockState(IntEnum):
     UNKNOWN = 0
     """It has none, at first and after a reboot, `place` or `withdraw_clocks`."""
     BY_RECEIPTS = 1
-    """It has none, but `set_stand_ins` has given it a segment that rests on its times of receipt."""
+    """It has none, but `set_receipt_clocks` has given it a segment that rests on its times of receipt."""
     FRESH = 2
     """It is one straight line that the frame's passes still solve, until `end_passes`."""
     UNANCHORED = 3
@@ -89,7 +89,7 @@ class MapView:
         states = ClockState.TRACKED - self.clocks["rough"].astype(np.int64)
         states[self.clocks["fresh"]] = ClockState.FRESH
         states = np.append(states, ClockState.UNKNOWN)[self.arrays["clock"]]
-        states[self.clocks["array"][self.stand_ins()]] = ClockState.BY_RECEIPTS
+        states[self.clocks["array"][self.receipt_clocks()]] = ClockState.BY_RECEIPTS
         return np.asarray(states)
 
     def are_unanchored(self) -> Mask:
@@ -145,8 +145,8 @@ class MapView:
         """The range at which half the arrays hear the loudest kind of sound."""
         return float(self.calibration.noise.half_range_m.max())
 
-    def stand_ins(self) -> Mask:
-        """Return the clock rows that only stand in for a present one: see `mending.stand_in`."""
+    def receipt_clocks(self) -> Mask:
+        """Return the clock rows that only stand in for a present one: see `receipt_clocks.py`."""
         arrays = self.clocks["array"]
         untimed = (self.arrays["clock"][arrays] == NO_ROW) & (
             self.arrays["boot"][arrays] == self.clocks["boot"]

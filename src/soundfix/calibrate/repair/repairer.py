@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.clocks.repair.mass_reboot import district_landmarks, has_interior, inherit_doubt
+from soundfix.calibrate.clocks.repair.mass_reboot import has_interior, inherit_doubt, landmarks_round
 from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s
 from soundfix.calibrate.clocks.repair.segment_repairs import SegmentRepairs
 from soundfix.calibrate.repair.amend import Amender
@@ -27,17 +27,21 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import widened
 
-_CLOCK_REPORTS, _CLOCK_SEARCH_REPORTS = 3, 40  # the fewest worth trying with, and the most
+# A clock is sought with at least the first number of reports, and at most the second.
+_CLOCK_REPORTS = 3
+_CLOCK_SEARCH_REPORTS = 40
 _DEPTH_REPORTS = 250  # how far back an audit looks
 _REVIEW_WAIT_REPORTS = (20, 160)  # a provisional placement waits for its reports to double, within these
 _UNHEARD_SOUNDS = 12.0  # an array that was still in its place would have been timed by so many
 _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few spots
 # So many arrays waiting for clocks are a district. It is heard again this often in a round, and only until
 # they have sent this many reports.
-_DISTRICT, _DISTRICT_RINGS, _DISTRICT_REPORTS = 4, 4, 60
+_DISTRICT = 4
+_DISTRICT_RINGS = 4
+_DISTRICT_REPORTS = 60
 
 
-class Mender:
+class Repairer:
     """Works on the arrays that are due."""
 
     def __init__(
@@ -63,16 +67,16 @@ class Mender:
         return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
 
     def find_steps(self, effort: Effort) -> bool:
-        """Withdraw or mend the clocks that receipts show to have stepped. Return whether a round is due.
+        """Withdraw or repair the clocks that receipts show to have stepped. Return whether a round is due.
 
         It also is after a reboot, which need not wait for the next.
         """
         return self.segments.by_receipts.find(effort) or self.awaits_clocks
 
-    def mend(self, newest: Table, now_s: float, effort: Effort) -> None:
+    def repair(self, newest: Table, now_s: float, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
         self._intake.bar_shared_names(now_s)
-        self.segments.by_twins.mend(effort)
+        self.segments.by_twins.repair(effort)
         self._work_on_due(newest, effort)
         self.segments.complete(now_s, effort)
 
@@ -110,7 +114,7 @@ class Mender:
         )
         clocks = arrays["clock"].copy()
         retimed = self._retime(np.flatnonzero(lost), resector)
-        self._retime_district(retimed, effort)
+        self._retime_together(retimed, effort)
         stop_s = effort.spent_s + self._options.budget_s + self._options.budget_s_per_array * len(arrays)
         num_placements = len(working_map.placements)
         overdue = arrays["num_reports"] - arrays["due_reports"]
@@ -143,11 +147,9 @@ class Mender:
 
     def _retime(self, arrays: Ints, resector: Resector, shared_s: float = 0.0) -> bool:
         """Seek clocks for arrays that may well be where they were. Return whether any was found."""
-        working_map, frames, live = (
-            self._working_map,
-            self._working_map.frame_of_arrays(),
-            self._intake.leads.live,
-        )
+        working_map = self._working_map
+        frames = self._working_map.frame_of_arrays()
+        live = self._intake.leads.live
         for array, lag_s in zip(arrays.tolist(), last_lags_s(arrays, working_map).tolist(), strict=True):
             if sample := resector.sample(array, working_map.arrays["since_id"][array], _CLOCK_SEARCH_REPORTS):
                 placement = working_map.placements[working_map.arrays["placement"][array]]
@@ -168,7 +170,7 @@ class Mender:
         inherit_doubt(retimed, shared_s, working_map)
         return len(retimed) > 0
 
-    def _retime_district(self, begun: bool, effort: Effort) -> None:
+    def _retime_together(self, begun: bool, effort: Effort) -> None:
         """Inside a district that rebooted together no sound was located. Each ring locates the next one's."""
         working_map, sent = self._working_map, self._sent()
         for _ in range(_DISTRICT_RINGS):
@@ -178,7 +180,7 @@ class Mender:
             waiting = waiting[self._intake.leads.live[waiting]]
             if len(waiting) < _DISTRICT or not (begun or has_interior(waiting, working_map)):
                 return
-            landmarks, shared_s = district_landmarks(waiting, working_map, self._intake, effort)
+            landmarks, shared_s = landmarks_round(waiting, working_map, self._intake, effort)
             resector = Resector(waiting, working_map, self._intake, landmarks, effort, _DEPTH_REPORTS)
             if not self._retime(waiting, resector, shared_s):
                 return
