@@ -22,6 +22,7 @@ _PRIOR_S = 0.3  # A prior this wide does not hold back an error that many clocks
 _MATCHING_SIGMAS_S = (0.012,)  # Neighbouring clocks already agree this well.
 _LEAST_ERROR_S = 0.025  # The tracker is left to remove a smaller error.
 _WRONG_SHARE = 0.1  # The answer is adopted if this share of the stepped clocks have a larger one.
+_LEFT_SHARE = 0.3  # It must also leave no more than this share of the wrong clocks as they are.
 _KNOWN_SIGMA_S = 0.015  # A clock that the sounds tell less well is left as it is.
 
 
@@ -66,9 +67,10 @@ class StepReview:
         # Sounds tell only differences, so the clocks that have not stepped keep site time where it was.
         steady_s = found.steps_s[known & ~has_stepped]
         errors_s = known * (found.steps_s - (np.median(steady_s) if len(steady_s) else 0.0))
-        if np.mean(np.abs(errors_s[has_stepped]) > _LEAST_ERROR_S) < _WRONG_SHARE:
-            return free[:0]
-        clocks = working_map.clocks.take(rows)
+        clocks, wrong = working_map.clocks.take(rows), np.abs(errors_s) > _LEAST_ERROR_S
         new = clocks["from_array_time_s"] - clocks["offset_s"] > now_s - _MEMORY_S
+        # To move only a part of the wrong clocks would set them against their neighbours.
+        if wrong[has_stepped].mean() < _WRONG_SHARE or wrong[~new].sum() > _LEFT_SHARE * wrong.sum():
+            return free[:0]
         working_map.shift_clocks(rows[new], errors_s[new])
         return np.asarray(free[new])
