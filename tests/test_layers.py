@@ -28,7 +28,7 @@ INNER_LAYERS = {
         "resect",
         "solve",
         "workers",
-        "options",
+        "options stage_options",
     ],
     "store": [
         "archive",

@@ -154,3 +154,15 @@ def test_one_array_that_hears_everything_off_time_puts_no_district_under_suspici
     trials = found.trials.copy()
     trials["fits"] &= found.row != np.abs(ARRAYS - MIDDLE).argmin()
     assert Findings(trials, found.row, found.places_m, found.miss_weights).strain_nats().max() < 5
+
+
+@pytest.mark.parametrize(("share", "later_s", "is_due"), [(0.05, 8, False), (0.05, 30, True), (0.4, 8, True)])
+def test_a_long_window_waits_for_a_quarter_of_new_trials_but_not_for_long(share, later_s, is_due):
+    trials, window = lattice(whole).trials, Window(42)
+    trials["time_s"] = 0.0
+    window.add(trials)
+    new = trials[: int(share * len(window.trials(np.arange(len(ARRAYS)))))].copy()
+    new["time_s"] = later_s
+    window.add(new)
+    assert window.is_due(False) and window.is_due(True, may_wait=True)
+    assert window.is_due(False, may_wait=True) == is_due

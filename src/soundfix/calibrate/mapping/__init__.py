@@ -1,1 +1,1 @@
-"""Founds frames, firms them up, joins them, and keeps refining them."""
+"""Founds frames, firms them up,  and keeps refining them."""

@@ -18,7 +18,6 @@ class Task(Enum):
     SOLVE_OBSERVATION = 3.1e-6  # for each iteration
     ASSESS_OBSERVATION = 1.2e-5
     FIT_REPORT = 2.3e-5
-    TWIN_PAIR = 5e-9
     VOTE = 1.2e-8
 
 
