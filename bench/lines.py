@@ -54,9 +54,10 @@ def lead(reports, roster, calibration, step_s):
     site.adopt(1, replace(calibration, frames=frames))
     site.lead()
     now_s, end_s = reports["received_s"][[0, -1]].tolist()
+    date = timing("leader: date and label")(FeedWriter._date)
     with (
         mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
-        mock.patch.object(FeedWriter, "_date", timing("leader: date and label")(FeedWriter._date)),
+        mock.patch.object(FeedWriter, "_date", lambda writer: writer._undated and date(writer)),
     ):
         while now_s < end_s:
             site.receive(history.receive_until(now_s))

@@ -168,7 +168,7 @@ class Arbiter:
         """Settle contested reports, then write the line. The stronger event keeps them."""
         self._published.recall(proposal.time_s)
         event = own.location.event if own else None
-        if set(map(self._published.owners.get, proposal.report_ids)) <= {None, event}:
+        if {None, event}.issuperset(map(self._published.owners.get, proposal.report_ids)):
             return self._feed_writer.write(proposal, solved, own)
         rivals = [
             claim for claim in self._published.owning(proposal.report_ids) if claim[0].location.event != event

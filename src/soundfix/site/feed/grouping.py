@@ -7,6 +7,7 @@ was lately heard at its spot. An engine is a run or a saw, and only its incident
 
 import itertools
 import math
+import struct
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -61,6 +62,8 @@ _VEHICLE_MPS, _UNHEARD_S = 15.0, 30.0
 _TOGETHER_S = 4.5
 _MOST_UNLEARNT = 256  # So many lines are learnt in a fraction of a millisecond.
 _NO_INCIDENT = 0
+# NumPy takes five times as long to make a row from a tuple. The last code pads the row to its full size.
+_pack_place = struct.Struct("".join(PLACE[name].char for name in PLACE.names or ()) + "0q").pack
 
 Kin = Sequence[tuple[Location, int]]
 """The events that list a run's neighbouring reports, with how many each has, most first."""
@@ -73,7 +76,7 @@ class Incidents:
         self._spots = Spots.empty()
         self._words: dict[str | None, int] = defaultdict(itertools.count(len(KINDS)).__next__)
         self._words.update((kind, number) for number, kind in enumerate(KINDS))
-        self._unlearnt: list[tuple[object, ...]] = []
+        self._unlearnt: list[bytes] = []
         """`PLACE` rows. A call of compiled code costs more than its work, so they go with the next call."""
 
     def choose(self, line: Location, old: Location | None, kin: Kin) -> str | None:
@@ -107,18 +110,17 @@ class Incidents:
         self._spots = spots.only(spots.rows["touched"], int(spots.size[0]) + _MOST_UNLEARNT)
         self._spots.rows["touched"][: self._spots.size[0]] = False
 
-    def _ask(
-        self, asked: list[tuple[object, ...]], own: int = _NO_INCIDENT, was_unplaced: bool = False
-    ) -> int:
+    def _ask(self, asked: list[bytes], own: int = _NO_INCIDENT, was_unplaced: bool = False) -> int:
         spots, unlearnt, self._unlearnt = self._spots, self._unlearnt, []
         if (size := spots.size.item()) + len(unlearnt) > len(spots.rows):
             spots = self._spots = spots.only(np.ones(size, np.bool_), size + _MOST_UNLEARNT)
-        return _learn_and_choose(*spots, np.array(unlearnt + asked, PLACE), len(unlearnt), own, was_unplaced)
+        places = np.frombuffer(bytearray().join(unlearnt + asked), PLACE)
+        return _learn_and_choose(*spots, places, len(unlearnt), own, was_unplaced)
 
-    def _place_of(self, line: Location) -> tuple[object, ...]:
+    def _place_of(self, line: Location) -> bytes:
         ellipse, is_run = line.ellipse, line.sort is not None
         assert ellipse is not None
-        return (
+        return _pack_place(
             number_of(line.event),
             number_of(line.incident) if line.incident else _NO_INCIDENT,
             self._words[line.kind],

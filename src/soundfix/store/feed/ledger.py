@@ -10,7 +10,7 @@ import numpy as np
 
 from soundfix.model.arrays import Ints
 from soundfix.model.location import RegionState
-from soundfix.site.feed.packed.lines import PackedLines, warm_up_reading
+from soundfix.site.feed.packed.lines import NO_LINES, PackedLines, warm_up_reading
 from soundfix.store.archive import Archive
 from soundfix.store.feed import races
 from soundfix.store.feed.recent import RecentLines
@@ -39,6 +39,7 @@ class FeedLedger:
         self._taken_cursor = state.cursor
         self._in_force: list[tuple[int, int, float]] = []
         warm_up_reading()
+        races.standing(NO_LINES, races.Deals(), 0, NO_LINES)  # This loads its compiled code.
 
     def found(self, cursor_base: int) -> None:
         """Begin a new site's feed, whose first line will have the next cursor."""

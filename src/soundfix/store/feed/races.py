@@ -19,7 +19,8 @@ import math
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Ints, Mask
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.jit import brief
 from soundfix.site.feed.packed.layout import IDS
 from soundfix.site.feed.packed.lines import PackedLines
 
@@ -27,6 +28,7 @@ MOST_UNSEEN_LINES = 2**17
 """A batch that has missed more lines than this is void. The largest site publishes so many in 6 s.
 
 All nodes must give the same verdicts, so changing it needs a new format of the log."""
+_LOW_BITS = 2**16 - 1  # A table of so many flags stays in the processor's cache.
 
 
 class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -40,11 +42,13 @@ class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 def standing(lines: PackedLines, deals: Deals, seen: int, unseen: PackedLines) -> Mask:
     """Return which of a batch's lines stand, given the committed lines after the cursor that it had seen."""
-    rows, touched = _touched(lines)
-    # An unseen event's id may equal one that this batch gave to a new event, but they are not the same.
-    by_others = _touched(unseen)[1]
+    (rows, keys), others = (
+        _touched(lines.heads, *lines.report_ids()),
+        _touched(unseen.heads, *unseen.report_ids())[1],
+    )
     is_raced = np.zeros(len(lines), np.bool_)
-    is_raced[rows[_among(touched, by_others[by_others <= seen])]] = True
+    # An unseen event's id may equal one that this batch gave to a new event, but they are not the same.
+    is_raced[rows[_among(keys, others) & (keys <= seen)]] = True
     return _spread(lines, deals, is_raced) if is_raced.any() else ~is_raced
 
 
@@ -60,18 +64,33 @@ def renumbered(lines: PackedLines, stands: Mask, seen: int, after: int, publishe
     return kept
 
 
-def _touched(lines: PackedLines) -> tuple[Ints, Ints]:
+@brief
+def _touched(heads: Table, edges: Ints, report_ids: Ints) -> tuple[Ints, Ints]:
     """Return a row and a key for each thing that a line touches: an event's number, or ~id of a report."""
-    (edges, report_ids), heads, rows = lines.report_ids(), lines.heads, np.arange(len(lines))
-    merged = np.flatnonzero(heads["merged_into"])
-    keys = heads["event"], heads["merged_into"][merged], ~report_ids
-    return np.concatenate([rows, merged, np.repeat(rows, edges[1:] - edges[:-1])]), np.concatenate(keys)
+    size = 2 * len(heads) + len(report_ids)
+    rows, keys = np.empty(size, np.int64), np.empty(size, np.int64)
+    for row in range(len(heads)):
+        head, at = heads[row], 2 * row + edges[row]
+        keys[at], keys[at + 1] = head["event"], head["merged_into"] or head["event"]
+        for report in range(edges[row], edges[row + 1]):
+            keys[2 * row + 2 + report] = ~report_ids[report]
+        rows[at : 2 * row + 2 + edges[row + 1]] = row
+    return rows, keys
 
 
+@brief
 def _among(keys: Ints, others: Ints) -> Mask:
-    """Return `np.isin` of them, in a fraction of its time."""
-    others = np.sort(others)
-    return np.asarray(others.searchsorted(keys, "right") > others.searchsorted(keys))
+    """Return `np.isin` of a few keys and many others. Most of those are ruled out by their low bits alone."""
+    found, has_low_bits = np.zeros(len(keys), np.bool_), np.zeros(_LOW_BITS + 1, np.bool_)
+    for key in keys:
+        has_low_bits[key & _LOW_BITS] = True
+    suspects = {0}  # This is no key. It tells the compiler the set's type.
+    for other in others:
+        if has_low_bits[other & _LOW_BITS]:
+            suspects.add(other)
+    for place in range(len(keys)):
+        found[place] = keys[place] in suspects
+    return found
 
 
 def _spread(lines: PackedLines, deals: Deals, is_raced: Mask) -> Mask:

@@ -87,8 +87,9 @@ def skip_column(data: Bytes, at: int, count: int) -> int:
 @kernel
 def put_bytes(data: Bytes, at: int, source: Bytes, start: int, stop: int) -> int:
     """Write source[start:stop]."""
-    for place in range(start, stop):
-        data[at + place - start] = source[place]
+    for step in range(stop - start):
+        # An unsigned index needs no check for counting from the end, so many bytes are copied at once.
+        data[np.uint64(at + step)] = source[np.uint64(start + step)]
     return at + stop - start
 
 
