@@ -67,6 +67,7 @@ async def measure(folder, script, clients, options):
     async with node.serving():
         for number in range(NUM_ARRAYS):
             node.service._replica.ledger.roster.arrays.add(f"a{number:06}")
+        await asyncio.sleep(3.0)  # So many names at once hold the node up, and it refuses clients meanwhile.
         multiprocessing.get_context("spawn").Process(
             target=follow, args=(node.port, requests, theirs), daemon=True
         ).start()
