@@ -41,6 +41,8 @@ On three nodes, the leader was lost once the spare core had gone cold, and the n
 | Paused, 800 arrays; there was a second between the two | 0.44, 0.43; 0.44, 0.51; 0.45, 0.45 s |
 | Killed, 3,000 arrays | 0.49, 0.52; 0.54, 0.54; 0.53, 0.53 s |
 
+In one run of the promise check at Fernmoor, with single losses 35 s apart, the worst client stalled for 0.43 to 0.50 s when the leader was cut off, 0.43 s when it was killed and 0.61 s when it was paused.
+
 ## Parts
 
 The site of 9,000 arrays turned out to be cut into three parts, since its crowded districts count for more than their reports. So it already had only two locators for each piece of ground, and gains nothing from the above.
