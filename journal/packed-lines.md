@@ -30,7 +30,8 @@ Filters had a grid of Python sets, tried for each revision. They now search the 
 is an eighth of the hub's time, and writing to sockets over half.
 
 **What failed.** Recent lines were first in one array that was moved when full. At the reserve's rate the moves took 1.6 of the 5.1 µs that applying cost,
-all at once and mostly in page faults. They are now in pages that never move. Looking lines up one at a time has a high fixed cost, so searches fetch a page at once.
+all at once and mostly in page faults. They are now in pages that never move, and a viewer's wait at p99 fell from 188 to 22 ms, in single runs.
+Looking lines up one at a time has a high fixed cost, so searches fetch a page at once.
 
 ## What each change gave
 
@@ -78,4 +79,5 @@ also have to wait for the newest sealed segment of lines before it can judge a b
 | Judging among 24 writers | 3.4 | 0.3 | A lasting table would read each line once. |
 | The leader | 86 | 10 | The arbiter and `Location` are Python. That is 1.9 cores, which only parts can share out. |
 
-With 190,000 reports a second as well, `python -m bench.thin_log` gave 0.63 core for a node that holds no ground. In that run, at a load of 58, the node refused some of its own reports.
+With 195,000 reports a second as well, `python -m bench.thin_log` gave 0.71 core for a node that holds no ground, at a load of 47. An earlier run, at a load
+of 58, gave 0.63 but does not count, since the node refused some of its own reports. One viewer of the whole feed adds 0.05 core, and got every line in order.
