@@ -35,8 +35,7 @@ def copies_among(deliveries: Table, stored: Table) -> tuple[Ints, Table]:
     order = stored["array_time_s"].argsort(kind="stable")
     starts = stored["array_time_s"][order].searchsorted(deliveries["array_time_s"])
     places, copies = np.empty(len(deliveries), np.int64), np.zeros(len(deliveries), COPY)
-    bits = deliveries.view(REPORT_BITS), stored.view(REPORT_BITS)
-    count = _match(deliveries, stored, *bits, order, starts, places, copies)
+    count = _match(deliveries, stored, order, starts, places, copies)
     return places[:count], copies[:count]
 
 
@@ -44,14 +43,12 @@ def copies_among(deliveries: Table, stored: Table) -> tuple[Ints, Table]:
 def _match(
     deliveries: Table,
     stored: Table,
-    delivered_bits: Table,
-    stored_bits: Table,
     order: Ints,
     starts: Ints,
     places: Ints,
     copies: Table,
 ) -> int:
-    count = 0
+    count, delivered_bits, stored_bits = 0, deliveries.view(REPORT_BITS), stored.view(REPORT_BITS)
     for place in range(len(deliveries)):
         row, found = deliveries[place], -1
         for other in order[starts[place] :]:

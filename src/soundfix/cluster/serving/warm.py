@@ -18,7 +18,7 @@ from soundfix.store.reports import index, last_heard, packing, permits, repeats
 
 KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),
-    *(repeats._sift, repeats._split),
+    *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._link, recent._follow_links, outlines._read, races._among),  # A new ledger runs these.
 )
@@ -28,7 +28,8 @@ def warm_up(ledger: Ledger) -> None:
     """Run each kernel once, on no reports."""
     applier, rows = ledger.applier, np.zeros(0, REPORT)
     packing.unpack_rows(packing.pack_rows(rows, 0.0), 0, 0.0)
-    list(applier.permits.barred(rows, (), 0, ()))
+    packing.round_measurements(rows)
+    applier.permits.unproven(rows, 0)
     applier.recent.append(rows, applier.repeats.note(rows), 0, 0.0)
     repeats.split_new(rows, applier.repeats.peek(rows))
     applier.heard.note(rows)

@@ -30,33 +30,34 @@ _MOST_ROW_BYTES = 80
 Bytes = NDArray[np.uint8]
 
 
+@brief
 def round_measurements(rows: Table) -> None:
     """Leave 16 significant bits of each, which is 0.001° of a direction. Times are kept exactly.
 
     The bits below that are noise, and would be a quarter of the archive.
     """
-    bits = rows.view(REPORT_BITS)["measurements"]
-    bits += 0x80
-    bits &= 0xFFFFFF00
+    for row in rows.view(REPORT_BITS):
+        for column in range(NUM_MEASUREMENTS):
+            row["measurements"][column] = row["measurements"][column] + 0x80 & 0xFFFFFF00
 
 
 def pack_rows(rows: Table, near_s: float) -> bytes:
     """Return `REPORT` rows without their ids and receipts. Times near `near_s` take the least room."""
     packed = np.empty(len(rows) * _MOST_ROW_BYTES, np.uint8)
-    return packed[: _pack(rows.view(REPORT_BITS), near_s, packed)].tobytes()
+    return packed[: _pack(rows, near_s, packed)].tobytes()
 
 
 def unpack_rows(packed: bytes, count: int, near_s: float) -> Table:
     """Return what `pack_rows` was given. Each row's `id` is its place among them."""
     rows = np.zeros(count, REPORT)
-    _unpack(np.frombuffer(packed, np.uint8), near_s, rows.view(REPORT_BITS))
+    _unpack(np.frombuffer(packed, np.uint8), near_s, rows)
     return rows
 
 
 @brief
 def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
     near, at, sender, kind = np.float64(near_s).view(np.int64), 0, 0, 0
-    for row in rows:
+    for row in rows.view(REPORT_BITS):
         flags_at, flags, at = at, 0, at + 1
         if row["sender"] != sender:
             sender, flags, at = row["sender"], flags | _NEW_SENDER, _put(row["sender"], packed, at)
@@ -80,8 +81,8 @@ def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
 @brief
 def _unpack(packed: Bytes, near_s: float, rows: Table) -> None:
     near, at, sender, kind = np.float64(near_s).view(np.int64), 0, np.int64(0), np.int64(0)
-    for place in range(len(rows)):
-        row, flags, at = rows[place], packed[at], at + 1
+    for place, row in enumerate(rows.view(REPORT_BITS)):
+        flags, at = packed[at], at + 1
         if flags & _NEW_SENDER:
             sender, at = _get(packed, at)
         if flags & _NEW_KIND:

@@ -4,7 +4,6 @@ Most tokens may report for any array. For the others, each array remembers a few
 allow it, so that a token's list of names is consulted once for an array, and not for each report.
 """
 
-import itertools
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -28,7 +27,7 @@ class Permits:
         self._settings, self._senders = settings, senders
         self._keys: dict[str, str] = {}
         """The setting of each token, by its id."""
-        self._serials = itertools.count(_UNLIMITED + 1)
+        self._num_limits = 0
         self._limit_of = Growing(np.dtype(np.int32))
         """By sender: a serial number of its token's present limit. A revoked token has one too."""
         self._allowed_by = Growing(np.dtype((np.int32, _TOKENS_REMEMBERED)))
@@ -44,9 +43,9 @@ class Permits:
         if name in self._keys and (number := self._senders.index.get(name)) is not None:
             token = decode_token(self._settings[self._keys[name]].value)
             self._limit_of.make_room(number + 1)
-            self._limit_of.rows[number] = (
-                _UNLIMITED if token and token.arrays is None else next(self._serials)
-            )
+            is_limited = token is None or token.arrays is not None
+            self._num_limits += is_limited
+            self._limit_of.rows[number] = self._num_limits if is_limited else _UNLIMITED
 
     def as_it_stands(self, sender: Sender) -> Sender:
         """Return a sender with the present limits of its token, if it has one in force."""
@@ -61,9 +60,7 @@ class Permits:
 
         The first `num_known` numbers of arrays stand for names in `known`, and the rest for those in `new`.
         """
-        places = np.empty(len(rows), np.int64)
-        count = _find_unproven(rows, num_known, self._limit_of.rows, self._allowed_by.rows, places)
-        for place in places[:count].tolist():
+        for place in self.unproven(rows, num_known) if self._num_limits else ():
             number, array = rows["sender"].item(place), rows["array"].item(place)
             sender, name = (
                 self._senders.names[number],
@@ -74,6 +71,12 @@ class Permits:
                 yield place, sender, name, NOT_ITS_ARRAY if token else REVOKED
             elif array < num_known:
                 self._remember(array, self._limit_of.rows.item(number))
+
+    def unproven(self, rows: Table, num_known: int) -> list[int]:
+        """Return the places of the rows whose senders have limits that are not yet known to allow them."""
+        places = np.empty(len(rows), np.int64)
+        count = _find_unproven(rows, num_known, self._limit_of.rows, self._allowed_by.rows, places)
+        return list(places[:count].tolist())
 
     def _remember(self, array: int, limit: int) -> None:
         self._allowed_by.make_room(array + 1)
