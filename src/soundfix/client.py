@@ -242,8 +242,9 @@ class _Race:
 
     def __init__(self, method: str, path: str, query: Mapping[str, str | float], body: bytes | None) -> None:
         self._method, self._path, self._query, self._body = method, path, query, body
-        self._headers = {} if method == "GET" else {"Idempotency-Key": str(uuid.uuid4())}
-        """With this, all the copies of a change act as one."""
+        needs_key = method != "GET" and path != "/v1/reports"
+        self._headers = {"Idempotency-Key": str(uuid.uuid4())} if needs_key else {}
+        """With this, all the copies of a change act as one. Reports have identities of their own."""
         self.won: asyncio.Future[tuple[str, aiohttp.ClientResponse]] = asyncio.Future()
         self.stirred = asyncio.Event()
         """Set when any node answers or fails."""
