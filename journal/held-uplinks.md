@@ -23,7 +23,8 @@ entry: the reports held for the array, for its sender and in all must add up to 
 ## The connection's thread
 
 paho's own thread was the obvious cure for uvloop's missed error, but it uses `select`, which fails on a socket numbered
-over 1,023, as on a node with many feed clients. So aiomqtt stays, on the standard library's loop in a thread.
+over 1,023, as on a node with many feed clients. So aiomqtt stayed, on the standard library's loop in a thread,
+until [MQTT on a large site](mqtt-at-scale.md) replaced both.
 
 ## What is still lost
 
