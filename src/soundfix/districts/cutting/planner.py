@@ -35,6 +35,7 @@ _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, an
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
 _FRESH_TIE_S = 3 * 86_400.0  # A crew that has moved an array may take so long to bring its tie in.
+_UNSHARED_SHARE = 0.1  # The planner's own process adds this share to the work of a screen's jobs.
 _ARRAYS_A_FREE_CORE = 6500  # Half of the advised cores are free for a screen before there is a map.
 
 
@@ -82,7 +83,7 @@ class SitePlanner:
         if self._num_arrays > _SETTLED_GROWTH * before:
             return Planned(None)
         new, work_s = self._next_plan(now_s, plan, calibration)
-        delay_s = work_s / max(1.0, self._num_arrays / _ARRAYS_A_FREE_CORE)
+        delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
         wait_s = max(_LOOK_EVERY_S, _WAIT_AN_ARRAY_S * self._num_arrays)
         self._due_s = now_s + max(delay_s, wait_s if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
