@@ -76,7 +76,7 @@ def test_four_nodes_take_each_uplink_twice_and_miss_none_while_one_is_paused_or_
 
 
 def test_a_node_leaves_the_subscriptions_of_its_earlier_places(broker, tmp_path):
-    for seq, place in enumerate([Place(), Place(0, 4, 3), Place(1, 4, 3), Place(1, 3, 3)]):
+    for seq, place in enumerate([Place(), Place(0, 4, 3), Place(1, 4, 3), Place(2, 5, 5)]):
         with Node(tmp_path, brokers=[broker.settings("chirpstack")], place=place) as node:
             until_connected(node)
             broker.publish(b"bad", qos=1)

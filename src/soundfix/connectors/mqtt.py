@@ -226,7 +226,10 @@ class _Connection:
         elif not await link.subscribe(chosen, int(lasting)):
             raise BrokerError(f"it refuses the topic {chosen}")
         if lasting:
-            await link.unsubscribe(sorted({_TOPICS[settings.server], self.topic, *shared} - {chosen}))
+            # A node that stayed in an earlier group would be in two. A site that shares nothing names none.
+            earlier = shared if settings.copies or self._place.num_nodes > _FEW_NODES else []
+            if others := {_TOPICS[settings.server], self.topic, *earlier} - {chosen}:
+                await link.unsubscribe(sorted(others))
         _logger.info("%s: subscribed to %s", settings.name, chosen)
         self._complaints = _Complaints(settings.name)
 
