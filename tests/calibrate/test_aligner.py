@@ -53,7 +53,7 @@ def test_an_alignment_gives_the_motion_and_the_lag():
     (world, calibrator), found = unjoined(), aligned(lambda landmarks, _: landmarks).alignment
     working_map = copy.deepcopy(calibrator._working_map)
     host, guest = working_map.frames()[:2]
-    working_map.transform(guest, found.motion)
+    working_map.transform(guest, found.host_from_guest)
     working_map.shift_time(guest, found.shift_s)
     both = working_map.snapshot()
     both.arrays["state"][np.isin(working_map.frame_of_arrays(), [host, guest])] = State.CALIBRATED

@@ -55,7 +55,7 @@ def fit_from(heading_rad, shift_m, own_sigma_m=0.5, late_s=0.05):
 def test_without_noise_a_rough_alignment_settles_on_the_truth():
     found = fit_from(0.07, [35, -30, 5])
     far_m = HOST_FROM_GUEST.inverse().apply(np.array([3000.0, 0, 0]))
-    assert found.alignment.motion.apply(far_m) == pytest.approx([3000, 0, 0], abs=1)
+    assert found.alignment.host_from_guest.apply(far_m) == pytest.approx([3000, 0, 0], abs=1)
     assert found.alignment.shift_s == pytest.approx(LAG_S, abs=1e-3)
     assert found.score > 200
 
