@@ -22,7 +22,7 @@
   - In one run, a step that receipts had not mended yet passed for a warp, whose surroundings wait for a solve. A district that was on time until lately now loses only its clocks.
   - In two, the first sounds showed part of the step's edge, and the cut through it took out 59 arrays that had not stepped. The share of hits across the cut could not tell (0.28, against 0.15 to 0.32 for right cuts).
     Making a group of over 30% of its frame wait for 16 reports an array cured those, but on other districts failures rose from 7 to 9 of 24, so it was dropped.
-- **Still open.** Of 24 runs with 12 other districts, eight time under 95% of reports to 30 ms after the step; seven did before. In seven of the eight, the clocks were solved together first.
+- **The tilt.** Of 24 runs with 12 other districts, eight time under 95% of reports to 30 ms after the step; seven did before. In seven of the eight, the clocks were solved together first.
   That finds about 0.14 s of the step, and tilts the site's clocks by the rest until the next solve. In the other, which had no receipts, the step was taken for a crack.
   A ninth run, with no receipts, fell from 99% to 10% when it was repeated on later code. It withdrew 52 arrays that had not stepped, and was not traced.
   Four whole replays with such a step, from before these changes, missed 0.2 to 0.4%, with recall of 99.9% and 0.9 to 1.9% twins. It is not known whether those had the tilt.
@@ -32,6 +32,19 @@
   | A first hearing with a sigma of 0.14 s | 5 of 24 | A test of a step of 0.6 s on a slow radio failed. |
   | Six gatherings instead of two | all 7 that were tried | It gained nothing. |
 
-  `test_a_step_of_a_fifth_of_a_second_in_a_third_of_the_site_leaves_no_tilt_in_the_clocks` is expected to fail.
+  Its cause was the solver's prior. It took 160 steps to be independent, each within 70 ms, which holds a district's mean step to about 10 ms.
+  A shared step is now an unknown of its own, and `step_review.py` solves new segments again when more sounds have come.
+
+  | Change, each added to those above | Reports right to 30 ms in the test's case | Remarks |
+  |---|---|---|
+  | None | 55% | |
+  | The shared step | 92% | One corner stayed wrong. |
+  | Unheard clocks start from their neighbours' step | 91% | It was not kept. |
+  | A review that moves all clocks | 99% | It spoiled the times before the step in two other cases. |
+  | Instead, one that frees only new segments | 99% | Clocks whose steps were not found yet held it wrong in two others. |
+  | Instead, one that frees all and moves only new segments, if most wrong clocks have one | 99% | It was kept. |
+
+- **Still open.** On 12 districts that were not tuned on, four runs were under 95% before or after the step, the worst at 60%. Two are now, both at 94 to 95%.
+  Of the eight districts that were tuned on, two end at 85% and 67%, where they were at 60% and 96%. In the second the checker takes stepped arrays out of use, so their reports are not read.
 - **Test.** `tests/calibrate/test_rounding.py` is expected to fail, and shows the magnification. The wrong verdicts are too rare for a
   test that fails on every processor. The step's case can still fail on another.
