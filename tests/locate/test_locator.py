@@ -90,11 +90,13 @@ def test_a_third_report_too_little_off_to_be_known_for_an_outlier_is_allowed_for
 
 
 def test_however_late_a_wrong_third_report_is_no_ellipse_misses():
+    located = []
     for late_s in np.arange(0.01, 0.3, 0.01):
         reports = hear(SITE, 100, -70, count=3)
         reports["array_time_s"][2] += late_s
         reports["doa"][2] *= -1
-        assert all(sigmas2(each, 100, -70) < SIGMAS_95**2 for each in play(seasoned(), reports) if each.fix)
+        located += [each for wild in (False, True) for each in play(seasoned(wild=wild), reports) if each.fix]
+    assert located and all(sigmas2(each, 100, -70) < SIGMAS_95**2 for each in located)
 
 
 def test_two_reports_in_a_degraded_region_are_proposed_without_a_fix_until_a_third_comes():
@@ -176,6 +178,9 @@ def test_a_sound_does_not_wait_for_a_far_event_that_has_taken_one_of_its_reports
     mixed, retraction, own = play(seasoned(wild=True), reports)[:3]
     assert (mixed.report_ids, retraction.report_ids, own.report_ids) == ([0, 1, 2], [], [2, 3, 4])
     assert own.decided_s == reports["received_s"][4]
+    # Where no direction has been wild, the mix is not proposed at all.
+    (own,) = play(seasoned(), reports)
+    assert (own.report_ids, own.decided_s) == ([2, 3, 4], reports["received_s"][4])
 
 
 def first_to_arrive(*sounds):

@@ -28,6 +28,8 @@ CHANCE = "invented from three shots at once"
 """One report of each of three shots may fit a fourth place by chance, however good the clocks are."""
 MOST_CHANCE_SHARE = 0.001  # of all lines; about one in 85,000 is
 CLOSE_S = 6.0  # an unproven step back of all the clocks widens every later line, by 4 s in world 305
+CLOSE_WORLDS = {0, 6, 7, 12, 51, 213, 305, 7190, 7196, 7449}
+"""The seeds whose lines need no allowance for a lag that could be hidden."""
 LONGEST_UNSEEN_S = 45.0  # of a link's lag
 MOST_DRIFT = 45e-6  # of a crystal
 ON_TOP_S = 0.15  # counting distance as time of travel
@@ -200,8 +202,8 @@ def assert_is_right(seed, may_be_misdated=0):
     misdated_s = at_the_end.pop("misdated", ())
     assert len(misdated_s) <= may_be_misdated, story
     assert not on_the_way and not at_the_end, story
-    needless_s = widths_s(played.standing) - played.hidable_lags_s(played.standing)
-    assert np.quantile(needless_s, 0.8) < CLOSE_S, story
+    allowed_s = 0.0 if seed in CLOSE_WORLDS else played.hidable_lags_s(played.standing)
+    assert np.quantile(widths_s(played.standing) - allowed_s, 0.8) < CLOSE_S, story
     return misdated_s
 
 
