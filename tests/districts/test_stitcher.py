@@ -29,3 +29,7 @@ def test_the_stated_errors_hold_the_true_ones():
         sigmas2 = np.vecdot(errors_m, np.linalg.solve(covariance_m2, errors_m[:, :, None])[:, :, 0])
         assert len(found.frames) == 1 and len(found.rejected_ties) <= num_ties / 200
         assert np.mean(sigmas2 > 5.99) <= 0.05 and np.median(sigmas2) > 0.02
+
+
+def test_a_poor_fit_at_a_corner_does_not_part_a_district_from_the_site():
+    assert len(DrawnSite(28, 3, 200, 8, 1.0, seed=1).maker().advance(NOW_S).stitch.frames) == 1

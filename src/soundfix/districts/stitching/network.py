@@ -4,7 +4,6 @@ This is a pose graph over similarities. Each piece also knows its own scale and 
 a long chain of them from drifting.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -23,6 +22,9 @@ _LEVEL_MODES = [0, 1, 5, 6]
 _REGIONAL_SCALE_SIGMA = 1e-3  # Damp and delay differ between districts, and no thermometer shows that.
 _JOINING_SIGMAS = 3.0  # A border does not fit when its median array misses by more.
 _PARTING_SIGMAS = 5.0  # Pieces that are already one frame are allowed this instead, so that none flickers.
+# Two districts that meet at a corner share only a few arrays, at the worst rims of both maps. So a piece stays
+# joined unless its failing borders hold more than this share of the arrays on all its borders.
+_MOST_FAILED_SHARE = 0.1
 _MEDIAN_SIGMAS = 1.18  # This is the median length of a Gaussian error on two axes.
 _NUM_STEPS = 3
 # These two hold the place and the heading of the whole, which nothing else fixes.
@@ -73,7 +75,7 @@ def join(pieces: Sequence[Piece], frames: Sequence[str | None]) -> list[Network]
     """
     borders = find_borders(pieces, frames)
     while True:
-        networks, misfits = [], defaultdict[int, list[float]](list)
+        networks, (shared, failed) = [], np.zeros((2, len(pieces)))
         for motions in _groups(len(pieces), borders):
             members = sorted(motions)
             inside = [
@@ -84,15 +86,14 @@ def join(pieces: Sequence[Piece], frames: Sequence[str | None]) -> list[Network]
             network = _fit([pieces[each] for each in members], [motions[each] for each in members], inside)
             networks.append(network)
             for border in inside:
-                misfit = _misfit(border, network.motions)
-                for end in border.ends:
-                    misfits[members[end]].append(misfit)
-        if not (suspects := [piece for piece, own in misfits.items() if max(own) > 1]):
+                ends, misfit = [members[end] for end in border.ends], _misfit(border, network.motions)
+                shared[ends] += len(border.weights)
+                failed[ends] += len(border.weights) * (misfit > 1)
+        shares = failed / shared.clip(1)
+        if shares.max(initial=0.0) <= _MOST_FAILED_SHARE:
             return networks
         # The wrong piece fails at more of its borders than its neighbours do. Of two, the smaller goes.
-        worst = max(
-            suspects, key=lambda each: (np.mean(np.array(misfits[each]) > 1), sum(misfits[each]), each)
-        )
+        worst = np.flatnonzero(shares == shares.max())[-1]
         borders = [border for border in borders if worst not in border.ends]
 
 
