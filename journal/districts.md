@@ -12,7 +12,39 @@ heavily loaded, so CPU times are good to about a fifth. Each figure is of one se
 
 ## Against one calibrator
 
-@@TABLE@@
+`python -m bench.districts WORLD --ties N --cut none|planner|truth`, on
+`soundfix simulate park --arrays 9000 --uneven --duration 330 --seed 41`, with a busy 32-core machine. The answers are
+those of the last 45 s. CPU and memory are those of calibration alone.
+
+| Ties | Calibrated by | First map; 90% in one frame | Error p50 / p95 | Semi-major | Misses | Recall | Twins | CPU | Largest process |
+|---|---|---|---|---|---|---|---|---|---|
+| 0 | one calibrator | 205; 344 s | 3.1 / 8.9 m | 336 m | 0.11% | 99.4% | 0.16% | 518 s | 1.6 GB |
+| 0 | districts, cut by the screen | 122; 360 s | 6.8 / 25.4 m | 327 m | 1.43% | 99.8% | 0.73% | 1,479 s | 1.0 GB |
+| 8 | one calibrator | 205; 344 s | 4.5 / 10.1 m | 16.3 m | 0.17% | 99.4% | 0.17% | 515 s | 1.6 GB |
+| 8 | districts, cut by the screen | 122; 354 s | 5.6 / 14.5 m | 21.6 m | 0.12% | 99.7% | 0.21% | 1,454 s | 1.1 GB |
+| 8 | districts, cut by the true places | 113; 167 s | 4.8 / 9.9 m | 17.7 m | 0.13% | 99.9% | 0.12% | 836 s | 0.9 GB |
+| 8,100 | one calibrator | 205; 344 s | 2.7 / 8.5 m | 12.8 m | 0.18% | 99.4% | 0.16% | 519 s | 1.6 GB |
+| 8,100 | districts, cut by the ties with no screen | 110 s; never, 88.5% at 241 s | 2.7 / 8.9 m | 11.1 m | 0.23% | 99.8% | 0.13% | 1,004 s | 0.9 GB |
+
+| Districts | Sounds on borders | Error there; inside | Twins there; inside | Misses there; inside |
+|---|---|---|---|---|
+| By the true places, 8 ties | 582 | 4.71; 4.74 m | 0%; 0.14% | 0%; 0.11% |
+| By 8,100 ties | 174 | 2.2; 2.6 m | 1.1%; 0.13% | 0.21%; 0.20% |
+| By the screen, 8 ties | 321 | 5.7; 5.5 m | 0.9%; 0.21% | 0.64%; 0.08% |
+| By the screen, no ties | 350 | 5.6; 7.0 m | 5.1%; 0.50% | 0.69%; 1.28% |
+
+**Districts are therefore not the default.** With a compact cut that stays, they halve the cold start, and errors and
+ellipses are within 9% of one calibrator's. The product cannot know the true places, though. On this uneven ground the screen
+made 16 plans in 330 s, and the answers were worse. Which of the districts' shapes, their margins and their restarts
+does the harm was not found out. An even park of 4,200 arrays with 8 ties, cut by the screen and replayed whole, was
+calibrated at 95 s, with 0.10% misses and full recall.
+
+In the run with 8,100 ties, one district's own first map had 241 arrays over 50 m out and outside their ellipses, for
+8.5 s. Its calibrator had set aside 311 of 1,169 ties, and published the map all the same. The stitch did not cause that,
+but each district is one more first map that may be wrong. That run was made before the planner had a screen, so the
+900 arrays with no tie never got a home.
+
+The rows were taken over an hour, while the calibrator was being changed too. A site of 20,000 arrays was not run.
 
 ## Choices
 
@@ -31,7 +63,8 @@ and the price is the stitcher's time in every epoch. `python -m bench.stitcher`,
 With 8 ties that drawn site, 320 km long, is 7.3 m out at the median, with a semi-major of 16.6 m and 0.15% of arrays
 missed. With every array tied those are 1.8 m, 9.0 m and none. Without noise it is within 1.1 m of the real Earth.
 
-**Time is a shift, a rate and a slope.** In three hours of a 200-array site whose halves have crystals 30 ppm apart:
+**Time is a shift, a rate and a slope.** In three hours of a 200-array site whose halves have crystals 30 ppm apart
+(the world of `tests/districts/test_borders.py`, before its sounds were shuffled):
 
 | Sounds on borders | Error p50 / p95 | Twins | Misses |
 |---|---|---|---|
