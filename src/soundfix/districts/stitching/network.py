@@ -22,7 +22,7 @@ _LEVEL_MODES = [0, 1, 5, 6]
 _REGIONAL_SCALE_SIGMA = 1e-3  # Damp and delay differ between districts, and no thermometer shows that.
 _JOINING_SIGMAS = 3.0  # A border does not fit when its median array misses by more.
 _PARTING_SIGMAS = 5.0  # Pieces that are already one frame are allowed this instead, so that none flickers.
-# Two districts that meet at a corner share only a few arrays, at the worst rims of both maps. So a piece stays
+# Two districts that meet at a corner share only a few arrays, at the rims of both maps. So a piece stays
 # joined unless its failing borders hold more than this share of the arrays on all its borders.
 _MOST_FAILED_SHARE = 0.1
 _MEDIAN_SIGMAS = 1.18  # This is the median length of a Gaussian error on two axes.
