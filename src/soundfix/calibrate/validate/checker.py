@@ -225,6 +225,8 @@ class Checker:
         frames = self._working_map.frame_of_arrays()
         before_m = self._bent_m
         self._bent_m = self._bending.sigmas_m()
+        # A bend makes residuals lean as a slight turn would, and a refit would carry it past the solve.
+        self._working_map.excuse_symptoms(self._bent_m > 0)
         for frame in np.setdiff1d(frames[self._bent_m > 0], frames[np.flatnonzero(before_m)]).tolist():
             if frame not in self._solve_scheduler.hastened_frames():
                 self._solve_scheduler.refine_soon(frame, _UNBENDING_REPORTS)

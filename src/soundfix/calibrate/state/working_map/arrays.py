@@ -89,6 +89,10 @@ class ArrayRecords(MapView):
         self.arrays["misfit"][array] = 0.0
         self.arrays["symptoms"][array] *= share_kept
 
+    def excuse_symptoms(self, arrays: Rows) -> None:
+        """Forget how these arrays' residuals lean, since a fault of the map explains it."""
+        self.arrays["symptoms"][arrays] = 0.0
+
     def clear_watch(self, arrays: Ints | int) -> None:
         """Forget the signs that these arrays have changed."""
         for name in ("misfit", "symptoms", "symptom_variances", "due_reports"):
