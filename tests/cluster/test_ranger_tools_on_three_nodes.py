@@ -53,12 +53,12 @@ def site(tmp_path_factory):
             site.folder / "n1", SCENARIOS["grove"], SEED, start_s := time.time(), folder / "truth"
         )
         site.up()
+        tie(site)
         world = ["grove", f"--seed={SEED}", f"--start={start_s}", "--gateways"]
         urls = [node["url"] for node in site.nodes]
         site.player = site.start(
             [*SOUNDFIX, "simulate", *world, "--token", site.tokens["device"], "--to", *urls]
         )
-        tie(site)
         site.alert = eventually(lambda: next(iter(shots(site)), None))
         site.incident = incident_of(site.alert)
         site.all_nodes = list(site.nodes)
@@ -76,11 +76,18 @@ def add_tables(site):
 
 
 def tie(site):
+    """Return once the ties are in force. A sound before then has no latitude, and goes to every section."""
     rows, frame = ["array,lat,lon,accuracy_m"], Frame("f1", ORIGIN)
     for text in eventually(lambda: site.call(site.nodes[0], "/v1/calibration", "admin")).splitlines()[::4]:
         lat, lon, _ = geolocate(frame, (line := json.loads(text))["x"], line["y"])
         rows.append(f"{line['array']},{lat},{lon},5")
     eventually(lambda: site.call(site.nodes[0], "/v1/ties", "admin", "\n".join(rows).encode(), "PUT"))
+    eventually(lambda: is_tied(site))
+
+
+def is_tied(site):
+    lines = (site.call(site.nodes[0], "/v1/calibration", "admin") or b"").splitlines()
+    return any(json.loads(line).get("lat") for line in lines)
 
 
 def shots(site):
