@@ -34,7 +34,7 @@ Seeds 1 (20,000 arrays) and 2 (9,000) were used for tuning. `docs/method-cutting
 ## What is left
 
 - End to end, an uneven park of 9,000 ended with 47% in its largest frame, against 94% when the truth cut it at once. The late start, ten plans and
-  thin first margins may each play a part. They have not been measured apart.
+  thin first margins may each play a part. Margins widened by whole gateways gave 45%, so the other two should be tried next.
 - With no hints an uneven park had 9% of its arrays homeless at 136 s on one seed, and 13% at 208 s on another. A district's own resection is a far
   stronger test than a pair's fit, so homeless arrays could be offered to likely districts.
 - Every screen makes all picks again, in Python for each array. Compiling that would shorten the wait of a carried array at the reserve.
