@@ -4,11 +4,15 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 ## Design decisions
 
+- [Measuring a bend from the residuals](a-bend-from-residuals.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
 - [A second map: what may end a frame](a-second-map.md)
+- [The cost of a settled calibrator](a-settled-calibrator.md)
+- [An idle site, and the price of an entry](an-idle-site.md)
 - [One arbiter that knows events by their reports](arbiter-and-backfill.md)
 - [The archive: 19 bytes a report, and a year that costs nothing at start-up](archive.md)
+- [An array's gateway, battery and state, and how long an operator waits for them](arrays-for-operators.md)
 - [Grouping reports as they come](association.md)
 - [Audit: the code against its sources](audit.md)
 - [Batching: the log's cost is its number of entries](batching.md)
@@ -16,6 +20,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
+- [Cheap requests](cheap-requests.md)
 - [Churn: noticing a change, and relearning](churn.md)
 - [Clocks that step together](clock-steps.md)
 - [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
@@ -27,9 +32,11 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Sound that comes from the crest](crests.md)
 - [Locating on other machines](crews.md)
 - [Ghosts in camps and among saws](crowds-and-vague-runs.md)
+- [Cutting a site into districts with no geography](cutting-districts.md)
 - [How long to wait after the third report](deciding-sooner.md)
 - [Delivering alerts, and holding uplinks](delivery.md)
 - [From audio to reports](detector.md)
+- [Calibrating by district, and stitching maps and time](districts.md)
 - [Ellipses that hold](ellipses.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
 - [Where an untied fix's error and area come from](error-account.md)
@@ -54,19 +61,24 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The map page](map.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
 - [Mountains, slopes, warm boxes and mirrors](mountains.md)
+- [MQTT on a large site](mqtt-at-scale.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
 - [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
 - [One measurement model, and flat arrays](one-measurement-model.md)
+- [One owner of the working map, and one model of a clock](one-owner-of-the-working-map.md)
 - [One source, one incident](one-source-one-incident.md)
 - [Where we had fitted our generators, and not physics](other-physics.md)
 - [Telling an outage from a quiet forest](outage-or-silence.md)
+- [Packed lines](packed-lines.md)
+- [Packed reports, applied by compiled code](packed-reports.md)
 - [Spreading the locating](parts.md)
 - [Pages that agree with one another](pinned-pages.md)
 - [Planning a site from its boundary](planning.md)
 - [Parts of a site that stayed out of use](pockets-and-false-overlaps.md)
+- [Weeks of a quiet forest with over 5% misses](quiet-misses.md)
 - [Making quiet time cheap](quiet-time.md)
 - [Two real data sets](real-recordings.md)
 - [Rejoining: a member never votes from a disk that may be old](rejoining.md)
@@ -75,12 +87,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Making and scoring the reserve in parts](reserve.md)
 - [A cold start that survives the calibrator's restarts](restarts-in-a-cold-start.md)
 - [History by the best ties now known](restating.md)
+- [Retention](retention.md)
 - [Detectors that report a sound twice](retriggers.md)
 - [Rifles: cracks, and what a first line may claim](rifles.md)
 - [Small steps and wander: a race of filters](rival-clocks.md)
 - [From 800 arrays to 20,000](scale.md)
 - [Scoring from the truth alone](scoring.md)
 - [Real forests in the second generator](second-generator.md)
+- [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
@@ -88,13 +102,18 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
+- [Standbys: a majority stays hot](standbys.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
 - [Locating a quiet forest's first shot from phone fixes](starting-from-phone-fixes.md)
+- [Finding a step of some clocks by its twin sounds](steps-found-by-twins.md)
 - [Splitting a solve into regions, and stitching them](stitching.md)
 - [The store: one log of opaque records, on etcd](store.md)
+- [Stragglers: a second look that costs little](stragglers.md)
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
+- [What a report costs, against the roofline](the-cost-of-a-report.md)
+- [The real Earth](the-real-earth.md)
 - [The service's share of the wait](the-wait.md)
 - [Thunder: a front that a bang must beat](thunder.md)
 - [Tied ellipses: too large on gentle ground, and one site that misses](tied-ellipses.md)
@@ -105,6 +124,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Ties in one plane, and the width of tied ellipses in hills](two-slopes.md)
 - [The two steps, the refinement, and what biased them](two-step-calibration.md)
 - [The cold start where traffic is uneven](uneven-traffic.md)
+- [Lags that leave no trace](unseen-lags.md)
 - [The scale that sound cannot check](unseen-scale.md)
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
 - [Odds that follow the weather](weather.md)
@@ -132,9 +152,11 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a kind was added to a table, new ties sent that kind's history](bugs/added-kind-sends-history.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
 - [A report that a token altered and brought first displaced the true one](bugs/altered-report-displaces-true-one.md)
+- [Each replica of an idle site wrote 24 to 33 GB a day](bugs/an-idle-site-wore-its-disks.md)
 - [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
 - [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
 - [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
+- [The backfill read a whole year again after every epoch](bugs/backfill-rereads-the-year.md)
 - [Shots that rebooted arrays delivered late kept the time of their delivery](bugs/backlog-after-reboot-gets-wrong-times.md)
 - [A backlog of several arrays was sent again for ever, also as uplinks](bugs/backlog-never-drains.md)
 - [The backlog of a boot inside an outage was never located](bugs/backlog-of-past-boot-lost.md)
@@ -150,16 +172,19 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A backup made a starting node exit](bugs/backup-stops-starting-node.md)
 - [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
+- [A bend of the map was taken for an array's turn](bugs/bend-taken-for-a-turn.md)
 - [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
 - [Arrays that count each wake as a boot never calibrated](bugs/boot-rises-at-every-wake.md)
 - [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
 - [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
+- [Cached code named a class that had been renamed](bugs/cache-names-a-renamed-class.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
 - [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
 - [Arrays that were carried off and rebooted put shots at their old site](bugs/carried-off-and-rebooted.md)
 - [On busy ground, chance pairs of reports were learned as retriggers](bugs/chance-chains-taken-for-retriggers.md)
+- [One report each of three shots makes a line (partly open)](bugs/chance-triples.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
@@ -242,6 +267,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
 - [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
+- [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (open)](bugs/horn-walk-falls-short.md)
 - [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
 - [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
 - [An incident stayed a chainsaw when its only chainsaw was retracted](bugs/incident-keeps-kind-of-retracted-sound.md)
@@ -264,6 +290,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
 - [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
+- [Lines of four or five reports that mix two shots (partly open)](bugs/lines-of-two-shots.md)
 - [A stall of the link to the broker lost uplinks that TCP would have brought](bugs/link-stall-loses-uplinks.md)
 - [After a long outage, live alerts waited until fewer than 4,000 older ones were left](bugs/live-alerts-wait-behind-backlog.md)
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
@@ -303,7 +330,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
 - [A site that 0.3.0 or 0.4.0 had restored was taken for a trial](bugs/old-release-history-taken-for-trial.md)
-- [Old shots are read across a slight step when they are solved again (open)](bugs/old-shots-read-across-a-slight-step.md)
+- [Old shots were read across a slight step when they were solved again](bugs/old-shots-read-across-a-slight-step.md)
 - [Ellipses of a rehung site left out how far its arrays had been carried](bugs/old-ties-hold-rehung-site-too-tightly.md)
 - [A trial's revocation cut a real gateway off, one restore later](bugs/old-trial-cuts-gateway-off.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
@@ -381,7 +408,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restore with no surviving archive brought back revoked tokens](bugs/r47-restore-revives-token.md)
 - [A device token could speak for any array without anyone choosing that](bugs/r48-any-token-any-array.md)
 - [A place that was learned from withdrawn reports stayed, unasked](bugs/r48-place-from-withdrawn-reports.md)
-- [An old copy can vote after a memory snapshot, or after `recover --without` (open)](bugs/r5-r6-an-old-copy-that-votes.md)
+- [An old copy can vote after a snapshot (open), or after `recover --without` (refused)](bugs/r5-r6-an-old-copy-that-votes.md)
 - [Tokens travelled in clear unasked; nodes' keys never lapse, and viewers see where arrays are dense](bugs/r50-r51-exposure.md)
 - [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
 - [A client that was behind a busy feed never caught up](bugs/r53-feed-outruns-a-client.md)
@@ -397,6 +424,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Damage to old history in a large archive was found late, or never](bugs/r7-old-damage-found-late.md)
 - [Alerts were given up, or counted as sent, and old ones were never corrected](bugs/r8-alerts-that-never-arrive.md)
 - [One tied site misses 16% (no fault: an unlucky draw of honest ties)](bugs/r9-one-draw-of-ties.md)
+- [Single shots that end wrong in rare worlds (open)](bugs/rare-faults-in-any-order.md)
 - [A history that a slow clock began was taken for a trial](bugs/real-history-taken-for-trial.md)
 - [A reboot in a radio outage published shots that never happened](bugs/reboot-in-outage-invents-shots.md)
 - [A quick backlog after a reboot gave wrong clocks, doubled shots and false steps](bugs/reboot-in-short-outage-doubles-backlog.md)
@@ -468,6 +496,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
+- [An array on the rim was left behind when a bend was straightened](bugs/rim-array-left-behind-by-a-solve.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
 - [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
@@ -486,10 +515,11 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Send stored nothing, on a mark whose first try had landed](bugs/send-stores-nothing.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
 - [After one long slow spell, each short one passed for a step](bugs/short-spells-followed-after-one-long.md)
+- [A shot between a reboot and a long step stood twice](bugs/shot-doubled-across-a-long-step.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
 - [A cancelled withdrawal did not bring back a shot at the edge](bugs/shot-taken-for-an-aircraft.md)
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
-- [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now stated)](bugs/signless-ties-mirror-a-quiet-forest.md)
+- [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now refused)](bugs/signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
 - [A slip in one district of a survey set the silent districts aside too](bugs/slip-sets-quiet-rows-aside.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
@@ -525,6 +555,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A survey that came back dropped the arrays that only sounds had placed](bugs/survey-return-unplaces-the-rest.md)
 - [A survey whose names had slipped a row stayed in force](bugs/survey-with-slipped-names.md)
 - [A busy surveyed site ran full rounds every 1.5 s, not every 8](bugs/surveyed-site-runs-rounds-too-often.md)
+- [Swapped ties were judged as if no site were longer than two degrees](bugs/swapped-ties-on-a-long-site.md)
 - [A fresh install stopped for a minute at its first calibrated report](bugs/sweep-compiled-while-leading.md)
 - [Two shots at nearly one spot ended as three events](bugs/sweep-leaves-a-third-event.md)
 - [With a table for each kind, one table retracted the other's live saw](bugs/table-per-kind-retracts-live-saw.md)
@@ -540,6 +571,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A right tie was blamed with its array's wrong one, and a new tie was green before it was judged](bugs/tie-state-kept-by-array.md)
 - [Ties above the header were dropped without a word](bugs/ties-above-header-dropped.md)
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
+- [Many ties put the ends of a wide site 14 m out](bugs/tilt-shortened-a-wide-site.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
 - [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
 - [After a takeover, a tool missed a saw's sounds of another kind](bugs/tool-misses-other-kinds.md)
@@ -553,6 +585,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)
 - [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](bugs/unchecked-tie-called-calibrated.md)
+- [An undo of ties that a later set had replaced made an empty version](bugs/undo-makes-an-empty-version.md)
 - [An undo of ties was refused as if its version did not exist](bugs/undo-misses-its-set.md)
 - [Undoing a restore read only one replica's log](bugs/undo-reads-one-log.md)
 - [A copy of the feed kept positions from ties that had been undone](bugs/undone-ties-not-restated.md)
@@ -567,7 +600,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
-- [A volley's shots were mixed while clocks were vague (fixed)](bugs/volleys-mixed-on-vague-clocks.md)
+- [A volley's shots were mixed while clocks were vague (fixed, but for equal gaps)](bugs/volleys-mixed-on-vague-clocks.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
