@@ -78,6 +78,21 @@ def test_a_node_with_an_empty_disk_serves_while_old_history_is_out_of_reach(site
     assert check_archive(own, whole=True)
 
 
+def test_a_segment_that_no_other_node_has_counts_again_once_its_file_is_put_back(check, tmp_path):
+    async def test(cluster):
+        archive = add_sealed_days(tmp_path / "own", range(2))
+        folder, file = NodeFolder(archive.parent, has_peers=True), segment_file(archive, "reports", 0)
+        fetcher = Fetcher(cluster.settings, cluster.settings.node("n3"), folder)
+        hidden = file.rename(tmp_path / "hidden")
+        await asyncio.to_thread(fetcher._get, file.name)
+        assert list(folder.lacking) == [file.name]
+        hidden.rename(file)
+        await asyncio.to_thread(fetcher._get, file.name)
+        assert not folder.lacking
+
+    check(test)
+
+
 def test_a_refilling_replica_vouches_for_the_log_once_it_lacks_nothing_that_the_log_holds(check, monkeypatch):
     async def test(cluster):
         [log] = await cluster.voting("n1")

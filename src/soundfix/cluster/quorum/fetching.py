@@ -119,15 +119,14 @@ class Fetcher:
 
     def _is_sound(self, name: str) -> bool:
         """Return whether a segment needs no fetching after all. If it does, the folder is told."""
-        if name in self._folder.lacking:
-            return False
         try:
             with (self._files / name).open("rb") as file:
                 verify_segment(file, name)
             return True
         except (OSError, ArchiveDamaged):
-            with contextlib.suppress(sqlite3.Error, ArchiveDamaged):
-                self._folder.survey_segments(damaged=[name])
+            if name not in self._folder.lacking:
+                with contextlib.suppress(sqlite3.Error, ArchiveDamaged):
+                    self._folder.survey_segments(damaged=[name])
             return False
 
     def _fetch(self, peer: NodeSettings, name: str) -> bool:
