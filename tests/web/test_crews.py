@@ -137,10 +137,16 @@ def test_a_test_sound_that_is_yet_to_come_or_is_a_viewer_s_is_refused(node):
     assert sounds(node) == []
 
 
+def once_filled(page):
+    """The panel's lists fill in together, and push its forms down. A tap at that moment would miss."""
+    expect(page.locator("#nodes li")).to_have_count(1)
+    return page
+
+
 @in_a_browser
 def test_a_phone_enters_a_test_sound_and_a_tie_at_its_own_position(node, visit):  # noqa: F811
     place = {"latitude": 54.31, "longitude": -2.47, "accuracy": 6.2}
-    page = visit(node.url, OPERATOR, geolocation=place, permissions=["geolocation"], **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, geolocation=place, permissions=["geolocation"], **PHONE))
     page.tap("#sound-here")
     expect(page.locator("#sounds li")).to_contain_text(["54.31000, -2.47000 ±7 m"])
     assert abs(sounds(node)[0]["time"] - time.time()) < 600
@@ -156,7 +162,7 @@ def test_a_phone_enters_a_test_sound_and_a_tie_at_its_own_position(node, visit):
 
 @in_a_browser
 def test_a_phone_that_gives_no_position_says_so_and_keeps_the_time_of_the_tap(node, visit):  # noqa: F811
-    page = visit(node.url, OPERATOR, permissions=[], **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, permissions=[], **PHONE))
     page.tap("#sound-here")
     expect(page.locator("#sound-error")).to_contain_text("no position")
     assert page.input_value("#sound-time") and sounds(node) == []
@@ -165,7 +171,7 @@ def test_a_phone_that_gives_no_position_says_so_and_keeps_the_time_of_the_tap(no
 @in_a_browser
 def test_the_page_takes_a_right_tie_after_swapped_ones(node, visit):  # noqa: F811
     add(node, HEADER + "a1,-2,54.01,8\na2,-2,54.02,8\na3,-2,54.03,8")
-    page = visit(node.url, OPERATOR, **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, **PHONE))
     for field, value in ("array", "a1"), ("lat", "54.01"), ("lon", "-2"):
         page.fill(f"#tie-{field}", value)
     page.tap("#tie-add")
@@ -176,7 +182,7 @@ def test_the_page_takes_a_right_tie_after_swapped_ones(node, visit):  # noqa: F8
 @in_a_browser
 def test_the_page_removes_one_of_two_like_rows(node, visit):  # noqa: F811
     node.ask("PUT", "/v1/ties", ties_file("a1", "a1", "a2"))
-    page = visit(node.url, OPERATOR, **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, **PHONE))
     page.locator("#ties button").first.tap()
     expect(page.locator("#tie-done")).to_have_text("Saved: removed a1.")
     expect(page.locator("#ties li b")).to_have_text(["a1", "a2"])
@@ -185,7 +191,7 @@ def test_the_page_removes_one_of_two_like_rows(node, visit):  # noqa: F811
 
 @in_a_browser
 def test_neither_an_upload_nor_an_undo_loses_a_tie_that_another_page_added(node, visit):  # noqa: F811
-    page = visit(node.url, OPERATOR, **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, **PHONE))
     add(node, ties_file("b1"))
     file = {"name": "t.csv", "mimeType": "text/csv", "buffer": ties_file("a2", "a3").encode()}
     page.set_input_files("#tie-file", file)
@@ -199,7 +205,7 @@ def test_neither_an_upload_nor_an_undo_loses_a_tie_that_another_page_added(node,
 
 @in_a_browser
 def test_the_page_says_that_the_arrays_were_moved(node, visit):  # noqa: F811
-    page = visit(node.url, OPERATOR, **PHONE)
+    page = once_filled(visit(node.url, OPERATOR, **PHONE))
     expect(page.locator("#tie-moved")).to_have_css("opacity", "1")
     page.check("#tie-moved")
     page.set_input_files(
