@@ -12,8 +12,8 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import WHOLE_SITE
-from soundfix.model.calibration import Calibration
 from tests.districts.large_sites import judged, uneven_park
 
 
@@ -37,7 +37,7 @@ def measure(park, duration_s, hints, processes):
         for now_s in range(2, duration_s + 1, 2):
             began_s = time.process_time()
             planner.observe(park.between(now_s - 2, now_s))
-            planned = planner.replan(now_s, plan, Calibration())
+            planned = planner.replan(now_s, plan, SiteMap())
             own_s += time.process_time() - began_s
             plan = planned.plan or plan
             if planned.plan and plan.districts:

@@ -5,6 +5,7 @@ import pytest
 from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model import earth
 from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame, State
@@ -48,10 +49,10 @@ class Site:
 
     def run(self, calibration=None):
         """Let a minute pass, and return how many plans it brought."""
-        count = 0
+        count, site = 0, SiteMap.of(calibration or Calibration())
         for _ in range(30):
             self.now_s += 2.0
-            if plan := self.planner.replan(self.now_s, self.plan, calibration or Calibration()).plan:
+            if plan := self.planner.replan(self.now_s, self.plan, site).plan:
                 self.plan, count = plan, count + 1
         return count
 

@@ -12,6 +12,7 @@ from soundfix.districts.cutting.partners import EDGE
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.redrawing import are_alike
 from soundfix.districts.cutting.screening import screen_pool
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
 from soundfix.model.calibration import Calibration, State
 from tests.districts.large_sites import judged, uneven_park
@@ -30,7 +31,7 @@ def plans_of(park, until_s, hints=True, calibration_at=lambda _: Calibration(), 
     planner, plans = SitePlanner(park.roster(hints), OWN, map_jobs=map_jobs), {0: WHOLE_SITE}
     for now_s in range(2, until_s + 1, 2):
         planner.observe(park.between(now_s - 2, now_s))
-        if plan := planner.replan(now_s, plans[max(plans)], calibration_at(now_s)).plan:
+        if plan := planner.replan(now_s, plans[max(plans)], SiteMap.of(calibration_at(now_s))).plan:
             plans[now_s] = plan
     return plans
 

@@ -11,8 +11,8 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
 
 NO_DISTRICT = -1
@@ -78,8 +78,8 @@ class Planner(Protocol):
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
 
-    def replan(self, now_s: float, plan: Plan, calibration: Calibration) -> Planned:
-        """Look at the plan in force, given the site's newest stitched calibration.
+    def replan(self, now_s: float, plan: Plan, site: SiteMap) -> Planned:
+        """Look at the plan in force, given the site's newest map.
 
         This is called every few seconds, so it must cost little when there is nothing to do.
         """

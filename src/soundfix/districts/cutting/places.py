@@ -5,18 +5,34 @@ Earth and from the others, so that arrays whose distance is unknown never seem t
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
 from soundfix.calibrate.georeference.carrying import taken_s
+from soundfix.districts.cutting.site_map import STANDING, SiteMap
+from soundfix.districts.plan import Plan
+from soundfix.districts.stitching.stitch import Stitch
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Ints, Mask
-from soundfix.model.calibration import NO_ROW, Calibration, State
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
+from soundfix.model.tables import joined
 from soundfix.model.tie import Tie
 
 _SPACES_APART_M = 1e8  # This is many times the Earth's diameter.
+
+
+def site_map(plan: Plan, stitch: Stitch, standings: Mapping[int, Table]) -> SiteMap:
+    """Return the map of a site that is cut, given by district the standings of the version in the stitch."""
+    own = {district: rows[plan.home_of(rows["array"]) == district] for district, rows in standings.items()}
+    tables = [rows[rows["frame"] == NO_ROW] for rows in own.values()]
+    for (district, index), alignment in stitch.alignments.items():
+        rows = own[district][own[district]["frame"] == index]
+        rows["frame"] = alignment.frame
+        rows["position_m"] = alignment.site_from_district.apply(rows["position_m"])
+        tables.append(rows)
+    return SiteMap(stitch.frames, joined(np.zeros(0, STANDING), *tables))
 
 
 def are_known(points_m: Floats) -> Mask:
@@ -34,23 +50,19 @@ def in_commonest_space(space: Ints) -> Mask:
     return np.asarray(space == np.bincount(space[space >= 0], minlength=1).argmax())
 
 
-def are_in_use(calibration: Calibration, num_arrays: int) -> Mask:
+def are_in_use(site: SiteMap, num_arrays: int) -> Mask:
     """Return which arrays have a placement and a clock that nothing has put in doubt."""
-    arrays = calibration.arrays[:num_arrays]
-    in_use = (arrays["placement"] != NO_ROW) & (arrays["clock"] != NO_ROW)
-    in_use &= ~np.isin(arrays["state"], (State.CALIBRATING, State.SUSPECT))
-    return np.pad(in_use, (0, num_arrays - len(arrays)))
+    return np.bincount(site.standings["array"], site.standings["in_use"], num_arrays)[:num_arrays] > 0
 
 
-def mapped_points_m(calibration: Calibration, num_arrays: int) -> Floats:
+def mapped_points_m(site: SiteMap, num_arrays: int) -> Floats:
     """Return (arrays, 3): each array's present placement, or NaN."""
     points_m = np.full((num_arrays, 3), np.nan)
-    arrays = np.flatnonzero(calibration.arrays["placement"][:num_arrays] != NO_ROW)
-    rows = calibration.arrays["placement"][arrays]
-    frames = calibration.regions["frame"][calibration.placements["region"][rows]]
+    placed = site.standings[(site.standings["frame"] != NO_ROW) & (site.standings["array"] < num_arrays)]
+    arrays, frames = placed["array"], placed["frame"]
     for frame in np.unique(frames).tolist():
-        x_m, y_m = calibration.placements["position_m"][rows[frames == frame], :2].T
-        if origin := calibration.frames[frame].origin_lat_lon:
+        x_m, y_m = placed["position_m"][frames == frame, :2].T.astype(np.float64)
+        if origin := site.frames[frame].origin_lat_lon:
             lons, lats = earth.projection(origin)(x_m, y_m, inverse=True)
             found_m = earth.points_m(lats, lons)
         else:

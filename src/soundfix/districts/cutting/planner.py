@@ -22,9 +22,9 @@ from soundfix.districts.cutting.places import (
 )
 from soundfix.districts.cutting.pool import Pool
 from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import NO_DISTRICT, Plan, Planned
 from soundfix.model.arrays import Floats, Mask, Table
-from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
@@ -72,26 +72,26 @@ class SitePlanner:
         """Replace the ties."""
         self._tied = TiedPoints(self._roster, ties)
 
-    def replan(self, now_s: float, plan: Plan, calibration: Calibration) -> Planned:
-        """Look at the plan in force, given the site's newest stitched calibration."""
+    def replan(self, now_s: float, plan: Plan, site: SiteMap) -> Planned:
+        """Look at the plan in force, given the site's newest map."""
         before, self._num_arrays = self._num_arrays, len(self._roster.arrays)
         is_whole = plan.default_home != NO_DISTRICT
         if now_s < self._due_s or (is_whole and self._is_small):
             return Planned(None)
-        if is_whole and not len(calibration.placements):
+        if is_whole and site.is_empty:
             return Planned(Plan())
         if self._num_arrays > _SETTLED_GROWTH * before:
             return Planned(None)
-        new, work_s = self._next_plan(now_s, plan, calibration)
+        new, work_s = self._next_plan(now_s, plan, site)
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
         wait_s = max(_LOOK_EVERY_S, _WAIT_AN_ARRAY_S * self._num_arrays)
         self._due_s = now_s + max(delay_s, wait_s if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
 
-    def _next_plan(self, now_s: float, plan: Plan, calibration: Calibration) -> tuple[Plan, float]:
+    def _next_plan(self, now_s: float, plan: Plan, site: SiteMap) -> tuple[Plan, float]:
         """Return the plan that should follow, and the work of any screen in seconds of one core."""
-        mapped_m = mapped_points_m(calibration, self._num_arrays)
-        in_use, hints = are_in_use(calibration, self._num_arrays), hints_of(self._roster)
+        mapped_m = mapped_points_m(site, self._num_arrays)
+        in_use, hints = are_in_use(site, self._num_arrays), hints_of(self._roster)
         homeless = plan.homes(self._num_arrays) == NO_DISTRICT
         points_m = self._with_ties(now_s, mapped_m, in_use, homeless)
         self._pool.follow(now_s, in_use)

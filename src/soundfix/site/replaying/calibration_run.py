@@ -15,6 +15,7 @@ from soundfix.calibrate.calibrator import CalibratorOptions, Round
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.epochs import EpochMaker, SiteEpoch
 from soundfix.districts.handover import Order, hand_over, with_homes_kept
 from soundfix.districts.plan import WHOLE_SITE, Plan, Planner
@@ -91,7 +92,7 @@ class CalibrationRun:
         """When the planner's last look ends."""
         self.epochs = EpochMaker(options, SiteEpoch(), ())
         self.epochs.follow(0, WHOLE_SITE.districts, self._cursor.start_s)
-        self._site = Calibration()
+        self._site, self._map = Calibration(), SiteMap()
         self._boots: Table = np.zeros(0, np.int64)
         """By array: that of its last report."""
         self._finished: list[Finished] = []
@@ -136,7 +137,7 @@ class CalibrationRun:
         self._boots = widened(self._boots, len(self._cursor.roster.arrays))
         self._boots[reports["array"]] = reports["boot"]
         if self._next_plan is None and now_s >= self._planned_s:
-            self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._site)
+            self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._map)
             self._planned_s = now_s + delay_s
         # Seeds are cut from the newest epoch, which must be of the plan that they replace.
         is_settled = self.epochs.epoch.plan == len(self.plans) - 1 or not self.epochs.epoch.number
@@ -202,4 +203,5 @@ class CalibrationRun:
             rows = joined(rows, unknown_arrays(max(count - len(rows), 0)))
             np.copyto(rows["boot"][:count], self._boots, where=rows["boot"][:count] == NO_ROW)
             self._site = replace(self._site, arrays=rows)
+        self._map = SiteMap.of(self._site)
         return self._site
