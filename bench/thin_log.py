@@ -202,7 +202,7 @@ async def node(options, settings, folder, pipe):
         )
         given = ServiceOptions(relay=PipeRelay(pipe), start_worker=lambda _: contextlib.nullcontext(core))
         service = Service("thin", log, folder / "thin" / "archive.sqlite", given)
-        service._presence.able = dict.fromkeys(service._presence.able, lambda: False)
+        service._seats._may_claim = lambda _: False
         async with running(service.run()):
             while not service.ready or not service._archiver.stored.stored_epoch:
                 await asyncio.sleep(0.1)

@@ -13,7 +13,7 @@ from soundfix.cli.main import main
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.seats import SeatKeeper
+from soundfix.cluster.serving.seats import Seats
 from soundfix.store.ledger import Ledger
 from soundfix.web.hub import Hub
 
@@ -23,8 +23,8 @@ _WRITE_BEHIND_S = 1.0
 def _break_term_check() -> None:
     """A former holder's records pass, and it is not told that its term is over."""
     pass_fence = Ledger._pass_fence
-    Ledger._pass_fence = lambda self, name, record: pass_fence(self, name, record) or True
-    SeatKeeper._watch = lambda self, term: asyncio.Event().wait()
+    Ledger._pass_fence = lambda self, record: pass_fence(self, record) or True
+    Seats._check_terms = lambda self: None
 
 
 def _break_fence() -> None:

@@ -4,9 +4,10 @@ import asyncio
 from types import SimpleNamespace
 
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.seats import SeatKeeper
+from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import CALIBRATOR
-from soundfix.store.state import State
+from soundfix.store.rest import Rest
+from soundfix.store.state import Seat, State
 from tests.cluster.logs import within_deadline
 
 
@@ -26,12 +27,15 @@ def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():
 
     async def test():
         replica = SimpleNamespace(
-            ledger=SimpleNamespace(state=State()), observers=[], commit=commit, origin=7
+            ledger=SimpleNamespace(state=State(seats={CALIBRATOR: Seat()})),
+            observers=[],
+            commit=commit,
+            origin=7,
+            rest=Rest(),
         )
-        presence = SimpleNamespace(
-            name="n1", current=True, able={CALIBRATOR: lambda: True}, holds={}, hurry=list, round_trip_s=0.0
-        )
-        keeping.append(asyncio.create_task(SeatKeeper(CALIBRATOR, replica, presence, Metrics(), work).run()))
+        presence = SimpleNamespace(name="n1", current=True, holds={}, hurry=list, round_trip_s=0.0)
+        role = SimpleNamespace(able=bool, ready=bool, work=work)
+        keeping.append(asyncio.create_task(Seats(replica, presence, Metrics(), {CALIBRATOR: role}).run()))
         await asyncio.wait(keeping)
         assert keeping[0].cancelled()
 

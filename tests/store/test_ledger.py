@@ -178,9 +178,9 @@ def test_a_batch_of_any_size_fits_the_log_and_its_checkpoint_counts_only_when_wh
     lines = [Revision(location(BASE + 1 + number), [number]) for number in range(5000)]
     checkpoint = random.Random(1).randbytes(3 * MAX_RECORD_BYTES)
     for sequence, step in enumerate(encode_steps(Batch(0, START_S, lines, None, checkpoint))):
-        assert len(step) < MAX_RECORD_BYTES / 2 and store.state.checkpoint is None
+        assert len(step) < MAX_RECORD_BYTES / 2 and not store.state.checkpoints
         assert store.apply(Feed(1, sequence, [step])).taken
-    assert (store.state.cursor, store.state.checkpoint) == (BASE + 5000, checkpoint)
+    assert (store.state.cursor, store.state.checkpoints[0]) == (BASE + 5000, checkpoint)
 
 
 def test_what_no_node_could_read_back_never_reaches_the_log(store):

@@ -16,7 +16,9 @@ def live(node):
 
 def judge(node, unreachable, overdue):
     bits = np.packbits(np.isin(np.arange(len(NAMES)), overdue)).tobytes()
-    node.service._state.checkpoint = msgspec.msgpack.encode(Checkpoint(unreachable=unreachable, overdue=bits))
+    node.service._state.put_checkpoint(
+        0, msgspec.msgpack.encode(Checkpoint(unreachable=unreachable, overdue=bits))
+    )
 
 
 def test_silent_arrays_are_listed_with_when_they_were_last_heard_before_there_is_any_map(node):

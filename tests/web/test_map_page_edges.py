@@ -162,10 +162,10 @@ def test_silent_arrays_show_and_their_outage_is_on_the_chart_after_a_reload(node
     page = visit(node.url, OPERATOR)
     expect(page.locator("#figures")).to_contain_text("25/25")
     expect(page.locator("#changes")).to_contain_text(re.compile("a3.*42 m"))
-    node.service._state.checkpoint = msgspec.msgpack.encode(Checkpoint(unreachable=[0, 1]))
+    node.service._state.put_checkpoint(0, msgspec.msgpack.encode(Checkpoint(unreachable=[0, 1])))
     expect(page.locator("#trouble li")).to_contain_text(["a0silent", "a1silent"])
     expect(page.locator("#figures")).to_contain_text("23/25")
-    node.service._state.checkpoint = None
+    node.service._state.checkpoints = {}
     node.service._replica.ledger.last_heard["received_s"] -= 300
     expect(page.locator("#figures b").first).to_have_text("0/25")
     expect(page.locator("#trouble li")).to_have_count(25)

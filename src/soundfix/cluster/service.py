@@ -35,7 +35,7 @@ from soundfix.cluster.serving.presence import AskClocks, Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
-from soundfix.cluster.serving.seats import SeatKeeper, Tenure
+from soundfix.cluster.serving.seats import Seats, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
@@ -148,11 +148,9 @@ class Service(SendersDesk):
             options.calibrator,
             options.calibrator_processes,
         )
-        self._seats = [
-            SeatKeeper(LEADER, replica, presence, metrics, self._lead, self._core.unready_s),
-            SeatKeeper(CALIBRATOR, replica, presence, metrics, calibrator.calibrate),
-        ]
-        presence.able = {LEADER: self._core.able, CALIBRATOR: calibrator.able}
+        self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: calibrator})
+        self._leader_work = self._core.leader_work
+        self._leader_work.append(self._run_leader_tasks)
         presence.faults, presence.core_lag = self.faults, self._core.lag
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
         self._add_gauges(metrics)
@@ -163,7 +161,7 @@ class Service(SendersDesk):
         parts += [self.census.run, self.census.keep_reading_ahead]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         try:
-            async with running(*(part() for part in parts), *(seat.run() for seat in self._seats)):
+            async with running(*(part() for part in parts), self._seats.run()):
                 await self._watch_readiness()
         except asyncio.CancelledError:
             self._archiver.write_rest()
@@ -245,7 +243,9 @@ class Service(SendersDesk):
 
     def last_heard(self) -> tuple[Floats, Verdicts]:
         """Return when each array last reported, and what the leader last made of their silences."""
-        return self._replica.ledger.last_heard["received_s"], Checkpoint.decode(self._state.checkpoint)
+        return self._replica.ledger.last_heard["received_s"], Checkpoint.decode(
+            self._state.checkpoints.get(0)
+        )
 
     @property
     def heard(self) -> Table:
@@ -398,14 +398,10 @@ class Service(SendersDesk):
         await self.barrier()
         await self._archiver.flush()
 
-    async def _lead(self, tenure: Tenure) -> None:
-        side_tasks = [asyncio.create_task(keep_running(task)) for task in self._leader_tasks]
-        try:
-            await self._core.lead(tenure)
-        finally:
-            for task in side_tasks:
-                task.cancel()
-            await asyncio.gather(*side_tasks, return_exceptions=True)
+    async def _run_leader_tasks(self, _: Tenure) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for task in self._leader_tasks:
+                tasks.create_task(keep_running(task))
 
     async def _watch_readiness(self) -> NoReturn:
         shorten_pauses()

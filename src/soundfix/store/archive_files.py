@@ -28,7 +28,7 @@ from soundfix.store.log import Entry
 from soundfix.store.segments.files import folder_of, store_copy
 from soundfix.store.segments.sealing import catalogue_of, forget_positions
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
-from soundfix.store.state import Changes, Setting, State
+from soundfix.store.state import Changes, Seat, Setting, State
 
 RESTORED_POSITION = 1
 """Where a restored archive stands. Its new log begins after it."""
@@ -326,5 +326,5 @@ def _past(old: State, position: int, bounds: Sequence[tuple[int, int, int]]) -> 
         epoch=epoch,
         stored_epoch=epoch,
         revision_floor=floor,
-        seats=State().seats,
+        seats={name: Seat() for name in old.seats},
     )

@@ -19,19 +19,21 @@ from soundfix.store.archive import Archive
 from soundfix.store.feed.ledger import FeedLedger
 from soundfix.store.recent import RecentCopies
 from soundfix.store.records import (
-    CALIBRATOR,
     LEADER,
+    PARTS_PLAN_KEY,
     CalibrationPart,
     Claim,
     Feed,
+    Fenced,
     GuardedPut,
     PackedReports,
+    PartsPlan,
+    Placing,
     PlainBeat,
     Put,
     Record,
     Reports,
     Resign,
-    SeatName,
     decode_entry,
     format_of,
     needs_guard,
@@ -104,16 +106,14 @@ class Ledger:
                 outcome = Outcome(taken=False)
             case PackedReports() | Reports():
                 outcome = self._add_reports(record)
-            case Feed():
-                outcome = self._add_steps(record)
+            case Fenced():
+                outcome = self._apply_fenced(record) if self._pass_fence(record) else Outcome(taken=False)
             case PlainBeat():
                 outcome = Outcome(self._beat(record))
             case Claim():
                 outcome = Outcome(self._claim(record))
             case Resign():
                 outcome = Outcome(self._resign(record))
-            case CalibrationPart():
-                outcome = Outcome(self._add_part(record))
             case Put():
                 outcome = self._put(record)
         if outcome.copies is not None:
@@ -149,46 +149,58 @@ class Ledger:
         if not state.cursor_base:
             self.feed.found(beat.cursor_base)
         for name, term in beat.holds.items():
-            if state.seats[name].term == term:
-                state.seats[name].pulse += 1
+            if (seat := state.seats.get(name)) and seat.term == term:
+                seat.pulse += 1
         return True
 
     def _claim(self, claim: Claim) -> bool:
-        seat = self.state.seats[claim.seat]
-        if (seat.term, seat.pulse) != (claim.term, claim.pulse):
+        seat = self.state.seats.get(claim.seat)
+        if seat is None or (seat.term, seat.pulse) != (claim.term, claim.pulse):
             return False
         self.state.seats[claim.seat] = Seat(seat.term + 1, claim.node, claim.origin)
         return True
 
     def _resign(self, resign: Resign) -> bool:
-        seat = self.state.seats[resign.seat]
-        if seat.term != resign.term:
+        seat = self.state.seats.get(resign.seat)
+        if seat is None or seat.term != resign.term:
             return False
         seat.origin = NOBODY
         return True
 
-    def _pass_fence(self, name: SeatName, record: Feed | CalibrationPart) -> bool:
-        seat = self.state.seats[name]
-        if (seat.origin, seat.term, seat.sequence) != (record.origin, record.term, record.sequence):
+    def _pass_fence(self, record: Fenced) -> bool:
+        seat, fence = self.state.seats.get(record.seat), (record.origin, record.term, record.sequence)
+        if seat is None or (seat.origin, seat.term, seat.sequence) != fence:
             return False
         seat.sequence += 1
         seat.pulse += 1
         return True
 
+    def _apply_fenced(self, record: Fenced) -> Outcome:
+        match record:
+            case Feed():
+                return self._add_steps(record)
+            case PartsPlan():
+                self._add_parts_plan(record)
+            case Placing():
+                self.state.placing = record.nodes
+            case CalibrationPart():
+                self._add_part(record)
+        return Outcome()
+
+    def _add_parts_plan(self, piece: PartsPlan) -> None:
+        if (plan := self.state.seats[piece.seat].gather(piece.data, piece.last, "plan")) is not None:
+            self._store(Setting(PARTS_PLAN_KEY, self.setting(PARTS_PLAN_KEY).version + 1, plan))
+            self.state.set_seats(LEADER, piece.parts)
+
     def _add_steps(self, feed: Feed) -> Outcome:
-        if not self._pass_fence(LEADER, feed):
-            return Outcome(taken=False)
-        added = self.feed.add(feed.steps)
+        added = self.feed.add(feed.steps, feed.seat)
         return Outcome(added.in_order, lines=added.lines, regions=added.regions, cursors=added.cursors)
 
-    def _add_part(self, part: CalibrationPart) -> bool:
-        if not self._pass_fence(CALIBRATOR, part):
-            return False
+    def _add_part(self, part: CalibrationPart) -> None:
         state = self.state
-        if (block := state.seats[CALIBRATOR].gather(part.data, part.last)) is not None:
+        if (block := state.seats[part.seat].gather(part.data, part.last)) is not None:
             state.stored_epoch += 1
             self._changes.calibrations.append((state.stored_epoch, part.key_frame, block))
-        return True
 
     def _put(self, put: Put) -> Outcome:
         leader = self.state.seats[LEADER]

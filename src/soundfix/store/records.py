@@ -6,7 +6,7 @@ their term and sequence, and a setting the version that it replaces.
 """
 
 from collections.abc import Sequence
-from typing import Literal, get_args
+from typing import get_args
 
 import msgspec
 
@@ -16,9 +16,33 @@ from soundfix.store.versions import FORMAT, check_format
 PART_BYTES = 256 * 1024
 _LONG_LIST = 0xDC  # In MessagePack, this byte and two of length open a list of 16 items or more.
 
-SeatName = Literal["leader", "calibrator"]
+SeatName = str
 LEADER: SeatName = "leader"
+"""The seat of part 0, which also has the site's duties. The other parts' seats are of its kind."""
 CALIBRATOR: SeatName = "calibrator"
+"""The seat that plans and stitches the districts. Their seats are of its kind."""
+PARTS_PLAN_KEY = "parts-plan"
+"""The setting that holds the last `PartsPlan`. Its version is the plan's number."""
+
+
+def part_seat(part: int) -> SeatName:
+    """Return the name of a part's seat."""
+    return f"part/{part}" if part else LEADER
+
+
+def district_seat(district: int) -> SeatName:
+    """Return the name of a district's seat."""
+    return f"district/{district}" if district else CALIBRATOR
+
+
+def seat_kind(seat: SeatName) -> SeatName:
+    """Return LEADER for a part's seat, and CALIBRATOR for a district's."""
+    return LEADER if seat.startswith((LEADER, "part/")) else CALIBRATOR
+
+
+def seat_number(seat: SeatName) -> int:
+    """Return the number of a seat's part or district."""
+    return int(seat.partition("/")[2] or 0)
 
 
 class _Record(msgspec.Struct, array_like=True, kw_only=True, gc=False):
@@ -39,6 +63,7 @@ class PlainBeat(_Record, tag=1):
     clock_s: float | None
     """The service's clock there, once the node is ready."""
     able: list[SeatName]
+    """The kinds of seat that it could work in."""
     holds: dict[SeatName, int]
     """The term of each seat that it is working in."""
     cursor_base: int
@@ -58,6 +83,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """It will not beat again for this long, unless an entry after `position` wakes the site."""
     wakes: bool = False
     """Whether this beat wakes the site, because something about the node has changed."""
+    ready: list[SeatName] = []
+    """The seats that it does not hold, and could take over with no stall."""
 
 
 class _ReportsFields(_Record):
@@ -188,19 +215,45 @@ class Resign(_Record, tag=4):
     term: int
 
 
-class Feed(_Record, tag=5):
-    """The leader's next steps, each a `feed.steps.Step` in MessagePack."""
-
+class _Sequenced(_Record):
     term: int
     sequence: int
+
+
+class Fenced(_Sequenced, kw_only=True):
+    """A record of a seat's holder. It counts only in its own term, and in sequence."""
+
+    seat: SeatName = LEADER
+
+
+class _OfCalibrator(Fenced, kw_only=True):
+    seat: SeatName = CALIBRATOR
+
+
+class Feed(Fenced, tag=5):
+    """A part's next steps, each a `feed.steps.Step` in MessagePack."""
+
     steps: list[bytes]
 
 
-class CalibrationPart(_Record, tag=6):
+class PartsPlan(Fenced, tag=21):
+    """A piece of the leader's next plan of the parts. With the last piece their seats open and close."""
+
+    parts: list[int]
+    last: bool
+    data: bytes
+
+
+class Placing(Fenced, tag=22):
+    """The leader's wishes for who works where. They fence nothing."""
+
+    nodes: dict[SeatName, list[str]]
+    """By seat: the node that should hold it, and then those that should stand by."""
+
+
+class CalibrationPart(_OfCalibrator, tag=6):
     """A piece of the next calibration. The last piece gives it its epoch."""
 
-    term: int
-    sequence: int
     key_frame: bool
     """Otherwise it is a difference from the newest stored calibration."""
     last: bool
@@ -235,6 +288,8 @@ Record = (
     | Claim
     | Resign
     | Feed
+    | PartsPlan
+    | Placing
     | CalibrationPart
     | Put
     | GuardedPut

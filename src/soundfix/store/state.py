@@ -1,7 +1,9 @@
 """What the ledger knows at one position of the log, and what it hands the archive to store."""
 
 import zlib
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -11,7 +13,15 @@ from soundfix.model.location import RegionState
 from soundfix.model.tables import extended
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.storage.history import Head
-from soundfix.store.records import CALIBRATOR, LEADER, DeviceHints, SeatName
+from soundfix.store.records import (
+    CALIBRATOR,
+    LEADER,
+    DeviceHints,
+    SeatName,
+    district_seat,
+    part_seat,
+    seat_kind,
+)
 
 NOBODY = 0
 PAGE_PREFIX = "value/told/"
@@ -46,12 +56,17 @@ class Seat(msgspec.Struct):
     pulse: int = 0
     """Counts the holder's signs of life in this term."""
     parts: tuple[bytes, ...] = ()
-    """Of a calibration or a checkpoint that has not all arrived."""
+    """The pieces of a block, such as a checkpoint, that has not all arrived."""
+    other_parts: dict[str, tuple[bytes, ...]] = {}
+    """The same by topic, for what the holder sends meanwhile."""
 
-    def gather(self, part: bytes, last: bool) -> bytes | None:
-        """Take the next part, and with the last return the whole."""
-        parts = (*self.parts, part)
-        self.parts = () if last else parts
+    def gather(self, part: bytes, last: bool, topic: str = "") -> bytes | None:
+        """Take the next piece, and with the last return the whole. Blocks of different topics may overlap."""
+        parts = (*(self.other_parts.get(topic, ()) if topic else self.parts), part)
+        if topic:
+            self.other_parts = self.other_parts | {topic: () if last else parts}
+        else:
+            self.parts = () if last else parts
         return b"".join(parts) if last else None
 
 
@@ -60,8 +75,11 @@ def fingerprint(position: int, entry: bytes) -> tuple[int, int]:
     return position, zlib.crc32(entry)
 
 
-class State(msgspec.Struct):
-    """The small part of the ledger, stored whole with every write to the archive."""
+class State(msgspec.Struct, dict=True):
+    """The small part of the ledger, stored whole with every write to the archive.
+
+    Its lists and mappings are replaced, and never changed, so that a copy may share them.
+    """
 
     position: int = 0
     """Of the last entry applied."""
@@ -85,9 +103,65 @@ class State(msgspec.Struct):
     next_report_id: int = 0
     checks: tuple[tuple[int, float], ...] = ()
     """`next_report_id` and `received_s` at two recent moments. A record checked before the first is void."""
-    regions: list[RegionState] = []
-    checkpoint: bytes | None = None
+    site_regions: list[RegionState] = msgspec.field(default_factory=list, name="regions")
+    site_checkpoint: bytes | None = msgspec.field(default=None, name="checkpoint")
+    """Formats 1 and 2 have these two, which become part 0's."""
+    part_regions: dict[int, list[RegionState]] = {}
+    checkpoints: dict[int, bytes] = {}
+    """By part. That of a former part stays until `forget_part`."""
     seats: dict[SeatName, Seat] = msgspec.field(default_factory=lambda: {LEADER: Seat(), CALIBRATOR: Seat()})
+    closed_term: int = 0
+    """The highest of any seat that has closed. New seats begin there, so a name may be used again."""
+    placing: dict[SeatName, list[str]] = {}
+    """As in the last `Placing`."""
+
+    def __post_init__(self) -> None:
+        if self.site_regions:
+            self.put_regions(0, self.site_regions)
+        if self.site_checkpoint:
+            self.put_checkpoint(0, self.site_checkpoint)
+        self.site_regions, self.site_checkpoint = [], None
+
+    @cached_property
+    def regions(self) -> list[RegionState]:
+        """Every region's state. Where several parts list one, as when it has moved, the newest counts."""
+        merged: dict[str, RegionState] = {}
+        for _, regions in sorted(self.part_regions.items()):
+            for region in regions:
+                if region.published > merged.setdefault(region.region, region).published:
+                    merged[region.region] = region
+        return list(merged.values())
+
+    def put_regions(self, part: int, changed: list[RegionState], gone: Collection[str] | None = None) -> None:
+        """Change some of a part's regions, and drop those that are `gone`; by default, all the others."""
+        if gone is not None:
+            kept = {each.region: each for each in self.part_regions.get(part, ()) if each.region not in gone}
+            changed = list((kept | {each.region: each for each in changed}).values())
+        self.part_regions = self.part_regions | {part: changed}
+        vars(self).pop("regions", None)
+
+    def put_checkpoint(self, part: int, checkpoint: bytes) -> None:
+        """Replace a part's checkpoint."""
+        self.checkpoints = self.checkpoints | {part: checkpoint}
+
+    def forget_part(self, part: int) -> None:
+        """Drop the checkpoint and the regions of a former part, whose ground others have taken over."""
+        self.checkpoints = {each: kept for each, kept in self.checkpoints.items() if each != part}
+        self.part_regions = {each: kept for each, kept in self.part_regions.items() if each != part}
+        vars(self).pop("regions", None)
+
+    def set_seats(self, kind: SeatName, numbers: Iterable[int]) -> None:
+        """Make these parts' or districts' the only seats of their kind, but for the one that names it."""
+        names = [kind, *map(part_seat if kind == LEADER else district_seat, numbers)]
+        closed = {name for name in self.seats if seat_kind(name) == kind}.difference(names)
+        self.closed_term = max([self.closed_term, *(self.seats[name].term for name in closed)])
+        opened = {name: Seat(self.closed_term) for name in names if name not in self.seats}
+        self.seats = {name: seat for name, seat in self.seats.items() if name not in closed} | opened
+
+    def seats_of(self, node: str, kind: SeatName) -> list[SeatName]:
+        """Return the seats of a kind that a node should hold or stand by for."""
+        listed = (name for name, nodes in self.placing.items() if node in nodes)
+        return [name for name in listed if name in self.seats and seat_kind(name) == kind]
 
     @property
     def floor_cursor(self) -> int:
@@ -114,8 +188,8 @@ class State(msgspec.Struct):
         """How many lines the feed has."""
         return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.holes)
 
-    def head(self) -> Head:
-        """Return the end of the feed, as the core sees it."""
+    def head(self, part: int = 0) -> Head:
+        """Return the end of the feed, as a part's core sees it."""
         return Head(
             cursor=self.cursor,
             epoch=self.epoch,
@@ -123,8 +197,8 @@ class State(msgspec.Struct):
             revision_floor=self.revision_floor,
             floor_cursor=self.floor_cursor,
             next_report_id=self.next_report_id,
-            regions=self.regions,
-            checkpoint=self.checkpoint,
+            regions=self.part_regions.get(part, []),
+            checkpoint=self.checkpoints.get(part),
         )
 
 

@@ -18,7 +18,7 @@ from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.site.feed.withdrawals import Withdrawn, names_of
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
-from soundfix.store.records import PART_BYTES, CalibrationPart, Put, Record
+from soundfix.store.records import CalibrationPart, Put, Record, SeatName
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
 # Far longer than a cold start of the largest site, with compiling.
@@ -64,16 +64,20 @@ class CalibratorRole:
         self._fixes_changed = asyncio.Event()
         replica.observers.append(self._observe)
 
-    def able(self) -> bool:
+    def able(self, _: SeatName) -> bool:
         """Return whether this node could calibrate now."""
         return self._presence.ready and time.monotonic() - self._yielded_s > _YIELD_S
+
+    def ready(self, seat: SeatName) -> bool:
+        """Return the same, since nothing stands by."""
+        return self.able(seat)
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
         is_failing = SEAT in self._presence.holds and self._num_endings >= _ENDINGS_TO_YIELD
         return "its calibrator keeps ending" if is_failing else None
 
-    async def calibrate(self, tenure: Tenure) -> NoReturn:
+    async def work(self, tenure: Tenure) -> NoReturn:
         """Calibrate for one term."""
         resumes, return_wait_s = True, 0.0
         while True:
@@ -129,11 +133,10 @@ class CalibratorRole:
             result = await worker.receive(_STUCK_S)
         assert isinstance(result, Calibrated)
         self._num_endings = 0
-        block = result.block or b""
-        for start in range(0, len(block), PART_BYTES):
-            last = start + PART_BYTES >= len(block)
-            data = block[start : start + PART_BYTES]
-            await tenure.commit(CalibrationPart(tenure.term, tenure.sequence, result.key_frame, last, data))
+        await tenure.commit_pieces(
+            result.block or b"",
+            lambda last, data: CalibrationPart(tenure.term, tenure.sequence, result.key_frame, last, data),
+        )
         return result
 
     def _observe(self, record: Record, _: Outcome) -> None:

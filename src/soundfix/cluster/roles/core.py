@@ -8,6 +8,7 @@ import logging
 import math
 import time
 from collections import deque
+from collections.abc import Callable, Coroutine
 from typing import NoReturn
 
 from soundfix.cluster.roles.messages import (
@@ -34,7 +35,7 @@ from soundfix.cluster.tasks import running
 from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record
+from soundfix.store.records import PART_BYTES, Beat, CalibrationPart, Feed, Put, Record, SeatName
 
 # A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
 _SLOW_S = 2.0
@@ -52,8 +53,6 @@ _LOOK_EVERY_S = 0.05
 # A cold core gets its reports only with each status.
 _STANDBY_GAP_S = 0.125
 _CREW_GAP_S = 0.05  # the same for a part's standby, whose progress is what shows that the speaker has stopped
-# A node whose core is cold claims the leader's seat this much later, by when a standby's claim has landed.
-_COLD_WAIT_S = 0.25
 # The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
 _COPY_WAIT_S = 1.0
 
@@ -74,6 +73,8 @@ class CoreRole:
     ) -> None:
         self.has_run = False
         """Whether a core has started on this node, with its code compiled."""
+        self.leader_work: list[Callable[[Tenure], Coroutine[None, None, None]]] = []
+        """The site's duties, which run during each term as leader. One that fails ends the term."""
         self._replica = replica
         self._ledger = replica.ledger
         self._presence = presence
@@ -99,14 +100,14 @@ class CoreRole:
         replica.after_entry.append(self._offer_reports)
         replica.archiver.on_stored.append(self._send_status)
 
-    def able(self) -> bool:
+    def able(self, _: SeatName) -> bool:
         """Return whether this node could lead now."""
         works = time.monotonic() - self._pulsed_s < _SLOW_S and not (self._worker and self._worker.is_still)
         return works and not self._replica.archiver.failure
 
-    def unready_s(self) -> float:
-        """Return how long this node should leave the leader's seat to a standby."""
-        return _COLD_WAIT_S if self._pulse.is_cold else 0.0
+    def ready(self, _: SeatName) -> bool:
+        """Return whether its core is hot."""
+        return not self._pulse.is_cold
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
@@ -129,6 +130,11 @@ class CoreRole:
                 _logger.error("the core ended, and will be restarted: %s", ended)
                 self._metrics.restarts.labels("core").inc()
                 await crashes.back_off(ended)
+
+    async def work(self, tenure: Tenure) -> None:
+        """Work in a part's seat for one term."""
+        async with running(*(work(tenure) for work in self.leader_work)):
+            await self.lead(tenure)
 
     async def lead(self, tenure: Tenure) -> NoReturn:
         """Commit the core's batches for one term."""

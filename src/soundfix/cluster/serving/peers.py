@@ -38,7 +38,7 @@ class NodeHealth:
     alive: bool
     ready: bool
     roles: list[str]
-    """The seats that it holds: "leader" and "calibrator"."""
+    """The seats that it holds, such as "leader", "calibrator" and "part/3"."""
     silent_s: float
     clock_error_s: float
     """Its machine's clock less the service's."""
@@ -93,8 +93,12 @@ class Peers:
         is_in_use = any(peer.beat.clock_s is not None for peer in others)
         return 1 + len(others) < (self._num_replicas // 2 + 1 if is_in_use else self._num_replicas)
 
+    def beats(self, now_s: float) -> list[Beat]:
+        """Return the last beat of each node that is alive, this one included."""
+        return [peer.beat for peer in self._peers.values() if now_s - peer.due_s < ALIVE_S]
+
     def other_is_able(self, seat: SeatName, now_s: float) -> bool:
-        """Return whether another node could take the seat."""
+        """Return whether another node could take a seat of this kind."""
         return any(seat in peer.beat.able for peer in self._others(now_s))
 
     def is_spare(self, holds: Collection[SeatName], now_s: float) -> bool:
@@ -122,8 +126,7 @@ class Peers:
 
     def core_lag(self, now_s: float) -> int:
         """Return how many reports most nodes' cores have still to read."""
-        lags = [peer.beat.core_lag for peer in self._peers.values() if now_s - peer.due_s < ALIVE_S]
-        return statistics.median_low(lags or [0])
+        return statistics.median_low([beat.core_lag for beat in self.beats(now_s)] or [0])
 
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""

@@ -14,14 +14,14 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, CalibrationPart, Claim, Put, Record, Resign, SeatName
+from soundfix.store.records import LEADER, Beat, Claim, Feed, Fenced, Put, Record, Resign, SeatName, seat_kind
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import VALUE_PREFIX
 
@@ -53,6 +53,14 @@ AskClocks = Callable[[], Awaitable[dict[str, float]]]
 _logger = logging.getLogger(__name__)
 
 
+class Standing(NamedTuple):
+    """What a node's beat says of seats. The fields are those of `Beat`."""
+
+    able: list[SeatName]
+    holds: dict[SeatName, int]
+    ready: list[SeatName]
+
+
 class Presence:
     """Beats, and listens to the others' beats."""
 
@@ -67,8 +75,7 @@ class Presence:
     ) -> None:
         self.name = name
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
-        self.able: dict[SeatName, Callable[[], bool]] = {}
-        """For each seat, whether this node could work in it now."""
+        self.standing: Callable[[], Standing] = lambda: Standing([], {}, [])
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
         self.core_lag: Callable[[], int] = int
@@ -189,13 +196,12 @@ class Presence:
     def _interval_s(self) -> float:
         if self._alone and self.peers.clock_in_use:
             return _SLOW_BEAT_S
-        if LEADER in self.holds:
+        if LEADER in map(seat_kind, self.holds):
             return _LEADER_BEAT_S
         return _BEAT_S if len(self.nodes) < _MANY_NODES else _SLOW_BEAT_S
 
     def _beat(self) -> Beat:
-        able = [seat for seat, is_able in self.able.items() if is_able()]
-        holds = {seat: term for seat, term in self.holds.items() if seat in able}
+        able, holds, ready = self.standing()
         clock_s = self.now_s() if self.ready else None
         wall_s, base = self._wall_clock(), self._cursor_base
         return Beat(
@@ -208,6 +214,7 @@ class Presence:
             faults=self.faults(),
             core_lag=self.core_lag(),
             position=self._replica.ledger.state.position,
+            ready=ready,
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
@@ -245,7 +252,7 @@ class Presence:
 
 
 def _standing(beat: Beat) -> object:
-    return beat.able, beat.holds, beat.faults, beat.clock_s is None
+    return beat.able, beat.holds, beat.ready, beat.faults, beat.clock_s is None
 
 
 def _wakes(record: Record, outcome: Outcome) -> bool:
@@ -255,6 +262,8 @@ def _wakes(record: Record, outcome: Outcome) -> bool:
             return record.wakes
         case Put():
             return not record.key.startswith(VALUE_PREFIX)
-        case Claim() | Resign() | CalibrationPart():
+        case Feed():
+            return False
+        case Claim() | Resign() | Fenced():
             return True
     return outcome.reports is not None and bool((outcome.reports["kind"] != HEARTBEAT_KIND).any())

@@ -9,29 +9,33 @@ entry that wakes the site, so a sound that finds the holder gone waits no longer
 
 import asyncio
 import contextlib
+import hashlib
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NoReturn, Protocol, cast
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
+    PART_BYTES,
     Beat,
-    CalibrationPart,
     Claim,
-    Feed,
+    Fenced,
+    PlainBeat,
     Record,
     Resign,
     SeatName,
+    seat_kind,
 )
-from soundfix.store.state import NOBODY, Seat
+from soundfix.store.state import NOBODY
 
 _LOOK_EVERY_S = 0.025
 # On a slow disk or link the holder's beats come less often, so patience grows with a write's time.
@@ -39,6 +43,12 @@ _PATIENT_ROUND_TRIPS = 3
 # An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land.
 _LAST_WORD_S = 0.075
 _RESIGN_TIMEOUT_S = 0.25
+# With no placing, a node that is not ready claims this much later, by when a standby's claim has landed.
+_UNREADY_WAIT_S = 0.25
+# Elsewhere the nodes take turns to claim, this far apart. A turn is lost only if its node has failed too.
+_TURN_S = 0.15
+# Nobody waits for a seat that has just opened, so the node that it is meant for has time to start a process.
+_FIRST_TURN_S = 5.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +73,8 @@ class SeatLost(Exception):
 class Tenure:
     """One term in a seat."""
 
-    def __init__(self, replica: Replica, term: int) -> None:
+    def __init__(self, replica: Replica, term: int, seat: SeatName = LEADER) -> None:
+        self.seat = seat
         self.term = term
         self.sequence = 0
         """What the next record must carry."""
@@ -79,155 +90,300 @@ class Tenure:
             await self._newest.wait()
         self._tangled = False
 
-    async def commit(self, record: Feed | CalibrationPart) -> None:
+    async def commit(self, record: Fenced) -> None:
         """Commit the term's next record. If that is not certain to have happened, the term is over.
 
         Calls may overlap. A record that overtakes an earlier one is void, and is sent again after it.
         """
-        self.sequence += 1
+        self.sequence, record.seat = self.sequence + 1, self.seat
         earlier, own = self._newest, asyncio.Event()
         self._newest, overlaps = own, not earlier.is_set()
-        taken = (await self._replica.commit(record)).taken
+        taken = (await self._replica.commit(cast(Record, record))).taken
         if overlaps and not taken:
             self._tangled = True
             await earlier.wait()
             # A stray first copy may land just before the second.
-            taken = (await self._replica.commit(record)).taken or self._has_passed(record)
+            taken = (await self._replica.commit(cast(Record, record))).taken or self._has_passed(record)
         if not taken:
             raise SeatLost("the ledger refused a record")
         own.set()
 
-    def _has_passed(self, record: Feed | CalibrationPart) -> bool:
-        seat = self._replica.ledger.state.seats[LEADER if isinstance(record, Feed) else CALIBRATOR]
+    async def commit_pieces(self, block: bytes, make: Callable[[bool, bytes], Fenced]) -> None:
+        """Commit a block of any size. `make` is given whether a piece is the last, and its bytes."""
+        for start in range(0, len(block), PART_BYTES):
+            await self.commit(make(start + PART_BYTES >= len(block), block[start : start + PART_BYTES]))
+
+    def _has_passed(self, record: Fenced) -> bool:
+        if (seat := self._replica.ledger.state.seats.get(self.seat)) is None:
+            return False
         return (seat.origin, seat.term) == (record.origin, record.term) and seat.sequence > record.sequence
 
 
-class SeatKeeper:
-    """Competes for one seat, and runs `work` during each term that this node wins."""
+class Role(Protocol):
+    """What works in the seats of one kind."""
+
+    def able(self, seat: SeatName, /) -> bool:
+        """Return whether it could begin in a seat now; or, if it holds it, whether it makes progress."""
+
+    def ready(self, seat: SeatName, /) -> bool:
+        """Return whether it could take a seat over with no stall."""
+
+    async def work(self, tenure: Tenure, /) -> None:
+        """Work for one term. It is cancelled when the term is over, and may end it by `SeatLost`."""
+
+
+@dataclass(slots=True)
+class _Sign:
+    """The last sign of life in a seat."""
+
+    manners: _Manners
+    term: int
+    pulse: int
+    heard_s: float
+    """From when the holder's silence counts. During its rest this is in the future."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Won:
+    """A seat that this node holds."""
+
+    since_s: float
+    position: int
+    """A node is handed the seat only if it has beaten since this entry. It may be the one that failed."""
+    ending: asyncio.Future[str]
+    """Why the term must end."""
+
+
+class Seats:
+    """Competes for every seat of the site, and runs its role during each term that this node wins.
+
+    One task watches them all. A seat has a task of its own only while this node claims or holds it.
+    """
 
     def __init__(
-        self,
-        name: SeatName,
-        replica: Replica,
-        presence: Presence,
-        metrics: Metrics,
-        work: Callable[[Tenure], Awaitable[None]],
-        unready_s: Callable[[], float] = float,
+        self, replica: Replica, presence: Presence, metrics: Metrics, roles: Mapping[SeatName, Role]
     ) -> None:
-        """`unready_s` is the head start that other nodes get while this one would be slow to begin work."""
-        self._unready_s = unready_s
-        self._name: SeatName = name
+        """`roles` is by kind of seat."""
         self._replica = replica
+        self._state = replica.ledger.state
         self._presence = presence
         self._metrics = metrics
-        self._work = work
-        self._seen = (self._seat.term, self._seat.pulse)
-        self._heard_s = time.monotonic()
-        """From when the holder's silence counts. During its rest this is in the future."""
+        self._roles = roles
+        self._signs: dict[SeatName, _Sign] = {}
+        self._excused_until_s = self._next_due_s = -math.inf
+        self._engaged: set[SeatName] = set()
+        """Those that it is claiming or holding."""
+        self._won: dict[SeatName, _Won] = {}
+        self._is_leaving = False
         self._look_again = asyncio.Event()
+        self._list_seats()
+        presence.standing = self._standing
         replica.observers.append(self._observe)
 
-    @property
-    def _seat(self) -> Seat:
-        return self._replica.ledger.state.seats[self._name]
-
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         """Compete until cancelled."""
-        while True:
-            await self._until_due()
-            claim = Claim(self._presence.name, self._name, self._seat.term, self._seat.pulse)
-            try:
-                won = await self._holder_stays_silent() and (await self._replica.commit(claim)).taken
-            except Unavailable:
-                continue
-            if won:
-                # A task group that is failing drops a cancellation, so only this task's count shows one.
-                await asyncio.create_task(self._serve(claim.term + 1))
-                if (keeper := asyncio.current_task()) and keeper.cancelling():
-                    raise asyncio.CancelledError
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._check_terms()
+                if due := self._due():
+                    # One write shows that the log works, for all the seats that fall silent together.
+                    in_use = not all(map(self._is_vacant, due))
+                    last_word = tasks.create_task(self._last_word()) if in_use else None
+                    self._engaged.update(due)
+                    for name in due:
+                        sign = self._signs[name]
+                        claim = Claim(self._presence.name, name, sign.term, sign.pulse)
+                        tasks.create_task(self._compete(claim, None if self._is_vacant(name) else last_word))
+                self._look_again.clear()
+                await self._replica.rest.wait(self._look_again, _LOOK_EVERY_S)
+
+    async def hand_over(self) -> None:
+        """Claim nothing more. Return once no part is left here that another node could take."""
+        self._is_leaving = True
+        presence = self._presence
+        presence.hurry()
+        while LEADER in map(seat_kind, self._engaged) and presence.peers.other_is_able(
+            LEADER, time.monotonic()
+        ):
+            self._look_again.set()
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _standing(self) -> Standing:
+        standing, holds = Standing([], {}, []), self._presence.holds
+        for kind, role in self._roles.items():
+            held = [name for name in holds if seat_kind(name) == kind]
+            wanted = dict.fromkeys([kind, *held, *self._state.seats_of(self._presence.name, kind)])
+            able = [name for name in wanted if role.able(name)]
+            standing.holds.update((name, holds[name]) for name in able if name in holds)
+            if able and not self._is_leaving:
+                standing.able.append(kind)
+                standing.ready.extend(name for name in able if name not in holds and role.ready(name))
+        return standing
+
+    def _list_seats(self) -> None:
+        self._listed, now_s = self._state.seats, time.monotonic()
+        self._signs = {
+            name: self._signs.get(name) or _Sign(_MANNERS[seat_kind(name)], seat.term, seat.pulse, now_s)
+            for name, seat in self._listed.items()
+        }
+        self._hurry()
+
+    def _hurry(self) -> None:
+        self._next_due_s = -math.inf
+        self._look_again.set()
 
     def _observe(self, record: Record, _: Outcome) -> None:
-        seat, now_s, waking_position = self._seat, time.monotonic(), self._presence.waking_position
-        if self._heard_s > now_s and waking_position == self._replica.ledger.state.position:
-            self._heard_s = now_s
-            self._look_again.set()
-        if (seat.term, seat.pulse) != self._seen:
-            self._seen, self._heard_s = (seat.term, seat.pulse), max(self._heard_s, now_s)
-            if isinstance(record, Beat) and record.position >= waking_position:
-                self._heard_s = max(self._heard_s, now_s + record.rest_s)
-        if seat.origin == NOBODY:
-            self._look_again.set()
+        now_s, waking_position = time.monotonic(), self._presence.waking_position
+        if self._state.seats is not self._listed:
+            self._list_seats()
+        if self._excused_until_s > now_s and waking_position == self._state.position:
+            self._excused_until_s = now_s
+            for sign in self._signs.values():
+                sign.heard_s = min(sign.heard_s, now_s)
+            self._hurry()
+        if isinstance(record, PlainBeat):
+            rests = isinstance(record, Beat) and record.position >= waking_position and record.rest_s
+            for name in record.holds:
+                self._note(name, now_s + rests)
+        elif isinstance(record, (Fenced, Claim, Resign)):
+            self._note(record.seat, now_s)
 
-    async def _until_due(self) -> None:
-        presence, manners = self._presence, _MANNERS[self._name]
-        due_since_s = time.monotonic()
-        while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
-            if not self._is_vacant() and self._patience_left_s() > 0:
-                self._look_again.clear()
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(self._patience_left_s()):
-                        await self._look_again.wait()
-                due_since_s = time.monotonic()
-            now_s, vacant = time.monotonic(), self._is_vacant() or self._patience_left_s() <= 0
-            if not (vacant and presence.current and presence.able[self._name]()):
-                due_since_s = now_s
-                continue
-            deference_s = manners.deference_s if self._is_better_elsewhere() else 0.0
-            if now_s - due_since_s >= max(deference_s, self._unready_s()):
-                return
+    def _note(self, name: SeatName, heard_s: float) -> None:
+        if (seat := self._state.seats.get(name)) is None:
+            return
+        sign = self._signs[name]
+        if seat.origin == NOBODY or seat.term != sign.term:
+            self._hurry()
+        if (seat.term, seat.pulse) != (sign.term, sign.pulse):
+            sign.term, sign.pulse, sign.heard_s = seat.term, seat.pulse, max(sign.heard_s, heard_s)
+            self._excused_until_s = max(self._excused_until_s, heard_s)
 
-    def _patience_left_s(self) -> float:
-        patience_s = _MANNERS[self._name].patience_s + _PATIENT_ROUND_TRIPS * self._presence.round_trip_s
-        return self._heard_s + patience_s - time.monotonic()
+    def _due(self) -> list[SeatName]:
+        """Return the seats that are vacant, or silent for too long, and that this node could work in."""
+        if (now_s := time.monotonic()) < self._next_due_s:
+            return []
+        slack_s = _PATIENT_ROUND_TRIPS * self._presence.round_trip_s
+        due_s = {
+            name: now_s if self._is_vacant(name) else sign.heard_s + sign.manners.patience_s + slack_s
+            for name, sign in self._signs.items()
+            if name not in self._engaged
+        }
+        self._next_due_s = min(due_s.values(), default=math.inf)
+        return [name for name, each_s in due_s.items() if each_s <= now_s and self._may_claim(name)]
 
-    async def _holder_stays_silent(self) -> bool:
-        if self._is_vacant():
-            return True
-        seen = self._seen
-        await self._replica.barrier()
+    def _may_claim(self, name: SeatName) -> bool:
+        return self._presence.current and not self._is_leaving and self._roles[seat_kind(name)].able(name)
+
+    def _is_vacant(self, name: SeatName) -> bool:
+        seat = self._state.seats[name]
+        return seat.origin == NOBODY or (seat.node == self._presence.name and not self._presence.has_namesake)
+
+    async def _last_word(self) -> bool:
+        """Return whether the log works, once the holders' beats have had time to land."""
+        try:
+            await self._replica.barrier()
+        except Unavailable:
+            return False
         await asyncio.sleep(_LAST_WORD_S)
-        return self._seen == seen
+        return True
 
-    def _is_vacant(self) -> bool:
-        is_own = self._seat.node == self._presence.name and not self._presence.has_namesake
-        return self._seat.origin == NOBODY or is_own
+    async def _compete(self, claim: Claim, last_word: asyncio.Task[bool] | None) -> None:
+        try:
+            with contextlib.suppress(Unavailable):
+                is_due = (last_word is None or await last_word) and await self._until_turn(claim)
+                if is_due and (await self._replica.commit(claim)).taken:
+                    await self._serve(claim.seat, claim.term + 1)
+        finally:
+            self._engaged.discard(claim.seat)
+            self._next_due_s = -math.inf
 
-    def _is_better_elsewhere(self) -> bool:
-        busy = _MANNERS[self._name].other_seat in self._presence.holds
-        return busy and self._presence.peers.other_is_able(self._name, time.monotonic())
+    async def _until_turn(self, claim: Claim) -> bool:
+        """Give better nodes their head start. Return whether the seat is still to be had."""
+        since_s = time.monotonic()
+        while (seat := self._state.seats.get(claim.seat)) and self._may_claim(claim.seat):
+            if (seat.term, seat.pulse) != (claim.term, claim.pulse):
+                break
+            if time.monotonic() - since_s >= self._head_start_s(claim.seat):
+                return True
+            await asyncio.sleep(_LOOK_EVERY_S)
+        return False
 
-    async def _serve(self, term: int) -> None:
-        _logger.info("%s is the %s in term %d", self._presence.name, self._name, term)
-        self._metrics.terms.labels(self._name).inc()
-        self._presence.holds[self._name] = term
-        self._presence.hurry()
+    def _head_start_s(self, name: SeatName) -> float:
+        kind, own, listed = seat_kind(name), self._presence.name, self._state.placing.get(name, [])
+        is_ready, former = self._roles[kind].ready(name), self._state.seats[name].node
+        if name == kind and not listed:
+            deference_s = _MANNERS[name].deference_s if self._is_better_elsewhere(name) else 0.0
+            return max(deference_s, 0.0 if is_ready else _UNREADY_WAIT_S)
+
+        def rank(node: str, is_ready: bool) -> tuple[bool, int, bytes]:
+            # The hash spreads the seats that no node is meant for.
+            place = listed.index(node) if node in listed else len(listed)
+            return bool(former) and not is_ready, place, hashlib.sha256(f"{node} {name}".encode()).digest()
+
+        own_rank, beats = (
+            rank(own, is_ready),
+            self._presence.peers.beats(time.monotonic()),
+        )
+        rivals = [beat for beat in beats if kind in beat.able and beat.node not in (own, former)]
+        turn = sum(rank(beat.node, name in beat.ready) < own_rank for beat in rivals)
+        return turn * _TURN_S if former else (turn + (not listed)) * _FIRST_TURN_S
+
+    def _is_better_elsewhere(self, name: SeatName) -> bool:
+        busy = _MANNERS[name].other_seat in self._presence.holds
+        return busy and self._presence.peers.other_is_able(name, time.monotonic())
+
+    async def _serve(self, name: SeatName, term: int) -> None:
+        presence = self._presence
+        _logger.info("%s is the %s in term %d", presence.name, _holder_of(name), term)
+        self._metrics.terms.labels(name.partition("/")[0]).inc()
+        presence.holds[name] = term
+        won = self._won[name] = _Won(time.monotonic(), self._state.position, asyncio.Future())
+        presence.hurry()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._watch(term))
-                await self._work(Tenure(self._replica, term))
+                tasks.create_task(_end_with(won.ending))
+                await self._roles[seat_kind(name)].work(Tenure(self._replica, term, name))
         except* (SeatLost, Unavailable) as ended:
             _logger.warning(
-                "%s is no longer the %s: %s", self._presence.name, self._name, ended.exceptions[0]
+                "%s is no longer the %s: %s", presence.name, _holder_of(name), ended.exceptions[0]
             )
         finally:
-            del self._presence.holds[self._name]
-            await self._resign(term)
+            del presence.holds[name], self._won[name]
+            await self._resign(name, term)
 
-    async def _watch(self, term: int) -> NoReturn:
-        won_s = time.monotonic()
-        while (self._seat.term, self._seat.origin) == (term, self._replica.origin):
-            if not self._replica.log.connected:
-                raise SeatLost("it is cut off")
-            if failure := self._replica.archiver.failure:
-                raise SeatLost(failure)
-            if time.monotonic() - won_s < _MANNERS[self._name].yielding_s and self._is_better_elsewhere():
-                raise SeatLost("another node has less to do")
-            await self._replica.rest.sleep(_LOOK_EVERY_S)
-        raise SeatLost(f"term {term} is over")
+    def _check_terms(self) -> None:
+        for name, won in self._won.items():
+            if not won.ending.done() and (cause := self._cause_to_end(name)):
+                won.ending.set_result(cause)
 
-    async def _resign(self, term: int) -> None:
-        if self._seat.term == term:
+    def _cause_to_end(self, name: SeatName) -> str | None:
+        seat, term, own = self._state.seats.get(name), self._presence.holds[name], self._presence.name
+        if seat is None or (seat.term, seat.origin) != (term, self._replica.origin):
+            return f"term {term} is over"
+        if not self._replica.log.connected:
+            return "it is cut off"
+        listed, now_s = self._state.placing.get(name), time.monotonic()
+        if self._is_leaving or (listed and listed[0] != own):
+            for beat in self._presence.peers.beats(now_s):
+                is_wanted = beat.node != own if self._is_leaving else listed and beat.node == listed[0]
+                if is_wanted and name in beat.ready and beat.position >= self._won[name].position:
+                    return f"{beat.node} is ready to take over"
+        elif not listed and name in _MANNERS:
+            is_early = now_s - self._won[name].since_s < _MANNERS[name].yielding_s
+            if is_early and self._is_better_elsewhere(name):
+                return "another node has less to do"
+        return self._replica.archiver.failure
+
+    async def _resign(self, name: SeatName, term: int) -> None:
+        if (seat := self._state.seats.get(name)) and seat.term == term:
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(_RESIGN_TIMEOUT_S):
-                    await self._replica.commit(Resign(self._name, term))
+                    await self._replica.commit(Resign(name, term))
+
+
+async def _end_with(cause: asyncio.Future[str]) -> NoReturn:
+    raise SeatLost(await cause)
+
+
+def _holder_of(name: SeatName) -> str:
+    return name if name in _MANNERS else f"holder of {name}"

@@ -156,7 +156,7 @@ class SendersDesk(SettingsDesk):
         """Return every withdrawal, oldest first, and whether the feed has been put right."""
         await self._replica.barrier()
         ledger = self._replica.ledger
-        progress = Checkpoint.decode(ledger.state.checkpoint).withdrawals
+        progress = Checkpoint.decode(ledger.state.checkpoints.get(0)).withdrawals
         stored = sorted(read_all(ledger.settings, WITHDRAWAL_PREFIX, Withdrawal), key=lambda each: each.time)
         undone = [each.name for each in self.census.withdrawals if progress.get(each.name) != DONE]
         return [(each, not any(each.id in name for name in undone)) for each in stored]

@@ -15,7 +15,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.feed import races
 from soundfix.store.feed.recent import RecentLines
 from soundfix.store.feed.steps import NewLines, Step, decode_step
-from soundfix.store.records import LEADER
+from soundfix.store.records import LEADER, SeatName, seat_number
 from soundfix.store.state import NOBODY, Changes, State
 
 
@@ -46,17 +46,17 @@ class FeedLedger:
         self._state.cursor_base = self._state.cursor = self._taken_cursor = cursor_base
         self.lines = RecentLines(self._archive, cursor_base)
 
-    def add(self, steps: Sequence[bytes]) -> Added:
-        """Apply the steps of a record."""
+    def add(self, steps: Sequence[bytes], seat: SeatName = LEADER) -> Added:
+        """Apply the steps of a part's record."""
         after, in_order, regions, cursors = self._state.cursor, True, None, []
         for step in map(decode_step, steps):
             if step.lines is not None and step.lines.deals is not None:
                 cursors.append(self._add_deals(step, step.lines, step.lines.deals))
-            elif not (in_order := self._add_in_order(step)):
+            elif not (in_order := self._add_in_order(step, seat)):
                 # The leader has lost track of the feed. A new term starts again from what is committed.
-                self._state.seats[LEADER].origin = NOBODY
+                self._state.seats[seat].origin = NOBODY
                 break
-            regions = regions if step.regions is None else step.regions
+            regions = regions if step.regions is None else self._state.regions
         return Added(in_order, self.lines.between(after, self._state.cursor), regions, cursors)
 
     def give_changes(self, changes: Changes) -> None:
@@ -64,16 +64,16 @@ class FeedLedger:
         changes.lines = self.lines.between(self._taken_cursor, self._state.cursor)
         changes.in_force, self._in_force, self._taken_cursor = self._in_force, [], self._state.cursor
 
-    def _add_in_order(self, step: Step) -> bool:
+    def _add_in_order(self, step: Step, seat: SeatName) -> bool:
         state, lines = self._state, step.lines_after(self._state.cursor)
         if lines is None or not self._is_current(step) or step.published_s < state.published_s:
             return False
         self._commit(lines, step.epoch, step.published_s)
         if step.regions is not None:
-            state.regions = step.regions
-        if step.checkpoint is not None:
-            whole = state.seats[LEADER].gather(step.checkpoint, not step.checkpoint_continues)
-            state.checkpoint = whole or state.checkpoint
+            state.put_regions(seat_number(seat), step.regions)
+        last = not step.checkpoint_continues
+        if step.checkpoint is not None and (whole := state.seats[seat].gather(step.checkpoint, last)):
+            state.put_checkpoint(seat_number(seat), whole)
         return True
 
     def _add_deals(self, step: Step, new: NewLines, deals: races.Deals) -> Ints:
