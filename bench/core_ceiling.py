@@ -14,7 +14,7 @@ import gc
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future
 from dataclasses import replace
 from pathlib import Path
 
@@ -26,7 +26,6 @@ from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.scoring.waits import third_report_s
 from soundfix.simulator.truth import load_world, true_calibration
-from soundfix.site.parts.parts import MOST_PARTS, Parts
 from soundfix.site.site import Site
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
@@ -34,9 +33,8 @@ from soundfix.store.feed.steps import encode_steps
 
 STEP_S, BEHIND_STEP_S = 0.01, 0.5
 WARM_S = 10.0
-THREADS = ThreadPoolExecutor(MOST_PARTS)
 COLUMNS = [
-    *("arrays", "parts", "reports/s", "cpu_us", "standby_us", "arbiter_us", "ceiling_hz", "p99_wait_ms"),
+    *("arrays", "reports/s", "cpu_us", "standby_us", "arbiter_us", "ceiling_hz", "p99_wait_ms"),
     *("worst_ms", "epoch_ms", "new_map_ms", "takeover_ms", "  recall", " ghosts", "  twins", "  lines"),
 ]
 
@@ -68,11 +66,10 @@ def step(site, reports, now_s):
     return batch
 
 
-def play(world, calibration, most_parts, step_s, num_sites):
+def play(world, calibration, step_s, num_sites):
     """Return the sites, of which the first leads; each step's reports and times; and the feed."""
     history, steps, feed = MemoryHistory(world.reports), [], []
-    parts = [Parts(most_parts, THREADS.map, part_load_hz=1.0) for _ in range(num_sites)]
-    sites = [Site(world.roster, history, Never(), each) for each in parts]
+    sites = [Site(world.roster, history, Never()) for _ in range(num_sites)]
     for site in sites:
         site.adopt(1, calibration)
     sites[0].lead()
@@ -89,7 +86,7 @@ def play(world, calibration, most_parts, step_s, num_sites):
             feed += [
                 (line.location.event, np.array(line.report_ids, np.int64)) for line in batches[0].revisions
             ]
-    return sites, len(parts[0]), np.transpose(steps), feed
+    return sites, np.transpose(steps), feed
 
 
 def answers(world, feed):
@@ -123,14 +120,14 @@ def take_over(site, world):
     step(site, world.reports[:0], world.header.end)
 
 
-def measure(world, most_parts):
+def measure(world):
     calibration = true_calibration(world)
-    sites, num_parts, steps, feed = play(world, calibration, most_parts, STEP_S, 2)
+    sites, steps, feed = play(world, calibration, STEP_S, 2)
     counts, wall_s, cpu_s, _, _, standby_s, _, wait_s = steps
     takeover_s, _ = timed(take_over, sites.pop(), world)
     epochs_s = [epoch_pause_s(sites[0], calibration, world, moved_s) for moved_s in (0.0002, 0.005)]
     del sites
-    behind = play(world, calibration, most_parts, BEHIND_STEP_S, 1)[2]
+    behind = play(world, calibration, BEHIND_STEP_S, 1)[2]
     costs_us = [1e6 * each.sum() / counts.sum() for each in (cpu_s, standby_s, behind[3])]
     pauses_ms = [
         1e3 * each
@@ -143,7 +140,6 @@ def measure(world, most_parts):
     ]
     sizes = [
         len(calibration.arrays),
-        num_parts,
         counts.sum() / (world.header.end - world.header.start - WARM_S),
     ]
     figures = [f"{each:.0f}" for each in (*sizes, *costs_us, behind[0].sum() / behind[1].sum(), *pauses_ms)]
@@ -154,7 +150,6 @@ def measure(world, most_parts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--arrays", nargs="+", type=int, default=[800, 5000, 20_000])
-    parser.add_argument("--parts", nargs="+", type=int, default=[1, 2, 4])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=50.0, help="seconds of sound")
     parser.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
@@ -164,9 +159,7 @@ def main():
     gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
     print(*COLUMNS)
     for num_arrays in options.arrays:
-        world = make_park(num_arrays, options)
-        for most_parts in options.parts:
-            measure(world, most_parts)
+        measure(make_park(num_arrays, options))
 
 
 if __name__ == "__main__":

@@ -41,7 +41,7 @@ def degraded_times(world, until_s):
         site.receive(history.receive_until(world.header.start + time_s))
         if batch := site.decide(world.header.start + time_s):
             history.commit(batch)
-        if any(region.state == "degraded" for region in history.head().regions):
+        if any(region.state == "degraded" for region in history.head().regions.get(0, ())):
             times_s.append(time_s)
     return np.array(times_s)
 

@@ -27,7 +27,7 @@ from soundfix.simulator.scoring.waits import third_report_s
 from soundfix.simulator.truth import load_world
 from soundfix.simulator.world import NO_EVENT
 from soundfix.site import site as site_module
-from soundfix.site.parts import duty, parts
+from soundfix.site.parts import duty, tracks
 from soundfix.site.site import Site
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
@@ -39,9 +39,9 @@ WAYS = ["none", "hot", "young-3", "replay-6-3", "replay-3-0", "habits-3-0"]
 def play(world, calibration, way, losses_s):
     """Return the feed, and the CPU time of each takeover."""
     name, *numbers = way.split("-")
-    defaults = site_module._REPLAY_S, parts.CUT_SHORT_S
+    defaults = site_module._REPLAY_S, tracks.CUT_SHORT_S
     if name in ("replay", "habits"):
-        site_module._REPLAY_S, parts.CUT_SHORT_S = map(float, numbers)
+        site_module._REPLAY_S, tracks.CUT_SHORT_S = map(float, numbers)
     early_s = {"hot": np.inf, "young": float(numbers[0]) if numbers else 0}.get(name, -np.inf)
     history, feed, costs_s = MemoryHistory(world.reports), [], []
     leader, standby = sites = [Site(world.roster, history, Never()) for _ in range(2)]
@@ -49,7 +49,7 @@ def play(world, calibration, way, losses_s):
         site.adopt(1, calibration)
     leader.lead()
     # This one is never cold, and never leads. Its habits are what a chain of checkpoints would have kept.
-    elder = parts.Locator(calibration)
+    elder = tracks.Locator(calibration)
     now_s, due_s = world.header.start, [*(losses_s if name != "none" else ()), np.inf]
     while now_s < world.header.end:
         now_s += GAP_S if (lost := now_s >= due_s[0]) else STEP_S
@@ -60,7 +60,7 @@ def play(world, calibration, way, losses_s):
             del due_s[0]
             leader, standby = standby, leader
             if name == "habits":
-                inherit(leader._parts, elder)
+                inherit(leader._tracks, elder)
             leader.lead()
         if batch := leader.decide(now_s):
             history.commit(batch)
@@ -72,14 +72,14 @@ def play(world, calibration, way, losses_s):
         standby.decide(now_s)
         if name == "habits":
             elder.step(reports, now_s)
-    site_module._REPLAY_S, parts.CUT_SHORT_S = defaults
+    site_module._REPLAY_S, tracks.CUT_SHORT_S = defaults
     return feed, costs_s
 
 
 def inherit(held, elder):
     def resume(from_s):
-        parts.Parts.resume(held, from_s)
-        held._preparer.learn_from(elder)
+        tracks.Tracks.resume(held, from_s)
+        held.locator.learn_from(elder)
 
     held.resume = resume
 

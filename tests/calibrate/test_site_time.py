@@ -17,7 +17,7 @@ WORLD = grove(1, 1500.0)
 def assert_bounds_hold(troubles, until_s, lag_s):
     """Each sound's bounds must hold its true time by the last epoch, and be little wider than the lag."""
     reports, made_s = troubles.reports, troubles.made_s[troubles.order]
-    drive, spans = Drive(WORLD, reports).until(until_s), LiveSpans(WORLD.roster, {}, {})
+    drive, spans = Drive(WORLD, reports).until(until_s), LiveSpans(WORLD.roster)
     for time_s, calibration in [*drive.epochs, (until_s, drive.last)]:
         stop = np.searchsorted(reports["received_s"], WORLD.header.start + time_s)
         spans.observe(reports[spans.num_deliveries : stop])

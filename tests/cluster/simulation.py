@@ -137,7 +137,7 @@ class CoreWorker:
 
     def send(self, message):
         if isinstance(message, Begin):
-            self._host = CoreHost(message, Inline(), Inline(), most_parts=1)
+            self._host = CoreHost(message, Inline(), Inline())
         else:
             self._inbox.append(message)
         self._stirred.set()

@@ -12,9 +12,6 @@ from soundfix.cluster.ports import private_ports
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
-from soundfix.model.calibration import Calibration
-from tests.cluster.simulation import Cluster
-from tests.store.ledgers import START_S
 
 
 def test_a_cut_link_is_told_from_a_core_that_says_nothing(tmp_path, ports):
@@ -55,11 +52,3 @@ def test_a_cut_link_is_told_from_a_core_that_says_nothing(tmp_path, ports):
             server.close()
 
     asyncio.run(test())
-
-
-def test_a_core_is_told_which_nodes_its_letters_do_not_reach(monkeypatch, tmp_path):
-    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
-        cluster.start()
-        leader = cluster.leader()
-        leader.post.unreached = lambda: ["n2"]
-        cluster.until(lambda: leader.core._host._parts.unreached == ["n2"])

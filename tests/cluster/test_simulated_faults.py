@@ -8,20 +8,17 @@ import itertools
 import json
 import os
 from collections import Counter
-from functools import partial
 
 import msgspec
 import numpy as np
 import pytest
 
 from soundfix.cluster.errors import Overloaded, Unavailable
-from soundfix.cluster.roles import core_process
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving import feed
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.feed.packed.packing import decode_location
-from soundfix.site.parts.parts import Parts
 from soundfix.site.storage.history import Revision
 from soundfix.store.records import LEADER
 from tests.cluster.simulation import Cluster
@@ -235,18 +232,6 @@ def test_every_promise_holds_under_faults(monkeypatch, tmp_path, world, seed):
         cluster.trouble = 0.05
         faults = itertools.cycle(cluster.random.sample(FAULTS, len(FAULTS)))
         check_promises(cluster, world, *play(cluster, world, faults))
-
-
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SOUNDFIX_SEEDS", 2))))
-def test_every_promise_holds_with_the_parts_on_other_nodes(monkeypatch, tmp_path, world, seed):
-    monkeypatch.setattr(feed, "_RECENT_LINES", 8)
-    monkeypatch.setattr(core_process, "Parts", partial(Parts, part_load_hz=1.0))
-    with new_cluster(monkeypatch, tmp_path, world, seed, num_nodes=4) as cluster:
-        cluster.trouble = 0.05
-        faults = itertools.cycle(cluster.random.sample(FAULTS, len(FAULTS)))
-        check_promises(cluster, world, *play(cluster, world, faults))
-        cluster.until(lambda: cluster.leader().gauge("core_parts_held") == 0)
-        assert cluster.leader().gauge("core_parts") > 1
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut", "kill", "core"])

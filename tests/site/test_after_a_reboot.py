@@ -81,7 +81,9 @@ def test_their_region_is_not_healthy_while_it_locates_nothing():
     assert state_at(stage, BACK_S + 390) == "unconfirmed"
     assert state_at(stage, located_s - 30) == "degraded"
     # The arrays were all taken down, and sound cannot show that the ties still hold.
-    assert [(each.state, each.reason) for each in stage.history.head().regions] == [("unconfirmed", "ties")]
+    assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
+        ("unconfirmed", "ties")
+    ]
 
 
 def test_each_of_their_turns_is_recorded_once_and_rightly():
@@ -96,7 +98,9 @@ def test_arrays_that_are_laid_out_elsewhere_within_30_m_of_their_layout_locate_n
     forest = Forest(12)
     stage = forest.play(PLACES + forest.rng.normal(0, 30, (len(PLACES), 2)) @ [1, 1j], None, 14)
     assert not since_back(each.location for each in stage.feed)
-    assert [(each.state, each.reason) for each in stage.history.head().regions] == [("degraded", "unusable")]
+    assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
+        ("degraded", "unusable")
+    ]
 
 
 @pytest.mark.parametrize(("off_s", "state"), [(600, "healthy"), (4000, "unconfirmed")])

@@ -41,7 +41,7 @@ class Desk:
 
     def replace(self, **head):
         published = Published(self.history)
-        labels, spans = Labels(self.roster, self.history), LiveSpans(self.roster, {}, {})
+        labels, spans = Labels(self.roster, self.history), LiveSpans(self.roster)
         self.feed_writer = FeedWriter(
             replace(self.history.head(), **head), self.roster, labels, spans, published
         )

@@ -4,7 +4,6 @@ import pytest
 
 from soundfix.cluster.serving.peers import Peers
 from soundfix.simulator.truth import make_world
-from soundfix.site.parts.parts import Parts
 from soundfix.store.records import CALIBRATOR, LEADER, Beat
 from tests.site.test_site import Run
 
@@ -23,24 +22,24 @@ def steady(world):
 
 
 def with_spare(world):
-    run, parts = Run(world), Parts()
+    run = Run(world)
     run.start()
-    spare = run.start(lead=False, parts=parts)
+    spare = run.start(lead=False)
     spare.is_spare = True
     run.until(20)
-    return run, spare, parts
+    return run, spare
 
 
 @pytest.mark.parametrize("warned", [True, False])
 def test_a_cold_core_carries_on_the_feed_without_the_backfill(world, steady, warned):
-    run, spare, parts = with_spare(world)
+    run, spare = with_spare(world)
     for site in run.sites:
         site.adopt(2, run.calibration)
     run.until(29)
-    assert parts.is_cold and not parts.whole_from_s
+    assert spare.is_cold
     spare.is_spare = not warned
     run.until(30)
-    assert parts.is_cold != warned
+    assert spare.is_cold != warned
     del run.sites[0]
     run.until(30.5)
     spare.lead()
@@ -50,19 +49,19 @@ def test_a_cold_core_carries_on_the_feed_without_the_backfill(world, steady, war
 
 
 def test_a_former_leader_stands_by_for_a_while_and_then_goes_cold(world):
-    run, parts = Run(world), Parts()
-    former = run.start(parts=parts)
+    run = Run(world)
+    former = run.start()
     former.is_spare = True
     run.until(22)
     former.stand_by()
     run.until(40)
-    assert not parts.is_cold
+    assert not former.is_cold
     run.until(43)
-    assert parts.is_cold
+    assert former.is_cold
 
 
 def test_a_quiet_sites_cores_stay_hot():
-    assert not with_spare(make_world("fernmoor", 12, num_arrays=100, duration_s=30))[2].is_cold
+    assert not with_spare(make_world("fernmoor", 12, num_arrays=100, duration_s=30))[1].is_cold
 
 
 def spare_nodes(seats, unable=(), silent=()):

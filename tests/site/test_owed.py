@@ -13,7 +13,7 @@ from soundfix.site.backfill import backfill
 from soundfix.site.backfill.second_look import look_again
 from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, find_doubts
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.leader import Checkpoint
+from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.site.replay import Inline
 from tests.locate.forest import START_S, changed, drone, hear, numbered
 from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
@@ -34,7 +34,7 @@ def test_reports_of_a_boot_without_a_clock_are_located_whenever_it_gets_one(boot
     )
     stage.until(420)
     assert stage.times_s() == [10, 20]
-    checkpoint = Checkpoint.decode(stage.history.head().checkpoint)
+    checkpoint = Checkpoint.decode(stage.history.head().checkpoints[0])
     assert not checkpoint.debts and not checkpoint.doubts
 
 

@@ -12,9 +12,7 @@ from soundfix.model.location import RegionState
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.deafness import Deafness
-from soundfix.site.parts.parts import Parts
 from tests.simulator.trial import run_trial
-from tests.site.test_site import Run
 
 
 @pytest.fixture(scope="module")
@@ -95,18 +93,3 @@ def test_only_timely_reports_that_no_sound_explains_deafen_a_region(wet):
         region=name, state="degraded", reason="deafened", reachable=1, arrays=80, published=0
     )
     assert set(judged(wet, reports, published=[before])[:-1]) == {"deafened"}
-
-
-def test_a_downpour_does_not_cut_a_site_into_parts(wet):
-    # These parts suit 80 arrays as the usual ones suit Fernmoor.
-    world, calibration = wet
-    calibration.placements["clutter_hz"] = 0.2
-    run, parts, counts = Run(world), Parts(4, part_load_hz=500.0), set()
-    run.calibration = calibration
-    run.start(parts=parts)
-    burst = world.header.spells[0]
-    for time_s in range(0, round(burst.until - world.header.start) + 30, 2):
-        run.until(time_s)
-        counts.add(len(parts))
-    assert "degraded" in {state for _, state in run.states}
-    assert counts == {1}

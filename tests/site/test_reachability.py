@@ -102,14 +102,16 @@ def test_a_region_whose_arrays_seldom_report_stays_healthy_once_that_is_their_ha
 def test_a_region_whose_arrays_deliver_but_have_no_clocks_is_degraded():
     stage = Stage(heartbeats(np.arange(1, 30, 2.0)), calibration=replace(GROVE, clocks=GROVE.clocks[:20]))
     stage.until(10)
-    assert [(each.state, each.reason) for each in stage.history.head().regions] == [("degraded", "unusable")]
+    assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
+        ("degraded", "unusable")
+    ]
 
 
 def test_a_cold_start_in_which_nearly_all_arrays_die_says_so():
     stage = Stage(chatter(range(49), 0, 30, 2), chatter([0, 1], 30, 90, 2), calibration=Calibration())
     for until_s, reason in ((30, "unplaced"), (60, "quiet")):
         stage.until(until_s)
-        assert [(each.state, each.reason) for each in stage.history.head().regions] == [
+        assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
             ("calibrating", reason)
         ]
 

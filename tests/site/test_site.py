@@ -17,6 +17,7 @@ from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
+from soundfix.site.storage import memory
 from soundfix.site.storage.memory import MemoryHistory
 from tests.site.feed_rules import check_order
 
@@ -42,8 +43,8 @@ class Run:
         self.history = MemoryHistory(reports)
         self.now_s, self.sites, self.feed, self.states = world.header.start, [], [], []
 
-    def start(self, calibrated=True, lead=True, parts=None):
-        site = Site(self.world.roster, self.history, Inline(), parts)
+    def start(self, calibrated=True, lead=True):
+        site = Site(self.world.roster, self.history, Inline())
         if calibrated:
             site.adopt(1, self.calibration)
         if lead:
@@ -298,7 +299,7 @@ def test_a_takeover_just_after_a_frame_is_restated_solves_nothing_again(world, m
 
 def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatch):
     monkeypatch.setattr(second_look, "_GROUP_REPORTS", 1000)
-    monkeypatch.setattr(second_look, "_SCAN_REPORTS", 1000)
+    monkeypatch.setattr(memory, "SCAN_REPORTS", 1000)
     monkeypatch.setattr(second_look, "_SOUNDS_A_PARCEL", 5)
     monkeypatch.setattr(leader, "_CHECKPOINT_S", 0.5)
     run = Run(world)
@@ -307,7 +308,7 @@ def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatc
     site.adopt(1, run.calibration)
     while not any(line.location.time > world.header.start + 70 for line in run.feed[-9:] if is_old(line)):
         run.until(run.now_s - world.header.start + STEP_S / 2)
-    debts = leader.Checkpoint.decode(run.history.head().checkpoint).debts
+    debts = leader.Checkpoint.decode(run.history.head().checkpoints[0]).debts
     assert min(first_id for first_id, _ in debts.values()) >= 1000
     run.sites.clear()
     run.start()

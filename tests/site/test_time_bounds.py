@@ -178,12 +178,12 @@ def test_ages_that_have_proved_good_are_believed_after_a_restart_against_a_late_
 
 
 def test_a_standby_gives_up_the_unseen_lags_that_its_leader_has_refuted_and_keeps_newer_ones():
-    spans, beats = LiveSpans(Stage(shots(1)).roster, {}, {}), heartbeats([100, 120, 140], [0, 1])
+    spans, beats = LiveSpans(Stage(shots(1)).roster), heartbeats([100, 120, 140], [0, 1])
     beats["boot"] = 0, 0, 1, 0, 1, 1
     spans.adopt(GROVE)
     spans.observe(beats)
     assert spans.unseen_s == {0: 20.0, 1: 20.0}
-    spans.believe({}, {}, START_S + 130)
+    spans.believe(np.arange(2), {}, {}, START_S + 130)
     assert spans.unseen_s == {1: 20.0}
 
 

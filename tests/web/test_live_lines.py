@@ -5,7 +5,7 @@ import json
 import msgspec
 import numpy as np
 
-from soundfix.site.leader import Checkpoint
+from soundfix.site.parts.checkpoint import Checkpoint
 from tests.web.maps import NAMES, Axes, beat, calibration
 
 

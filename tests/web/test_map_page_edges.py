@@ -15,7 +15,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import CHANGE, Reason
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import RegionReason
-from soundfix.site.leader import Checkpoint
+from soundfix.site.parts.checkpoint import Checkpoint
 from tests.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration, shot
 from tests.web.scripted import region, wait_for
 from tests.web.test_map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401

@@ -46,7 +46,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Report
 from soundfix.site.feed.incidents import Incident
 from soundfix.site.health.reachability import Verdicts
-from soundfix.site.leader import Checkpoint
+from soundfix.site.parts.checkpoint import site_verdicts
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, read_incidents, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents
@@ -243,9 +243,8 @@ class Service(SendersDesk):
 
     def last_heard(self) -> tuple[Floats, Verdicts]:
         """Return when each array last reported, and what the leader last made of their silences."""
-        return self._replica.ledger.last_heard["received_s"], Checkpoint.decode(
-            self._state.checkpoints.get(0)
-        )
+        heard_s = self._replica.ledger.last_heard["received_s"]
+        return heard_s, site_verdicts(self._state.checkpoints, len(heard_s))
 
     @property
     def heard(self) -> Table:

@@ -64,6 +64,13 @@ def assign(plan: Plan, number: int) -> list[Assignment]:
     ]
 
 
+def share_of(plan: Plan, number: int, member: int) -> Assignment:
+    """Return one member's share of a plan whose members are not stitched, such as the parts' plan."""
+    owns_from = len(plan.home) if member == plan.default_home else UNNUMBERED
+    own = np.flatnonzero(plan.home == member)
+    return Assignment(member, number, own, plan.margins.get(member, own[:0]), own[:0], owns_from)
+
+
 def in_drawn_order(arrays: Ints) -> Ints:
     """Return the indices that shuffle some arrays. Any two arrays always come in the same order."""
     return np.argsort(arrays.astype(np.int64) * _GOLDEN % 2**32, kind="stable")

@@ -1,30 +1,29 @@
-"""One term of leading: everything that exists only while this core writes the feed.
+"""One term of leading a part: everything that exists only while this core writes that part's lines.
 
-Nothing here outlives the term. The next leader starts from the committed feed and its checkpoint,
-which say what has been published and which reports are still owed a look.
+Nothing here outlives the term. A leader begins with no arrays, and takes over first those of its part and
+later any that a plan gives it, in one way: from the committed feed and their last checkpoint, which say what
+has been published and which reports are still owed a look. A sound belongs to the owner of its first report.
 """
 
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
-from concurrent.futures import Executor
-from dataclasses import dataclass, field
-from itertools import islice
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from itertools import compress, islice
 
 import msgspec
+import numpy as np
 
-from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import Roster
+from soundfix.model.tables import rows_of
 from soundfix.site.backfill.backfill import Backfill
-from soundfix.site.backfill.backfill_queue import BackfillQueue
 from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
-from soundfix.site.backfill.invalidated import spoiled_since
+from soundfix.site.backfill.invalidations import Invalidations
 from soundfix.site.backfill.misreadings import Misreadings
-from soundfix.site.backfill.unread_reports import Doubt
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.narrowing import Narrowing
 from soundfix.site.dating.outages import Outages
@@ -38,88 +37,25 @@ from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import read_reports, refit
 from soundfix.site.feed.unplaced import Unplaced
 from soundfix.site.feed.unsettled import Unsettled
-from soundfix.site.feed.withdrawals import ScreenedArbiter, Withdrawals, Withdrawn
+from soundfix.site.feed.withdrawals import DONE, ScreenedArbiter, Withdrawals, Withdrawn
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
-from soundfix.site.parts.parts import Plan
-from soundfix.site.speaker import Track
-from soundfix.site.storage.history import Batch, Head, History
+from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints, pack_numbers, unpack_numbers
+from soundfix.site.parts.ground import Ground
+from soundfix.site.parts.tracks import Track, Tracks
+from soundfix.site.storage.history import Batch
 from soundfix.site.storage.labels import Labels
 
 _CHECKPOINT_S = 10.0
 # A sound's reports are decided on within this long of the first, so older ones are done with.
 OPEN_S = 5.0
+_OF_NO_ARRAY = msgspec.msgpack.encode(Checkpoint(owns_from=UNNUMBERED))
 _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been set
-# Reports that were read wrongly pass for a surge of false ones. A locator asks too much until that has faded.
-_AFTERMATH_S = 20.0
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
 _BACKFILL_GAP_S = 0.015
-
-
-@dataclass(slots=True)
-class Turn:
-    """One core's time of speaking. Its tracks' numbers mean nothing to any other."""
-
-    arbiter: Arbiter
-    inherited: dict[int, tuple[Track, Epoch]]
-    """The tracks of its opening that the feed has not yet been brought up to, oldest first."""
-    withdrawn: list[Proposal] = field(default_factory=list)
-    aged_s: float = -math.inf
-
-
-class _Aftermath(NamedTuple):
-    """A fault lately noticed. What its arrays report from `first_id` until it has faded is owed too."""
-
-    faded_s: float
-    arrays: list[int]
-    first_id: int
-    epoch: int
-    """The one before that which showed it. The checkpoint waits there, so a new leader sees the fault too."""
-
-
-class Guidance(Verdicts, frozen=True):
-    """The fields of a `Checkpoint` that a standby needs, which are quick to read."""
-
-    plan: Plan | None = None
-    lags_s: dict[int, float] = msgspec.field(default_factory=dict)
-    """`LiveSpans.lags_s`."""
-    unseen_s: dict[int, float] = msgspec.field(default_factory=dict)
-    """`LiveSpans.unseen_s`."""
-    good_ages: list[int] = msgspec.field(default_factory=list)
-    """`LiveSpans.good_ages`."""
-    raised_s: float = 0.0
-    """`LiveSpans.raised_s`."""
-
-
-class Checkpoint(Guidance, msgspec.Struct, frozen=True):
-    """What the feed does not say about a leader's progress. A later release may add fields.
-
-    It may be some seconds behind the feed, so it says how far it has got with reports, epochs and lines.
-    Stored ones may have a field `unresolved`, whose name must not be used again.
-    """
-
-    done_report_id: int = 0
-    """Every earlier report is on the feed, or is of no use, or is in `debts` or `doubts`."""
-    debts: BackfillQueue = {}
-    doubts: list[Doubt] = []
-    suspects: BackfillQueue = {}
-    """`Misreadings.suspects`."""
-    epoch: int = 0
-    """The reports that the epochs up to this one have shown to be spoiled are done with, or are owed."""
-    last_change: int = 0
-    """The same for the arrays' changes up to this number."""
-    settled_cursor: int = 0
-    """`Unsettled.settled_cursor`."""
-    withdrawals: dict[str, int] = {}
-    """`Withdrawals.progress`."""
-
-    @classmethod
-    def decode(cls, stored: bytes | None) -> "Checkpoint":
-        """Read `Head.checkpoint`."""
-        return msgspec.msgpack.decode(stored, type=cls) if stored else cls()
 
 
 class Leader:
@@ -128,51 +64,53 @@ class Leader:
     def __init__(
         self,
         roster: Roster,
-        history: History,
+        ground: Ground,
+        jobs: Jobs,
         labels: Labels,
         spans: LiveSpans,
-        executor: Executor,
-        workers: Workers,
         published: Published,
-        epoch: Epoch,
+        tracks: Tracks,
     ) -> None:
-        """It owes whatever the last leader may not have finished."""
-        head = history.head()
-        self._roster = roster
-        self._history = history
-        self._checkpoint = Checkpoint.decode(head.checkpoint)
-        self._published, self._spans = published, spans
-        self._feed_writer = FeedWriter(head, roster, labels, spans, self._published)
-        self._feed_writer.degraded = {state.region for state in head.regions if state.state == "degraded"}
-        self._jobs, checkpoint = Jobs(history, executor, workers, epoch), self._checkpoint
-        arbiter, feed_writer = self._new_arbiter(), self._feed_writer
-        corrections = Corrections(published, arbiter, self._refit, self._jobs, self._owe_reports)
-        self.withdrawals = Withdrawals(history, feed_writer, corrections, self._refit, checkpoint.withdrawals)
-        copies = Copies(feed_writer, self._jobs, corrections)
-        self._misreadings = Misreadings(
-            history, feed_writer, self._jobs, corrections, copies, self._refit, checkpoint.suspects
-        )
-        self.backfill = Backfill(
-            self._jobs, arbiter, copies, labels, self._misreadings, checkpoint.debts, checkpoint.doubts
-        )
+        """Arrays go by the ground's local numbers."""
+        history, head = jobs.history, jobs.history.head()
+        self._roster, self._history, self._jobs, self._labels = roster, history, jobs, labels
+        self._published, self._spans, self._tracks = published, spans, tracks
+        self._ground = ground
+        self._covered: Ground | None = None
+        self._own = np.zeros(1, np.bool_)
+        """By array: whether it has been taken over. The last entry stands for all further ones."""
+        self._checkpoint = Checkpoint.decode(head.checkpoints.get(ground.part) or _OF_NO_ARRAY)
+        self._plan_number = self._checkpoint.plan_number
+        feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
+        regions = (state for states in head.regions.values() for state in states)
+        feed_writer.degraded = {state.region for state in regions if state.state == "degraded"}
+        arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
+        corrections = Corrections(published, arbiter, self._refit, jobs, self._owe_reports)
+        # Any progress is true of no arrays, and a new part must not read back for every old withdrawal.
+        progress = Checkpoint.decode(head.checkpoints.get(ground.part) or head.checkpoints.get(0)).withdrawals
+        self.withdrawals = Withdrawals(history, feed_writer, corrections, self._refit, progress)
+        self._withdrawn: Sequence[Withdrawn] = ()
+        copies = Copies(feed_writer, jobs, corrections)
+        self._misreadings = Misreadings(history, feed_writer, jobs, corrections, copies, self._refit)
+        self.backfill = Backfill(jobs, arbiter, copies, labels, self._misreadings, tracks.whole_from_s)
+        self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
         self.narrowing = Narrowing(published, feed_writer, spans)
         self._lone_pairs = LonePairs()
-        self._unsettled = Unsettled(history, published, feed_writer, checkpoint.settled_cursor)
+        self._unsettled = Unsettled(history, published, feed_writer, head.cursor)
         self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
-        self._epoch = epoch
+        self._inherited: dict[int, Track] = {}
+        """The tracks of gained arrays that the feed has not yet been brought up to, oldest first."""
+        self._disowned: list[Proposal] = []
+        self._epoch = jobs.epoch
         self._epoch_in_force = head.epoch
-        self._regions = head.regions
+        self._regions = head.regions.get(ground.part, [])
         self._regions_changed = False
         self._checkpoint_s = -math.inf
         self._checkpoint_changed = False
-        self._progress: deque[tuple[float, int]] = deque([(-math.inf, self._checkpoint.done_report_id)])
-        self._last_change = self._checkpoint.last_change
-        self._aftermaths: deque[_Aftermath] = deque()
+        self._progress: deque[tuple[float, int]] = deque()
         self._num_refits = 0
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = -math.inf
-        self.owe_unfinished(range(len(roster.arrays)), head.next_report_id)
-        self._owe_missed_epochs(head)
 
     @property
     def settled(self) -> bool:
@@ -180,6 +118,7 @@ class Leader:
         return (
             self.backfill.settled
             and self.narrowing.settled
+            and not self._invalidations.is_reading
             and not self._lone_pairs.pending
             and not self._unsettled.pending
         )
@@ -189,67 +128,84 @@ class Leader:
         """A time before which time alone will bring no line, open tracks aside."""
         if self._unsettled.pending or self.withdrawals.busy:
             return -math.inf
-        return min(self.backfill.idle_until_s, self._aftermaths[0].faded_s if self._aftermaths else math.inf)
-
-    def owe_unfinished(self, arrays: Iterable[int], next_report_id: int) -> None:
-        """Owe the backfill all that these arrays have reported since the last that is surely done with."""
-        self.backfill.owe(arrays, self._progress[0][1], next_report_id)
+        return min(self.backfill.idle_until_s, self._invalidations.idle_until_s)
 
     def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
         """Take the present withdrawals, which every locator knows of before it reads the next report."""
-        self._feed_writer.wide.clear()
-        for each in self.withdrawals.take(withdrawals, next_report_id):
-            arrays = [each.number] if each.column == "array" else range(len(self._roster.arrays))
-            self.backfill.owe(arrays, each.first_id, next_report_id if each.number >= 0 else 0)
+        if withdrawals != self._withdrawn:
+            self._feed_writer.wide.clear()
+        self._withdrawn = withdrawals
+        cancelled = self.withdrawals.take(withdrawals, next_report_id)
+        self._owe_restored(cancelled, self._own_arrays(), next_report_id)
 
-    def begin(self, epoch: Epoch, now_s: float | None) -> None:
+    def enter(self, epoch: Epoch) -> None:
+        """Go on with a new calibration."""
+        earlier, self._epoch, self._jobs.epoch = self._epoch, epoch, epoch
+        self._invalidations.enter(earlier, self._feed_writer.now_s)
+
+    def begin(self, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
-        assert epoch.number >= self._epoch_in_force, "the core was not given the newest calibration"
-        if epoch is not self._epoch:
-            self._owe_since(self._epoch, epoch)
-        self._epoch = self._jobs.epoch = epoch
-        self._feed_writer.epoch, self._now_s = epoch.number, now_s
+        assert self._epoch.number >= self._epoch_in_force, "the core was not given the newest calibration"
+        self._feed_writer.epoch, self._now_s = self._epoch.number, now_s
         if now_s is not None:
             self._feed_writer.advance(now_s)
 
-    def _owe_missed_epochs(self, head: Head) -> None:
-        """Owe what the last leader owed for the epochs after its checkpoint, and for any it never had."""
-        earlier = None
-        for stored in self._history.calibrations(self._checkpoint.epoch or head.epoch, self._epoch.number):
-            later = Epoch(*stored)
-            self._owe_since(earlier or later, later)
-            earlier = later
-        self._owe_since(earlier or self._epoch, self._epoch)
+    def cover(
+        self,
+        ground: Ground,
+        covered: Ground,
+        next_report_id: int,
+        believe: Callable[[Ints, Checkpoint], None],
+    ) -> None:
+        """Own a ground's arrays, as far as they lie in that which the epoch has `covered`, and no others.
 
-    def _owe_since(self, earlier: Epoch, epoch: Epoch) -> None:
-        """Owe a second look to the reports that an epoch shows to have been read wrongly."""
-        spoiled = spoiled_since(earlier, epoch, self._last_change, self._history)
-        self._last_change = int(epoch.calibration.changes["number"].max(initial=0))
-        for arrays, first_id, stop_id, misread_s, lingers in spoiled:
-            self.backfill.owe(arrays, first_id, stop_id)
-            if lingers:
-                faded_s = self._feed_writer.now_s + _AFTERMATH_S
-                self._aftermaths.append(_Aftermath(faded_s, arrays, stop_id, earlier.number))
-            if misread_s is not None and first_id < stop_id:
-                for array in arrays:
-                    self._misreadings.suspect(array, first_id, stop_id - 1, misread_s)
+        `believe` is given each group of gained arrays, with its last checkpoint.
+        """
+        if ground is self._ground and covered is self._covered:
+            return
+        arrays = np.arange(len(self._roster.arrays) + 1)
+        own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
+        self.backfill.release(np.flatnonzero(was_own & ~own | ~ground.reads(arrays)))
+        self._ground, self._covered, self._own, self._checkpoint_s = ground, covered, own, -math.inf
+        self._invalidations.share = ground.share
+        self._progress = self._progress or deque([(-math.inf, next_report_id)])
+        if ground.site_numbers is not None:
+            self._labels.is_home = np.append(np.bincount(ground.site_numbers[own[:-1]]) > 0, False)
+        if np.array_equal(own, ground.owns(arrays)):
+            self._plan_number = ground.assignment.plan
+        gained, head = own & ~was_own, self._history.head()
+        for some, checkpoint in last_checkpoints(head.checkpoints, ground, np.flatnonzero(gained[:-1])):
+            self.backfill.owe(some, checkpoint.done_report_id if checkpoint else 0, next_report_id)
+            if checkpoint:
+                believe(some, checkpoint)
+                self._take_over(some, checkpoint, head.epoch, next_report_id)
+        self.withdraw(self._withdrawn, next_report_id)
+        tracks = list((self._tracks.recent if gained.any() else self._inherited).values())
+        proposals = [track.proposal for track in tracks]
+        waiting = np.array([each.track in self._inherited for each in proposals], np.bool_)
+        firsts, chosen = self._own_sounds(proposals)
+        chosen &= waiting | gained.take(firsts, mode="clip")
+        self._inherited = {track.proposal.track: track for track in compress(tracks, chosen.tolist())}
 
-    def open_turn(self, opening: list[tuple[Track, Epoch]]) -> Turn:
-        """Inherit the recent tracks of a core that begins to speak."""
-        inherited = {track.proposal.track: (track, solved) for track, solved in opening}
-        return Turn(self._new_arbiter(), inherited)
-
-    def publish(self, turn: Turn, proposals: list[Proposal], solved: Epoch) -> None:
-        """Write a turn's next proposals."""
-        if turn.aged_s != self._chores_s:
-            turn.aged_s = self._chores_s
-            turn.arbiter.age()
-        if turn.inherited:
-            self._reconcile(turn, proposals)
+    def publish(self, proposals: list[Proposal]) -> None:
+        """Write those of the live locator's next proposals that are this part's to make."""
+        if proposals:
+            # The arbiter passes over the withdrawal of a track that it has not heard of.
+            chosen = iter(self._own_sounds([each for each in proposals if each.report_ids])[1].tolist())
+            proposals = [each for each in proposals if not each.report_ids or next(chosen)]
+        if self._inherited:
+            self._reconcile(proposals)
         for proposal in proposals:
             if self._now_s is None:
                 self._feed_writer.advance(proposal.decided_s)
-            self._follow(turn, proposal, solved)
+            self._follow(proposal, self._epoch)
+
+    def note(self, reports: Table, read_s: float) -> None:
+        """Take new reports, which the live locator has read at this time or on receipt."""
+        if not self._ground.is_whole:
+            reports = rows_of(reports, np.flatnonzero(self._ground.owns(reports["array"])))
+        if len(reports):
+            self.backfill.note(reports, self._epoch, read_s)
 
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
@@ -259,23 +215,21 @@ class Leader:
     def do_chores(
         self,
         heard_s: float,
-        spoken_s: float,
         states: list[RegionState],
+        in_force: list[RegionState],
         verdicts: Verdicts,
         next_report_id: int,
-        plan: Plan,
     ) -> None:
-        """Call about once a second. Every part's proposals have been published up to `spoken_s`."""
-        while self._aftermaths and self._aftermaths[0].faded_s <= heard_s:
-            faded = self._aftermaths.popleft()
-            self.backfill.owe(faded.arrays, faded.first_id, next_report_id)
+        """Call about once a second, with the `states` to publish and those `in_force` on all the ground."""
+        self._invalidations.owe_faded(heard_s, next_report_id)
         for ids in self.withdrawals.newly_spared(next_report_id):
-            self.backfill.owe(range(len(self._roster.arrays)), ids.start, ids.stop)
+            self.backfill.owe(self._own_arrays(), ids.start, ids.stop)
         self._owe_reports(self._lone_pairs.take(heard_s))
         self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age()
-        self._feed_writer.degraded = {state.region for state in states if state.state == "degraded"}
+        self._live_arbiter.age()
+        self._feed_writer.degraded = {state.region for state in in_force if state.state == "degraded"}
         self._feed_writer.outages = Outages(epoch, verdicts.unreachable)
         if _conditions(states) != _conditions(self._regions):
             self._checkpoint_s = -math.inf
@@ -283,25 +237,10 @@ class Leader:
             self._regions, self._regions_changed = states, True
         self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
         self._progress.append((heard_s, next_report_id))
-        while self._progress[1][0] < min(heard_s, spoken_s) - OPEN_S:
+        while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
-        if heard_s - self._checkpoint_s >= _CHECKPOINT_S or plan != self._checkpoint.plan:
-            checkpoint = Checkpoint(
-                done_report_id=self._progress[0][1],
-                debts=self.backfill.debts,
-                doubts=self.backfill.doubts,
-                suspects=self._misreadings.suspects,
-                epoch=self._aftermaths[0].epoch if self._aftermaths else epoch.number,
-                last_change=self._last_change,
-                settled_cursor=self._unsettled.settled_cursor,
-                withdrawals=dict(self.withdrawals.progress),
-                plan=plan,
-                lags_s=self._spans.lags_s,
-                unseen_s=self._spans.unseen_s,
-                good_ages=self._spans.good_ages,
-                raised_s=self._spans.raised_s,
-                **msgspec.structs.asdict(verdicts),
-            )
+        if heard_s - self._checkpoint_s >= _CHECKPOINT_S:
+            checkpoint = self._next_checkpoint(verdicts)
             self._checkpoint_changed |= checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s
 
@@ -311,7 +250,9 @@ class Leader:
         feed_writer.advance(now_s)
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
-            self.backfill.work(heard_s)
+            self._invalidations.work(heard_s)
+            if not self._invalidations.is_reading:
+                self.backfill.work(heard_s)
             self._unsettled.work()
             # A correction gives up on an event that is revised meanwhile.
             if self._misreadings.settled and not self.backfill.busy:
@@ -327,40 +268,100 @@ class Leader:
             return None
         regions = self._regions if self._regions_changed else None
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
-        batch = Batch(feed_writer.epoch, feed_writer.now_s, feed_writer.written, regions, checkpoint)
+        batch = Batch(
+            feed_writer.epoch,
+            feed_writer.now_s,
+            feed_writer.written,
+            regions,
+            checkpoint,
+            self._ground.part,
+            self._checkpoint.plan_number,
+        )
         self._unsettled.note(feed_writer.written)
         self._lone_pairs.note(feed_writer.written)
         feed_writer.written, self._epoch_in_force = [], feed_writer.epoch
         self._regions_changed = self._checkpoint_changed = False
         return batch
 
+    def _owns(self, arrays: Ints) -> Mask:
+        return self._own.take(arrays, mode="clip")
+
+    def _own_arrays(self) -> Ints:
+        return np.flatnonzero(self._owns(np.arange(len(self._roster.arrays))))
+
+    def _own_sounds(self, proposals: list[Proposal]) -> tuple[Ints, Mask]:
+        """Return the array of each one's first report, and which are its own and have been heard whole."""
+        if not proposals:
+            return np.zeros(0, np.int64), np.zeros(0, np.bool_)
+        ids = [each.report_ids[0] for each in proposals]
+        firsts = self._labels.reports(sorted(set(ids)))
+        arrays = firsts["array"][firsts["id"].searchsorted(ids)]
+        is_whole = self._tracks.whole_from_s(arrays) <= [each.time_s for each in proposals]
+        return arrays, self._owns(arrays) & is_whole
+
+    def _take_over(self, arrays: Ints, checkpoint: Checkpoint, epoch_in_force: int, stop_id: int) -> None:
+        shared = [(first, last, unpack_numbers(packed)) for first, last, packed in checkpoint.shared_debts]
+        self.backfill.inherit(checkpoint.debts, shared, checkpoint.doubts)
+        self._misreadings.inherit(checkpoint.suspects)
+        self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
+        self._unsettled.inherit(checkpoint.settled_cursor)
+        self.withdrawals.inherit(progress := checkpoint.withdrawals)
+        cancelled = [each for each in self._withdrawn if each.cancelled and progress.get(each.name) != DONE]
+        self._owe_restored(cancelled, arrays, stop_id)
+
+    def _owe_restored(self, cancelled: list[Withdrawn], own: Ints, stop_id: int) -> None:
+        for each in cancelled:
+            arrays = own[own == each.number] if each.column == "array" else own
+            self.backfill.owe(arrays, each.first_id, stop_id if each.number >= 0 else 0)
+
+    def _next_checkpoint(self, verdicts: Verdicts) -> Checkpoint:
+        (debts, shared), (epoch, last_change) = self.backfill.summary(), self._invalidations.progress
+        checkpoint = Checkpoint(
+            done_report_id=self._progress[0][1],
+            debts=debts,
+            shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in shared],
+            doubts=self.backfill.doubts,
+            suspects=self._misreadings.suspects,
+            epoch=epoch,
+            last_change=last_change,
+            settled_cursor=self._unsettled.settled_cursor,
+            withdrawals=dict(self.withdrawals.progress),
+            lags_s=self._spans.lags_s,
+            unseen_s=self._spans.unseen_s,
+            good_ages=self._spans.good_ages,
+            raised_s=self._spans.raised_s,
+            **msgspec.structs.asdict(verdicts),
+        ).naming(self._own, self._ground, self._plan_number)
+        stored = self._history.head().checkpoints
+        return checkpoint.succeeding(self._checkpoint, stored, self._ground.num_site_arrays)
+
     def _new_arbiter(self) -> Arbiter:
         return ScreenedArbiter(self._published, self._feed_writer, self._refit, self._screen)
 
-    def _reconcile(self, turn: Turn, proposals: list[Proposal]) -> None:
-        """Bring the feed up to some more of the tracks that a core followed before its turn.
+    def _reconcile(self, proposals: list[Proposal]) -> None:
+        """Bring the feed up to some more of the tracks that this core followed before it owned them.
 
         The newest come first, and those that are about to change. A withdrawal waits until all are done,
         since another track may have taken its event over.
         """
-        inherited, most_refits = turn.inherited, self._num_refits + _REFITS_A_STEP
+        inherited, most_refits = self._inherited, self._num_refits + _REFITS_A_STEP
         for number in [new.track for new in proposals]:
             if number in inherited:
-                self._inherit(turn, *inherited.pop(number))
+                self._inherit(inherited.pop(number))
         for number in reversed(list(islice(reversed(inherited), _TRACKS_A_STEP))):
-            self._inherit(turn, *inherited.pop(number))
+            self._inherit(inherited.pop(number))
             if self._num_refits >= most_refits:
                 break
-        while turn.withdrawn and not inherited:
-            turn.arbiter.disown(turn.withdrawn.pop())
+        while self._disowned and not inherited:
+            self._live_arbiter.disown(self._disowned.pop())
 
-    def _inherit(self, turn: Turn, track: Track, solved: Epoch) -> None:
+    def _inherit(self, track: Track) -> None:
         if track.withdrawn:
-            turn.withdrawn.append(track.proposal)
+            self._disowned.append(track.proposal)
         else:
-            self._follow(turn, track.proposal, solved)
+            self._follow(track.proposal, track.solved)
 
-    def _follow(self, turn: Turn, proposal: Proposal, solved: Epoch) -> None:
+    def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         if (
             solved is not self._epoch
             and proposal.report_ids
@@ -373,8 +374,8 @@ class Leader:
         # A core that was paused or cut off may have taken that for an outage. Only the leader's word counts.
         is_pair = bool(proposal.report_ids) and proposal.fix is None
         is_stray = is_pair and solved.region_names[proposal.region] not in self._feed_writer.degraded
-        if not is_stray or turn.arbiter.has_event(proposal):
-            turn.arbiter.follow(proposal, solved)
+        if not is_stray or self._live_arbiter.has_event(proposal):
+            self._live_arbiter.follow(proposal, solved)
 
     def _refit(self, report_ids: list[int], sort: Sort) -> tuple[Proposal, Epoch] | None:
         if not report_ids:
@@ -384,6 +385,14 @@ class Leader:
         return (found, self._epoch) if found else None
 
     def _screen(self, proposal: Proposal, solved: Epoch) -> tuple[Proposal, Epoch]:
+        if self._ground.num_unread and proposal.report_ids:
+            reports = self._labels.reports(proposal.report_ids)
+            if not (is_read := self._ground.reads(reports["array"])).all():
+                # The core no longer learns of the events that hold the other reports.
+                if again := self._refit(reports["id"][is_read].tolist(), proposal.sort):
+                    proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
+                else:
+                    proposal = msgspec.structs.replace(proposal, report_ids=[], fix=None)
         return self.withdrawals.screen(proposal, solved)
 
     def _owe_reports(self, report_ids: list[int]) -> None:

@@ -11,14 +11,13 @@ a node would have woken for it, and heartbeats and lone strays are handed over i
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.signs import Sign
 from soundfix.calibrate.workers import Workers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
-from soundfix.site.parts.parts import MOST_PARTS, Parts, Run
 from soundfix.site.recording import Recording
 from soundfix.site.replaying.calibration_run import Adopted, CalibrationRun, Hosting, MakePlanner
 from soundfix.site.replaying.cursor import LAST_WAIT_S, Cursor
@@ -34,9 +33,9 @@ _STEP_S = 0.5  # only for chores and backfill: each line is stamped with the mom
 _BUSY_STEP_S = 0.05
 _IDLE_S = 20.0  # after this long with no sound, every track has closed, and the core's clock may take strides
 _STRIDE_S = (30.0, 1800.0)  # within these bounds, a stride is as long as the site has been quiet
-# Fewer parts than on a node: each costs a park 250 MB, and three already outrun the one arbiter.
-_PART_LOAD_HZ = 7_500.0
 
+Run = Callable[..., Iterator[Any]]
+"""Works like `map`, and may share the calls among threads."""
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
 
@@ -83,8 +82,7 @@ def replay(
     The feed is kept on the `shelf`, or else in memory. The `ties` give sounds with no position their areas.
     """
     cursor = Cursor(recording, shelf)
-    parts = Parts(MOST_PARTS, run, _PART_LOAD_HZ)
-    site = Site(cursor.roster, cursor.history, executor, parts, workers=workers, instant=True)
+    site = Site(cursor.roster, cursor.history, executor, workers=workers, instant=True)
     site.set_ties(lambda: ties)
     site.lead()
     now_s, sounded_s, pending = cursor.start_s, cursor.start_s, next(rounds, None)

@@ -12,7 +12,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.location import RegionState
 from soundfix.model.tables import extended
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
-from soundfix.site.storage.history import Head
+from soundfix.site.storage.history import Head, merged_regions
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
@@ -125,12 +125,7 @@ class State(msgspec.Struct, dict=True):
     @cached_property
     def regions(self) -> list[RegionState]:
         """Every region's state. Where several parts list one, as when it has moved, the newest counts."""
-        merged: dict[str, RegionState] = {}
-        for _, regions in sorted(self.part_regions.items()):
-            for region in regions:
-                if region.published > merged.setdefault(region.region, region).published:
-                    merged[region.region] = region
-        return list(merged.values())
+        return merged_regions(self.part_regions)
 
     def put_regions(self, part: int, changed: list[RegionState], gone: Collection[str] | None = None) -> None:
         """Change some of a part's regions, and drop those that are `gone`; by default, all the others."""
@@ -188,7 +183,7 @@ class State(msgspec.Struct, dict=True):
         """How many lines the feed has."""
         return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.holes)
 
-    def head(self, part: int = 0) -> Head:
+    def head(self) -> Head:
         """Return the end of the feed, as a part's core sees it."""
         return Head(
             cursor=self.cursor,
@@ -197,8 +192,8 @@ class State(msgspec.Struct, dict=True):
             revision_floor=self.revision_floor,
             floor_cursor=self.floor_cursor,
             next_report_id=self.next_report_id,
-            regions=self.part_regions.get(part, []),
-            checkpoint=self.checkpoints.get(part),
+            regions=self.part_regions,
+            checkpoints=self.checkpoints,
         )
 
 

@@ -1,14 +1,11 @@
 """The child process that runs the site's core, which leads, stands by or rests."""
 
-import contextlib
 import gc
-import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
@@ -18,7 +15,6 @@ from soundfix.cluster.roles.messages import (
     Exclude,
     Heard,
     Lead,
-    Letter,
     Message,
     Pulse,
     Spare,
@@ -26,12 +22,9 @@ from soundfix.cluster.roles.messages import (
     Tied,
     Warm,
 )
-from soundfix.cluster.roles.room import Room
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
-from soundfix.site.parts.parts import MOST_PARTS, Parts
 from soundfix.site.site import Prepared, Site
-from soundfix.site.speaker import Answer, Call
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.feed.steps import encode_steps
@@ -48,15 +41,12 @@ _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
 _NEVER = 2**31 - 1
 
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Call | Answer).decode
-
 
 class CoreHost:
     """Turns the node's messages into calls of the core, and its batches into messages."""
 
-    def __init__(self, begin: Begin, executor: Executor, threads: Executor, most_parts: int) -> None:
-        """`executor` runs the backfill. `threads` run the parts, and make each epoch ready."""
+    def __init__(self, begin: Begin, executor: Executor, threads: Executor) -> None:
+        """`executor` runs the backfill. `threads` make each epoch ready."""
         self._threads = threads
         self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
@@ -65,10 +55,8 @@ class CoreHost:
         self._history = ArchiveHistory(
             Path(begin.archive), Archive(Path(begin.archive)), begin.status.archived_id, begin.masked_id
         )
-        self._parts = Parts(most_parts, threads.map, name=begin.node)
-        self._parts.peers = begin.status.peers
         backfill = Held(executor) if begin.holds_backfill else executor
-        self._site = Site(self._roster, self._history, backfill, self._parts, names_reports=False)
+        self._site = Site(self._roster, self._history, backfill, names_reports=False)
         self._status = begin.status
         self._epoch = 0
         self._preparing: Future[Prepared] | None = None
@@ -84,30 +72,24 @@ class CoreHost:
         return self._term is not None
 
     @property
-    def speaking(self) -> bool:
-        """Whether another node's core, which leads, is waiting for this one's proposals."""
-        return not self.leading and bool(self._site.call and self._site.call.parts)
-
-    @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
         active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
         if self._status.resting and not active:
             return LOOK_S
-        if not (self.leading or self.speaking):
+        if not self.leading:
             return _STANDBY_TICK_S
         return _TICK_S if active else _QUIET_TICK_S
 
-    def step(self, messages: Sequence[Message], room_cores: float = 1.0) -> list[Message]:
+    def step(self, messages: Sequence[Message]) -> list[Message]:
         """Take the messages that have come, if any, and return what to say."""
-        started_s, self._parts.room_cores = time.monotonic(), room_cores
+        started_s = time.monotonic()
         for message in messages:
             self._take(message)
         self._adopt(wait=False)
         self._hear()
         batch = self._site.decide(self._now_s())
-        replies: list[Message] = [Letter(node, _encode(message)) for node, message in self._site.outbox]
-        self._site.outbox.clear()
+        replies: list[Message] = []
         if batch is not None:
             assert self._term is not None
             replies.append(
@@ -115,9 +97,9 @@ class CoreHost:
             )
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
-            parts, next_id, num_held = self._parts, self._site.next_report_id, len(self._parts.whole_from_s)
+            site = self._site
             replies.append(
-                Pulse(next_id, len(parts), parts.take_ignored(), num_held, self.speaking, parts.is_cold)
+                Pulse(site.next_report_id, 1, site.take_ignored(), int(not site.is_cold), False, site.is_cold)
             )
         return replies
 
@@ -133,8 +115,7 @@ class CoreHost:
                 self._unheard += message.rows
             case Status():
                 self._history.reports.forget(message.archived_id)
-                self._status, self._parts.peers = message, message.peers
-                self._parts.unreached = message.unreached
+                self._status = message
                 self._site.is_spare = message.is_spare
             case Spare():
                 self._take(Exclude(message.applied_to(self._history.withdrawals), self._absent))
@@ -145,10 +126,6 @@ class CoreHost:
                 self._site.exclude(message.withdrawals, message.absent_mask())
             case Tied(ties, blocks):
                 self._site.set_ties(lambda: TIES.rows(blocks, TIES.pieces(ties)))
-            case Letter():
-                # A node of another release may write what this one cannot read. It then seems silent.
-                with contextlib.suppress(msgspec.DecodeError):
-                    self._site.take(_decode(message.body), self._now_s())
             case Lead(term=None):
                 self._term = None
                 self._site.stand_by()
@@ -156,7 +133,7 @@ class CoreHost:
                 self._adopt(wait=True)
                 self._hear()
                 self._term = term
-                self._site.lead(term)
+                self._site.lead()
 
     def _hear(self) -> None:
         if self._unheard:
@@ -171,10 +148,7 @@ class CoreHost:
             self._preparing = self._preparing or self._threads.submit(self._prepare, self._status.epoch)
             if not (wait or self._preparing.done()):
                 return
-            prepared, call = self._preparing.result(), self._site.call
-            if call and call.epoch < prepared.epoch.number and not (wait or self.leading):
-                return  # the leader goes first, so that no proposal has to wait for it
-            self._preparing = None
+            prepared, self._preparing = self._preparing.result(), None
             self._site.enter(prepared)
             self._epoch = prepared.epoch.number
 
@@ -193,12 +167,11 @@ def _serve(parent: Parent) -> None:
         pass
     begin, *messages = messages
     assert isinstance(begin, Begin)
-    threads = ThreadPoolExecutor(MOST_PARTS + 1, "core")
+    threads = ThreadPoolExecutor(1, "core")
     backfill = BackfillProcess()
-    host = CoreHost(begin, backfill, threads, most_parts=len(os.sched_getaffinity(0)))
-    room = Room()
+    host = CoreHost(begin, backfill, threads)
     while True:
-        replies = host.step(messages, room.cores())
+        replies = host.step(messages)
         backfill.raise_damage()
         for reply in replies:
             parent.send(reply)

@@ -15,11 +15,11 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
-from soundfix.site.storage.history import Head, History, Revision, showing
+from soundfix.site.storage.history import SCAN_REPORTS, Head, Revision, SiteHistory, showing
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import as_revisions, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
@@ -28,6 +28,7 @@ from soundfix.store.recent import RecentReports
 _NICENESS = 10  # after live reports, and before calibration
 _CACHED_EPOCHS = 6
 _HELD_S = 3600.0
+_RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 
 _logger = logging.getLogger(__name__)
 
@@ -58,6 +59,13 @@ class ArchiveHistory:
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
         return self._without_withdrawn(self.reports.by_id(first_id, stop_id))
 
+    def reports_with_ids(self, ids: Ints) -> Table:
+        runs = np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1)
+        return join([self.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs], REPORT)
+
+    def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
+        return self.reports_by_id(first_id, next_id := min(first_id + SCAN_REPORTS, stop_id)), next_id
+
     def reports_around(self, since_s: float, until_s: float) -> Table:
         return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s)))
 
@@ -83,7 +91,10 @@ class ArchiveHistory:
     def lines_before(self, cursor: int) -> list[Revision]:
         return as_revisions(self._archive.lines_before(cursor))
 
-    def opener(self) -> Callable[[], History]:
+    def of(self, arrays: Ints) -> SiteHistory:
+        return self
+
+    def opener(self) -> Callable[[], SiteHistory]:
         first_id = self.reports.first_id
         rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()
         return partial(_reopen, self._path, first_id, rows, self.withdrawals)
@@ -163,7 +174,7 @@ def _politely(job: Callable[[], _Result]) -> _Result:
     return job()
 
 
-def _reopen(path: Path, first_id: int, rows: bytes, withdrawals: Sequence[Withdrawn]) -> History:
+def _reopen(path: Path, first_id: int, rows: bytes, withdrawals: Sequence[Withdrawn]) -> SiteHistory:
     history = ArchiveHistory(path, Archive(path), first_id, masked_id=0)
     history.reports.add(rows)
     history.withdrawals = withdrawals

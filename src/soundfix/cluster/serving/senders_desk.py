@@ -13,7 +13,7 @@ from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, writ
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.site.feed.withdrawals import DONE
-from soundfix.site.leader import Checkpoint
+from soundfix.site.parts.checkpoint import withdrawals_progress
 from soundfix.store.archive import Archive
 from soundfix.store.retention import horizon_of
 from soundfix.store.senders import (
@@ -156,9 +156,10 @@ class SendersDesk(SettingsDesk):
         """Return every withdrawal, oldest first, and whether the feed has been put right."""
         await self._replica.barrier()
         ledger = self._replica.ledger
-        progress = Checkpoint.decode(ledger.state.checkpoints.get(0)).withdrawals
+        parts = withdrawals_progress(ledger.state.checkpoints)
         stored = sorted(read_all(ledger.settings, WITHDRAWAL_PREFIX, Withdrawal), key=lambda each: each.time)
-        undone = [each.name for each in self.census.withdrawals if progress.get(each.name) != DONE]
+        names = [each.name for each in self.census.withdrawals]
+        undone = [name for name in names if any(progress.get(name) != DONE for progress in parts)]
         return [(each, not any(each.id in name for name in undone)) for each in stored]
 
     async def retire(self, arrays: Sequence[str], caller: Caller = SERVICE_ITSELF) -> None:

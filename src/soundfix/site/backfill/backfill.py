@@ -10,7 +10,7 @@ association fail holds back only its own array's part in one window. Whatever ca
 stays owed, and is tried again later, while the sweep goes on without it.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -18,9 +18,10 @@ import numpy as np
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
-from soundfix.site.backfill.backfill_queue import LAST_ID, BackfillQueue, Debtors, swept_to
+from soundfix.site.backfill.backfill_queue import LAST_ID, BackfillQueue, Debtors, SharedDebt, swept_to
 from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.backfill.passages import newest_first
@@ -72,17 +73,16 @@ class Backfill:
         copies: Copies,
         labels: Labels,
         misreadings: Misreadings,
-        debts: BackfillQueue,
-        doubts: list[Doubt],
+        whole_from_s: Callable[[Ints], Floats],
     ) -> None:
+        """The live locator has passed over each array's sounds before its `whole_from_s`."""
         self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
         self._copies = copies
-        self._debtors, self._doubts = Debtors(debts), UnreadReports(doubts)
+        self._debtors, self._doubts = Debtors({}), UnreadReports([])
         self._noted: list[Table] = []
         self._read_s: list[Floats] = []
         self._noted_epoch = jobs.epoch
-        self.whole_from_s = -np.inf
-        """A live locator has passed over the sounds before this time, however promptly they were reported."""
+        self._whole_from_s = whole_from_s
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
         self._now_s = -np.inf
@@ -109,6 +109,22 @@ class Backfill:
         """A time before which it will do nothing, unless it is told more."""
         return -np.inf if self._sweeps or not self._misreadings.settled else self._debtors.next_sweep_s()
 
+    def summary(self) -> tuple[BackfillQueue, list[SharedDebt]]:
+        """Return the debts as a checkpoint has them."""
+        return self._debtors.summary()
+
+    def inherit(self, debts: BackfillQueue, shared: list[SharedDebt], doubts: list[Doubt]) -> None:
+        """Take over a former owner's work."""
+        self._debtors.inherit(debts, shared)
+        self._doubts.add(doubts)
+
+    def release(self, arrays: Ints) -> None:
+        """Leave the work on these arrays to their next owner."""
+        self._take_noted()
+        self._debtors.release(arrays)
+        self._doubts.release(arrays)
+        self._misreadings.release(arrays)
+
     def swept_id(self) -> int:
         """Return an id before which all that is owed waits for a clock, or for another try."""
         return self._debtors.swept_id()
@@ -121,13 +137,14 @@ class Backfill:
         self._read_s.append(np.maximum(reports["received_s"], read_s))
         self._noted_epoch = epoch
 
-    def owe(self, arrays: Iterable[int], first_id: int, stop_id: int) -> None:
+    def owe(self, arrays: Ints, first_id: int, stop_id: int) -> None:
         """Owe a second look to every report of these arrays in this span of ids."""
         if first_id < stop_id:
-            self._debtors.owe(np.fromiter(arrays, np.int64), first_id, stop_id - 1)
+            self._debtors.owe(arrays, first_id, stop_id - 1)
 
     def owe_reports(self, reports: Table) -> None:
-        """Owe a second look to these `REPORT` rows."""
+        """Owe a second look to these `REPORT` rows, if their arrays have local numbers."""
+        reports = reports.compress(reports["array"] < UNNUMBERED)
         self._debtors.owe(reports["array"], reports["id"], reports["id"])
 
     def plan(self, now_s: float, leapt: bool) -> None:
@@ -163,7 +180,7 @@ class Backfill:
         late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
         if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
             late = read_s - time_s >= _RARE_LATE_S
-        cut_short = time_s < self.whole_from_s + _WAY_S
+        cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
         self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))
         if (late & sounded).any():

@@ -14,6 +14,8 @@ from soundfix.model.arrays import Ints, Mask, Table
 
 BackfillQueue = dict[int, tuple[int, int]]
 """By array: the first and last id of the reports that are owed a second look."""
+SharedDebt = tuple[int, int, Ints]
+"""The same for many arrays at once, followed by those arrays."""
 
 # A backlog comes in over some seconds. A sweep waits for a lull in new debts, so that it sees whole sounds,
 # but not for ever.
@@ -25,6 +27,9 @@ _WAVE_SHARE = 0.15  # of all arrays; so many are worth a reading at once, and th
 _JOINING_S = 60.0
 # What a sweep has failed on is tried again after this, and then after twice as long each time.
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 30.0, 3600.0
+_MOST_LISTED = 256  # With more debts than this, a checkpoint names each common span only once.
+_LEAST_SHARING = 8  # A span takes as much room as a few arrays' own debts.
+_ROUNDING_SHARE = 0.25  # Each end of a debt moves by up to this share of its length, to meet others'.
 _MOST_SWEEPS = 4  # at once; newer debts do not wait for a long sweep of older ones
 
 SPAN = np.dtype([("first_id", "i8"), ("last_id", "i8")])
@@ -44,7 +49,7 @@ class Debtors:
         self._retry_s, self._retry_wait_s = np.inf, _FIRST_RETRY_S
         self._seen_s, self._ripe_s = np.zeros(0), np.zeros(0)
         """By array: when its debt was first seen, and when it has waited long enough. NaN until known."""
-        self._hurried = bool(inherited)
+        self._hurried = False
         """A former leader's debts have had their wait; otherwise frequent takeovers would starve them."""
         self._num_ripe, self._newest_id = 0, -1
         self._ripe_since_s: float | None = None
@@ -52,7 +57,36 @@ class Debtors:
         self._frames: Set[str] | None = None
         self._joining_until_s = -np.inf
         self._due = np.zeros(0, bool)
-        self.owe(np.array(list(inherited), np.int64), *np.array(list(inherited.values())).reshape(-1, 2).T)
+        self.inherit(inherited, [])
+
+    def inherit(self, debts: BackfillQueue, shared: list[SharedDebt]) -> None:
+        """Take a former owner's `summary`."""
+        self._hurried |= bool(debts or shared)
+        self.owe(np.array(list(debts), np.int64), *np.array(list(debts.values()), np.int64).reshape(-1, 2).T)
+        for first_id, last_id, arrays in shared:
+            self.owe(arrays, first_id, last_id)
+
+    def release(self, arrays: Ints) -> None:
+        """Forget these arrays' debts, which are another part's now."""
+        for spans in (self._owed, self._put_off, *self._sweeping):
+            spans[arrays[arrays < len(spans)]] = _NO_SPAN
+        arrays = arrays[arrays < len(self._owed)]
+        self._seen_s[arrays] = self._ripe_s[arrays] = np.nan
+
+    def summary(self) -> tuple[BackfillQueue, list[SharedDebt]]:
+        """Return at least all that is `outstanding`, briefly: single debts, and spans that many share."""
+        debts = reduce(_widened, [self._owed, self._put_off, *self._sweeping])
+        debts, shared = debts[arrays := np.flatnonzero(debts["last_id"] >= 0)], []
+        if len(arrays) > _MOST_LISTED:
+            lengths = debts["last_id"] - debts["first_id"]
+            steps = 1 << np.log2(np.maximum(_ROUNDING_SHARE * lengths, 1)).astype(np.int64)
+            ends = debts["first_id"] // steps * steps + 1j * (debts["last_id"] // steps * steps)
+            _, groups, sizes = np.unique(ends, return_inverse=True, return_counts=True)
+            for group in np.flatnonzero(sizes >= _LEAST_SHARING):
+                alike = debts[rows := np.flatnonzero(groups == group)]
+                shared.append((int(alike["first_id"].min()), int(alike["last_id"].max()), arrays[rows]))
+            arrays, debts = (each[sizes[groups] < _LEAST_SHARING] for each in (arrays, debts))
+        return dict(zip(arrays.tolist(), debts.tolist(), strict=True)), shared
 
     def outstanding(self) -> BackfillQueue:
         """Return everything that is not yet on the feed, the present sweeps' included."""

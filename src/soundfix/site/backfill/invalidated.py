@@ -33,8 +33,13 @@ class Invalidated(NamedTuple):
     """Whether the locators will go on missing these arrays' sounds for a while."""
 
 
-def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: History) -> list[Invalidated]:
-    """Return what is owed a second look. The changes up to `last_change` have had theirs."""
+def spoiled_since(
+    earlier: Epoch, epoch: Epoch, last_change: int, history: History, share: float
+) -> list[Invalidated]:
+    """Return what is owed a second look. The changes up to `last_change` have had theirs.
+
+    The epochs cover this `share` of the site's arrays, and so of its reports' ids.
+    """
     head, changes = history.head(), epoch.calibration.changes
     # Each district numbers its own changes, so a new one need not have the highest number.
     is_new = ~np.isin(changes["number"], earlier.calibration.changes["number"])
@@ -49,10 +54,11 @@ def spoiled_since(earlier: Epoch, epoch: Epoch, last_change: int, history: Histo
         return spoiled
     # While the frames were apart, each may have published its own view of the sounds between them.
     if len(arrays := epoch.absorbed_since(earlier)):
-        spoiled.append(Invalidated(arrays.tolist(), max(0, stop_id - _MERGE_LOOK_BACK_REPORTS), stop_id))
+        first_id = max(0, stop_id - round(_MERGE_LOOK_BACK_REPORTS / share))
+        spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
     discredited = epoch.discredited_since(earlier)
-    since_id = max(0, stop_id - _FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays))
+    since_id = max(0, stop_id - round(_FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays) / share))
     if len(arrays := np.union1d(discredited, epoch.reoriented_since(earlier))):
         spoiled.append(Invalidated(arrays.tolist(), since_id, stop_id, lingers=True))
     # An array whose tie was wrong has no place now, so no second look would reach the events that rest on it.

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.site.backfill.backfill_queue import BackfillQueue, as_spans, in_spans
 from soundfix.site.backfill.copies import Copies
@@ -44,14 +44,13 @@ class Misreadings:
         corrections: Corrections,
         copies: Copies,
         refit: Refit,
-        inherited: BackfillQueue,
     ) -> None:
         self._history, self._feed_writer, self._jobs = history, feed_writer, jobs
         self._corrections, self._copies, self._refit = corrections, copies, refit
-        self._waiting, self._checking = dict(inherited), BackfillQueue()
+        self._waiting, self._checking = BackfillQueue(), BackfillQueue()
         self._reading: Iterator[bool] | None = None
         self._now_s, self._retry_s = -math.inf, -math.inf
-        self._gross_waiting, self._gross_checking = bool(inherited), False
+        self._gross_waiting = self._gross_checking = False
         self.num_gross = 0
         """Rises whenever what a sweep has found so far may be grossly misdated."""
 
@@ -69,6 +68,21 @@ class Misreadings:
     def settled(self) -> bool:
         """Whether there is nothing to do, but to try again later what has failed."""
         return not self._reading and not (self._waiting and self._now_s >= self._retry_s)
+
+    def inherit(self, suspects: BackfillQueue) -> None:
+        """Take a former owner's. How far out their clocks were is not known."""
+        for array, (first_id, last_id) in suspects.items():
+            self.suspect(array, first_id, last_id, math.inf)
+
+    def release(self, arrays: Ints) -> None:
+        """Forget these arrays' suspects, which are another part's now."""
+        if self._checking.keys() & arrays.tolist():
+            # Without their clocks, the reading in hand would find all their reports misread.
+            self._waiting, self._gross_waiting = self.suspects, self._gross_waiting or self._gross_checking
+            self._checking, self._gross_checking, self._reading = {}, False, None
+        for array in self._waiting.keys() & arrays.tolist():
+            del self._waiting[array]
+        self._gross_waiting &= bool(self._waiting)
 
     def suspect(self, array: int, first_id: int, last_id: int, error_s: float) -> None:
         """Say that these reports of an array were read with a clock that was this far out."""

@@ -61,7 +61,6 @@ SETTLE_S = Locator.HORIZON_S + 8.0
 _CLOCK_SLACK_S = 4.0
 # A change is noticed within a few sounds, and in a quiet forest those may take this long.
 _UNNOTICED_S = 86_400.0
-_SCAN_REPORTS = 10_000  # a megabyte at a time
 _GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
 _SOUNDS_A_PARCEL = 50  # a few milliseconds of the core's time
 # All the evidence is in and this is its last chance, so a sound need only be likelier than not.
@@ -99,7 +98,7 @@ def gather_debts(
     ids, times_s, head = list[Ints](), list[Floats](), history.head()
     first_id = max(first_id, min(head.first_report_id, stop_id - 1))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
-        reports = history.reports_by_id(first_id, first_id := min(first_id + _SCAN_REPORTS, stop_id))
+        reports, first_id = history.scan(first_id, stop_id)
         reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
         reports = reports.compress(in_spans(reports, spans) & ~_old_strays(reports, epoch, now_s))
         time_s = read_past(reports, history, calibration)

@@ -118,7 +118,7 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
 
 
 class UnreadReports:
-    """All of a site's."""
+    """All of a part's."""
 
     def __init__(self, inherited: list[Doubt]) -> None:
         self._by_array: dict[int, list[Doubt]] = {}
@@ -135,6 +135,12 @@ class UnreadReports:
         for new in doubts:
             self._by_array.setdefault(new.array, []).append(new)
             self._unreviewed.add(new.array)
+
+    def release(self, arrays: Ints) -> None:
+        """Forget these arrays' doubts, which are another part's now."""
+        for array in self._by_array.keys() & arrays.tolist():
+            del self._by_array[array]
+            self._unreviewed.discard(array)
 
     def lift(self, epoch: Epoch, leapt: bool) -> list[Lifted]:
         """Remove and return those that this epoch reads anew, and the early ones if the present has leapt."""

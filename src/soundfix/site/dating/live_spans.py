@@ -19,7 +19,7 @@ from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.clocks.receipts.receipt_offsets import MOST_DRIFT, steady_s
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import EVERY_BOOT, Calibration
 from soundfix.model.jit import brief
 from soundfix.model.report import Roster
@@ -83,25 +83,28 @@ SPANS = np.dtype(
 class LiveSpans:
     """A `SPANS` row for each array. Every node's core keeps them, and only their links' lags are stored."""
 
-    def __init__(
-        self,
-        roster: Roster,
-        lags_s: dict[int, float],
-        unseen_s: dict[int, float],
-        good_ages: Sequence[int] = (),
-    ) -> None:
+    def __init__(self, roster: Roster) -> None:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
-        self._has_epoch = False
+        self._unseeded: Ints | None = None
+        """The arrays whose past is still to be taken from an epoch. None stands for all."""
         self._proven_lag = -math.inf, 0.0
         self._usual_lag_s = 0.0
         """The median among the links, which that of a new array is taken to share."""
-        self._know(max([*lags_s, *unseen_s, *good_ages], default=-1) + 1)
-        self.rows["has_good_ages"][list(good_ages)] = self.rows["link"]["states_ages"][list(good_ages)] = True
-        self.rows["link"]["unseen_s"][list(unseen_s)] = list(unseen_s.values())
-        self.rows["link"]["first_unseen_s"] = self.rows["link"]["unseen_s"]
-        self.rows["link"]["lag_s"][list(lags_s)] = list(lags_s.values())
+
+    def inherit(
+        self, arrays: Ints, lags_s: dict[int, float], unseen_s: dict[int, float], good_ages: Sequence[int]
+    ) -> None:
+        """Begin to follow some arrays, given these properties of their owner's."""
+        rows = np.zeros(len(arrays), SPANS)
+        links = rows["link"]
+        rows["has_good_ages"] = links["states_ages"] = np.isin(arrays, good_ages)
+        links["first_unseen_s"] = links["unseen_s"] = self._tabulated(unseen_s)[arrays]
+        links["lag_s"] = self._tabulated(lags_s)[arrays]
+        self.rows[arrays] = rows
+        if self._unseeded is not None:
+            self._unseeded = np.append(self._unseeded, arrays)
 
     @property
     def rows(self) -> Table:
@@ -129,22 +132,23 @@ class LiveSpans:
         """The last receipt at which any link's unseen lag was raised."""
         return float(self.rows["link"]["raised_s"].max(initial=0.0))
 
-    def believe(self, lags_s: dict[int, float], unseen_s: dict[int, float], raised_s: float) -> None:
-        """Take these properties from the leader, whose sounds alone refute lags. Newer lags stay."""
-        self._know(max(lags_s | unseen_s, default=-1) + 1)
-        links, most_s = self.rows["link"], np.zeros(len(self.rows))
-        for each in lags_s, unseen_s:
-            most_s[list(each)] += list(each.values())
-        known = links["raised_s"] <= raised_s
+    def believe(
+        self, arrays: Ints, lags_s: dict[int, float], unseen_s: dict[int, float], raised_s: float
+    ) -> None:
+        """Take these properties from some arrays' owner, whose sounds alone refute lags. Newer lags stay."""
+        links, most_s = self.rows["link"], self._tabulated(lags_s) + self._tabulated(unseen_s)
+        known = arrays[links["raised_s"][arrays] <= raised_s]
         links["unseen_s"][known] = (most_s - links["lag_s"]).clip(0)[known]
 
     def adopt(self, calibration: Calibration) -> None:
-        """Take the radio's delays. A new core also takes each array's last clock as a span of one moment."""
+        """Take the radio's delays. Each array that is newly followed gets its last clock as a brief span."""
         self.radio = Radio(calibration.radio_delays_s)
         # An epoch may reach a core before the names of its newest arrays.
         self._know(max(len(calibration.arrays), int(calibration.clocks["array"].max(initial=-1)) + 1))
-        if not self._has_epoch:
+        if self._unseeded is None or len(self._unseeded):
             clocks = calibration.clocks[~calibration.clocks["rough"]]
+            if self._unseeded is not None:
+                clocks = clocks[np.isin(clocks["array"], self._unseeded)]
             shown_s = np.minimum(clocks["reference_array_time_s"], clocks["until_array_time_s"])
             heard_s = site_time_s(clocks, shown_s) + self.radio.usual_s
             order = np.argsort(heard_s)
@@ -156,7 +160,7 @@ class LiveSpans:
             links = self.rows["link"]
             links["lead_s"][arrays], links["heard_s"][arrays] = leads_s, heard_s
             first["lag_s"][arrays], links["is_inherited"][arrays] = links["lag_s"][arrays], True
-        self._has_epoch = True
+        self._unseeded = np.zeros(0, np.int64)
         if len(known := self.rows["link"][self.rows["count"] > 0]):
             self._usual_lag_s = float(np.median(known["lag_s"] + known["unseen_s"] * ~known["states_ages"]))
         self.rows["ignores_boots"][: len(calibration.arrays)] = calibration.arrays["boot"] == EVERY_BOOT
@@ -168,6 +172,11 @@ class LiveSpans:
         """Take `REPORT` rows in order of id, heartbeats too."""
         self.num_deliveries += len(reports)
         _follow(reports, self.rows, self._proven_lag, self._usual_lag_s, self.radio.tolerance_s)
+
+    def _tabulated(self, lags_s: dict[int, float]) -> Floats:
+        table = np.zeros(len(self.rows))
+        table[list(lags_s)] = list(lags_s.values())
+        return table
 
     def _know(self, num_arrays: int) -> None:
         if num_arrays > len(self._rows):

@@ -24,7 +24,7 @@ from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.published import Published
 from soundfix.site.health.regions import UNPLACED, region_boxes
 from soundfix.site.storage.history import Head, Revision
-from soundfix.site.storage.labels import LABEL_BYTES, Labels, numbered
+from soundfix.site.storage.labels import LABEL_BYTES, Labels
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
@@ -199,7 +199,9 @@ class FeedWriter:
             heard_by=len(sound.report_ids),
             cursor=str(self._cursor),
         )
-        self._commit(Revision(self._named(location, reports), sound.report_ids, numbered(reports)))
+        self._commit(
+            Revision(self._named(location, reports), sound.report_ids, self._labels.numbered(reports))
+        )
 
     def arrays_of(self, report_ids: list[int]) -> set[str]:
         """Return the names of the arrays that made these reports."""
@@ -237,7 +239,7 @@ class FeedWriter:
             return
         self._undated, sounds = [], [(proposal, location.ellipse) for proposal, location, _ in undated]
         reports = self._labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
-        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), numbered(reports)
+        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), self._labels.numbered(reports)
         for row, ((proposal, location, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
             force_setattr(location, "time_earliest", bounds.earliest_s)
             force_setattr(location, "time_latest", bounds.latest_s)

@@ -14,7 +14,6 @@ from soundfix.site.backfill.past_calibration import suited_to
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
-_RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 # The sound was published already, and may be on a hill.
 _OPTIONS = replace(BATCH_OPTIONS, hill_reach=LocatorOptions().hill_reach)
 
@@ -43,7 +42,4 @@ def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = So
 
 def read_reports(report_ids: list[int], history: History) -> Table:
     """Return the reports with these ids, which rise."""
-    ids = np.array(report_ids)
-    runs = np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1)
-    parts = [history.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs]
-    return np.concatenate(parts, dtype=parts[0].dtype)
+    return history.reports_with_ids(np.array(report_ids))

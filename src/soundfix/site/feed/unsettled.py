@@ -58,6 +58,11 @@ class Unsettled:
         waiting = {UNPLACED, *self._feed_writer.degraded}
         return any(line.region not in waiting for line in self._open.values())
 
+    def inherit(self, settled_cursor: int) -> None:
+        """Read the feed back to a former owner's `settled_cursor`."""
+        self._inherited_cursor = min(self.settled_cursor, settled_cursor)
+        self._reading = self._read_back(self._feed_writer.cursor)
+
     def note(self, lines: list[Revision]) -> None:
         """Take the lines that this leader has written."""
         for line in lines:

@@ -141,6 +141,18 @@ class Withdrawals:
         """Whether `work` has more to do."""
         return bool(self._readings)
 
+    def inherit(self, progress: dict[str, int]) -> None:
+        """Go back to a former owner's progress wherever that is behind. Then call `take`."""
+        for name, own in list(self.progress.items()):
+            if name.endswith("/spared") and progress.get(name, 0) < own:
+                self._spared.pop(name, None)
+                self.progress |= {
+                    key: progress.get(key, 0) for key in (name, f"{name}/stop", f"{name}/settled")
+                }
+            elif "/spared" not in name and progress.get(name) not in (DONE, own):
+                del self.progress[name]
+                self._readings.pop(name, None)
+
     def take(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> list[Withdrawn]:
         """Take the present withdrawals. Return those newly cancelled, whose reports are owed a look.
 

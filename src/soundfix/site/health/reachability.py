@@ -115,22 +115,27 @@ def _take_beats(reports: Table, rows: Table) -> None:
 class Reachability:
     """Follows every array of the roster. Times are on the clock of `received_s`."""
 
-    def __init__(self, believed: Verdicts | None = None) -> None:
+    def __init__(self) -> None:
         self._rows = np.zeros(0, _ROW)
         self._site = np.zeros(0, _ROW)
         """One row for all the arrays' reports together, whose end shows far sooner than any one array's."""
         self.overdue = np.zeros(0, np.bool_)
         """By array, as of the last `judge`."""
-        self._believed = believed
+        self._believed: list[tuple[Ints, Verdicts]] = []
         self._reports: list[Table] = []
         self._sounds: list[tuple[float, float, float, float]] = []
         self._spots: set[tuple[int, int, int]] = set()
         self._spots_since_s = -np.inf
         self._epoch: Epoch | None = None
 
-    def believe(self, verdicts: Verdicts) -> None:
-        """Take another core's verdicts. Each stands until a report that that core had not heard."""
-        self._believed = verdicts
+    def believe(self, arrays: Ints, verdicts: Verdicts) -> None:
+        """Take another core's verdicts on some arrays. Each stands until a report that it had not heard."""
+        self._believed.append((arrays, verdicts))
+
+    def resume(self, arrays: Ints, now_s: float) -> None:
+        """Say that these arrays' reports have not been given for a while, which was no silence of theirs."""
+        arrays = arrays[arrays < len(self._rows)]
+        self._rows[arrays] = _new_rows(len(arrays), now_s)
 
     def verdicts(self, next_report_id: int) -> Verdicts:
         """Return those of the last `judge`, which had heard all reports before this one."""
@@ -189,9 +194,8 @@ class Reachability:
         if self._reports:
             self._take(joined(*self._reports))
             self._reports = []
-        if self._believed:
-            self._adopt(self._believed)
-            self._believed = None
+        while self._believed:
+            self._adopt(*self._believed.pop(0))
         rows = self._rows
         rows["unreachable"] |= now_s > self._missed_s()
         rows["overdue"] |= now_s - rows["heard_s"] > _patience_s(rows)
@@ -213,23 +217,19 @@ class Reachability:
 
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
-            new = np.zeros(num_arrays - len(self._rows), _ROW)
-            new["heard_s"], new["last_id"] = now_s, -1
-            new["gap_s"], new["gap_s2"] = _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2
-            new["beat_s"] = new["beat_received_s"] = new["beat_gap_s"] = np.nan
+            new = _new_rows(num_arrays - len(self._rows), now_s)
             self._rows = np.concatenate([self._rows, new])
             self._site = self._site if len(self._site) else new[:1]
 
-    def _adopt(self, verdicts: Verdicts) -> None:
+    def _adopt(self, arrays: Ints, verdicts: Verdicts) -> None:
         rows = self._rows
-        for name, arrays in (("unreachable", verdicts.unreachable), ("overdue", verdicts.overdue_arrays())):
-            said = np.compress(np.less(arrays, len(rows)), arrays).astype(np.int64)
+        for name, listed in (("unreachable", verdicts.unreachable), ("overdue", verdicts.overdue_arrays())):
+            said = arrays[np.isin(arrays, listed)]
             rows[name][said] |= rows["last_id"][said] < verdicts.judged_id
-        gaps_s = _decode(verdicts.beat_gaps[: len(rows)])
-        new = np.flatnonzero((gaps_s >= 0) & (rows["num_beat_gaps"][: len(gaps_s)] < _FIRST_BEATS))
+        gaps_s = _decode(verdicts.beat_gaps.ljust(len(rows), b"\0"))
+        new = arrays[(gaps_s[arrays] >= 0) & (rows["num_beat_gaps"][arrays] < _FIRST_BEATS)]
         rows["beat_gap_s"][new] = gaps_s[new]
-        patiences_s = _decode(verdicts.patiences[: len(rows)])
-        rows["told_patience_s"][: len(patiences_s)] = patiences_s
+        rows["told_patience_s"][arrays] = _decode(verdicts.patiences.ljust(len(rows), b"\0"))[arrays]
 
     def _take(self, reports: Table) -> None:
         rows = self._rows
@@ -281,6 +281,14 @@ class Reachability:
             _, patches = connected_components(links, directed=False)
             caught |= np.isin(patches, patches[witnesses])
         self._rows["unreachable"][epoch.placed[caught]] = True
+
+
+def _new_rows(count: int, now_s: float) -> Table:
+    new = np.zeros(count, _ROW)
+    new["heard_s"], new["last_id"] = now_s, -1
+    new["gap_s"], new["gap_s2"] = _FIRST_GAP_S / 2, _FIRST_GAP_S**2 / 2
+    new["beat_s"] = new["beat_received_s"] = new["beat_gap_s"] = np.nan
+    return new
 
 
 def _learn_gaps(rows: Table, heard_s: Floats) -> None:

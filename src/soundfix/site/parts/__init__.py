@@ -1,1 +1,1 @@
-"""Cuts a large site into parts, each of which has a locator of its own."""
+"""What makes a core that of one part of a site: its ground, its view of history, and its checkpoint."""

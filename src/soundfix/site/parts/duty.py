@@ -17,15 +17,16 @@ class Duty:
 
     def __init__(self) -> None:
         self._needed_s = self._counted_s = -math.inf
-        self._counted_id = 0
+        self._count = 0
         self.load_hz = 0.0
         """Reports a second, lately."""
 
-    def may_be_cold(self, now_s: float, next_report_id: int, *, needed: bool) -> bool:
-        """Return whether the core may be cold now. Call it at every step."""
+    def may_be_cold(self, now_s: float, num_reports: int, *, needed: bool) -> bool:
+        """Return whether the core may be cold now. Call it at every step, with that step's reports."""
+        self._count += num_reports
         if needed:
             self._needed_s = now_s
         if (span_s := abs(now_s - self._counted_s)) >= HANDOVER_S / 2:
-            self.load_hz = (next_report_id - self._counted_id) / span_s
-            self._counted_s, self._counted_id = now_s, next_report_id
+            self.load_hz = self._count / span_s
+            self._counted_s, self._count = now_s, 0
         return self.load_hz > BUSY_HZ and now_s - self._needed_s >= HANDOVER_S

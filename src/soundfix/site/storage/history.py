@@ -4,18 +4,20 @@ The archive answers for a running node, and memory answers in a replay. Both hol
 """
 
 import bisect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Protocol
 
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import Location, RegionState
 
 MOST_LINES_FOLLOWED = 20_000
 """A standby that is further behind the feed than this does better to read the present afresh."""
+SCAN_REPORTS = 10_000
+"""This is about a megabyte."""
 CLOCK_SLACK_S = 5.0
 """A line is stamped by the leader's clock and a report by its node's, and they agree far better than this."""
 
@@ -50,9 +52,12 @@ class Batch(msgspec.Struct, frozen=True):
     published_s: float
     revisions: list[Revision]
     regions: list[RegionState] | None = None
-    """Every region's state, whenever any has changed."""
+    """The states of all its part's regions, whenever any has changed."""
     checkpoint: bytes | None = None
     """The core's own note of its progress. The newest is handed back in `Head`."""
+    part: int = 0
+    plan: int = 0
+    """The number of the last plan whose ground the checkpoint accounts for in full."""
 
 
 class Head(msgspec.Struct, frozen=True):
@@ -67,8 +72,9 @@ class Head(msgspec.Struct, frozen=True):
     floor_cursor: int = 0
     """The cursor at that restore. Events first published after it are not affected."""
     next_report_id: int = 0
-    regions: list[RegionState] = []
-    checkpoint: bytes | None = None
+    regions: dict[int, list[RegionState]] = {}
+    checkpoints: dict[int, bytes] = {}
+    """Both are by part, and of one moment."""
     kept_from_s: float = -np.inf
     """Retention has deleted the reports from before this time, so no earlier sound may be located again."""
     first_report_id: int = 0
@@ -83,6 +89,12 @@ class History(Protocol):
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
         """Return the reports with first_id <= id < stop_id."""
+
+    def reports_with_ids(self, ids: Ints) -> Table:
+        """Return the reports with these ids, which rise."""
+
+    def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
+        """Return up to about SCAN_REPORTS from the start of a range of ids, and the id to go on from."""
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
         """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
@@ -107,6 +119,29 @@ class History(Protocol):
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
+
+
+class SiteHistory(History, Protocol):
+    """A history in which arrays have the site's numbers."""
+
+    def of(self, arrays: Ints) -> "SiteHistory":
+        """Return a view that may leave out whatever does not concern these arrays, unless it is named by id.
+
+        Its calibrations cover the whole of their districts.
+        """
+
+    def opener(self) -> Callable[[], "SiteHistory"]:
+        """As for any history."""
+
+
+def merged_regions(by_part: Mapping[int, list[RegionState]]) -> list[RegionState]:
+    """Return every region's state. One that has just changed parts is listed by both, and has the newer."""
+    merged: dict[str, RegionState] = {}
+    for _, regions in sorted(by_part.items()):
+        for region in regions:
+            if region.published > merged.setdefault(region.region, region).published:
+                merged[region.region] = region
+    return list(merged.values())
 
 
 def is_deleted(reports: Table) -> Mask:

@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import Calibration
-from soundfix.site.storage.history import Batch, Head, History, Revision, showing
+from soundfix.site.storage.history import SCAN_REPORTS, Batch, Head, Revision, SiteHistory, showing
 
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
@@ -83,8 +83,8 @@ class MemoryHistory:
             cursor=head.cursor + len(batch.revisions),
             epoch=batch.epoch,
             published_s=batch.published_s,
-            regions=head.regions if batch.regions is None else batch.regions,
-            checkpoint=batch.checkpoint or head.checkpoint,
+            regions=head.regions if batch.regions is None else head.regions | {batch.part: batch.regions},
+            checkpoints=head.checkpoints | ({batch.part: batch.checkpoint} if batch.checkpoint else {}),
         )
 
     def head(self) -> Head:
@@ -92,6 +92,12 @@ class MemoryHistory:
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
         return self._reports[first_id : min(stop_id, self._next_report_id)]
+
+    def reports_with_ids(self, ids: Ints) -> Table:
+        return self._reports[: self._next_report_id].take(ids)
+
+    def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
+        return self.reports_by_id(first_id, next_id := min(first_id + SCAN_REPORTS, stop_id)), next_id
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
         self._index_far_reports()
@@ -130,7 +136,10 @@ class MemoryHistory:
         last = min(cursor - 1, self._head.cursor)
         return self.lines_between(max(last - _LINES_AT_ONCE, 0), last)
 
-    def opener(self) -> Callable[[], History]:
+    def of(self, arrays: Ints) -> SiteHistory:
+        return self
+
+    def opener(self) -> Callable[[], SiteHistory]:
         return lambda: self
 
     def _index_far_reports(self) -> None:

@@ -1,0 +1,121 @@
+"""A part's ground: the arrays that its core owns and reads, and the numbers by which the core knows them.
+
+A core keeps many tables with a row for each array. It numbers only the arrays that it has had to read, so
+that none of them grows with the site. An array keeps its *local* number when the ground changes.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from soundfix.districts.assignment import Assignment, share_of
+from soundfix.districts.excerpts import excerpt
+from soundfix.districts.plan import WHOLE_SITE
+from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.numbering import UNNUMBERED, Numbering, unknown_arrays
+from soundfix.model.tables import joined, rows_of
+
+WHOLE = share_of(WHOLE_SITE, 0, 0)
+"""The assignment of a site's only part."""
+
+
+class Ground:
+    """Immutable. That of a whole site has the site's own numbers, and translates nothing."""
+
+    def __init__(self, assignment: Assignment = WHOLE, num_arrays: int = 0, earlier: "Ground | None" = None):
+        """The site's roster has `num_arrays`. Those of an `earlier` ground keep their local numbers."""
+        self.assignment, self.num_site_arrays = assignment, num_arrays
+        self.is_whole: bool = len(assignment.own) == assignment.owns_from and (
+            not earlier or earlier.is_whole
+        )
+        self.read_arrays: Ints | None = None
+        """Those that it reads, rising and by the site's numbers; None if that is all."""
+        self._numbering = Numbering()
+        self._own = self._read = np.ones(1, np.bool_)
+        """By local number. The last entry stands for all further ones."""
+        if self.is_whole:
+            return
+        if earlier:
+            self._numbering = Numbering(np.arange(num_arrays)) if earlier.is_whole else earlier._numbering
+        self.read_arrays = assignment.read(num_arrays)
+        self._numbering = self._numbering.extended(self.read_arrays)
+        self._read = np.append(np.isin(self._numbering.arrays, self.read_arrays), False)
+        self._own = self._read & np.append(assignment.owns(self._numbering.arrays), False)
+
+    @property
+    def part(self) -> int:
+        """The part's number."""
+        return self.assignment.district
+
+    @property
+    def site_numbers(self) -> Ints | None:
+        """By local number; None if they are the same."""
+        return None if self.is_whole else self._numbering.arrays
+
+    @property
+    def share(self) -> float:
+        """The share of the site's arrays that it reads."""
+        return 1.0 if self.read_arrays is None else (len(self.read_arrays) + 1) / (self.num_site_arrays + 1)
+
+    @property
+    def num_unread(self) -> int:
+        """How many arrays have a local number, and are no longer read."""
+        return 0 if self.read_arrays is None else len(self._numbering.arrays) - len(self.read_arrays)
+
+    def grown(self, num_arrays: int) -> "Ground":
+        """Return it for a longer roster. It is the same object if none of the new arrays is read."""
+        assignment, known = self.assignment, self.num_site_arrays
+        if self.is_whole or num_arrays <= known:
+            return self
+        is_listed = any(len(each) and each[-1] >= known for each in (assignment.own, assignment.margin))
+        return (
+            Ground(assignment, num_arrays, self) if is_listed or num_arrays > assignment.owns_from else self
+        )
+
+    def owns(self, arrays: Ints) -> Mask:
+        """Return which of some local numbers are of its own arrays."""
+        return self._own.take(arrays, mode="clip")
+
+    def reads(self, arrays: Ints) -> Mask:
+        """Return which of some local numbers are of its own arrays or its margin."""
+        return self._read.take(arrays, mode="clip")
+
+    def local(self, arrays: Ints) -> Ints:
+        """Return some arrays' local numbers. One that has none gets UNNUMBERED plus its site number."""
+        if self.is_whole:
+            return arrays
+        numbers = self._numbering.of(arrays)
+        return np.where(numbers == UNNUMBERED, numbers + arrays, numbers)
+
+    def mask(self, by_array: Mask) -> Mask:
+        """Return a mask by local number, given one by the site's. Either may stop short."""
+        return by_array if self.is_whole else self._numbering.mask(by_array, False)
+
+    def renumbered(self, reports: Table) -> Table:
+        """Return the site's `REPORT` rows in local numbers."""
+        if not self.is_whole:
+            reports = joined(reports)
+            reports["array"] = self.local(reports["array"])
+        return reports
+
+    def select(self, reports: Table) -> Table:
+        """Return those of the site's `REPORT` rows that it reads, in local numbers."""
+        if self.is_whole:
+            return reports
+        numbers = self._numbering.of(reports["array"])
+        reports = rows_of(reports, rows := np.flatnonzero(self.reads(numbers)))
+        reports["array"] = numbers[rows]
+        return reports
+
+    def narrow(self, calibration: Calibration) -> Calibration:
+        """Return the calibration of the arrays that it reads, in local numbers."""
+        if self.read_arrays is None:
+            return calibration
+        numbers = self._numbering.of(self.read_arrays)
+        found = excerpt(
+            calibration, self.read_arrays, numbers, np.ones(len(calibration.placements), np.bool_)
+        )
+        arrays = unknown_arrays(len(self._numbering.arrays))
+        arrays[numbers] = found.arrays
+        return replace(found, arrays=arrays)

@@ -1,0 +1,72 @@
+"""History as one part's core sees it: the reports and calibrations of its ground, in local numbers."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from cachetools import LRUCache
+
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import Calibration
+from soundfix.site.parts.ground import Ground
+from soundfix.site.storage.history import Head, History, Revision, SiteHistory
+
+_CACHED_EPOCHS = 4  # One look at the past consults three.
+
+
+class LocalHistory:
+    """Implements `History`. Reports that are asked for by id are given whatever their array."""
+
+    def __init__(self, history: SiteHistory, ground: Ground) -> None:
+        self._site = history
+        self.cover(ground)
+
+    def cover(self, ground: Ground) -> None:
+        """Answer for this ground from now on."""
+        self._ground, self._narrowed = ground, LRUCache[Calibration, Calibration](_CACHED_EPOCHS)
+        self._near = self._site if ground.read_arrays is None else self._site.of(ground.read_arrays)
+
+    def head(self) -> Head:
+        return self._near.head()
+
+    def reports_by_id(self, first_id: int, stop_id: int) -> Table:
+        return self._ground.renumbered(self._near.reports_by_id(first_id, stop_id))
+
+    def reports_with_ids(self, ids: Ints) -> Table:
+        return self._ground.renumbered(self._near.reports_with_ids(ids))
+
+    def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
+        reports, next_id = self._near.scan(first_id, stop_id)
+        return self._ground.select(reports), next_id
+
+    def reports_around(self, since_s: float, until_s: float) -> Table:
+        return self._ground.select(self._near.reports_around(since_s, until_s))
+
+    def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
+        return self._ground.select(self._near.reports_showing(spans_s, first_id, stop_id))
+
+    def calibrations(self, first: int, stop: int) -> Iterator[tuple[int, Calibration]]:
+        return ((number, self._narrow(found)) for number, found in self._near.calibrations(first, stop))
+
+    def calibration_at(self, time_s: float) -> Calibration:
+        return self._narrow(self._near.calibration_at(time_s))
+
+    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
+        return self._near.events_between(since_s, until_s)
+
+    def lines_between(self, after: int, last: int) -> list[Revision]:
+        return self._near.lines_between(after, last)
+
+    def lines_before(self, cursor: int) -> list[Revision]:
+        return self._near.lines_before(cursor)
+
+    def opener(self) -> Callable[[], History]:
+        return partial(_reopen, self._near.opener(), self._ground)
+
+    def _narrow(self, calibration: Calibration) -> Calibration:
+        if calibration not in self._narrowed:
+            self._narrowed[calibration] = self._ground.narrow(calibration)
+        return self._narrowed[calibration]
+
+
+def _reopen(opener: Callable[[], SiteHistory], ground: Ground) -> History:
+    return LocalHistory(opener(), ground)
