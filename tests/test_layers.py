@@ -50,7 +50,7 @@ CORE = LAYERS[LAYERS.index("site") : LAYERS.index("compiler")]
 PURE = {
     "array", "bisect", "codecs", "collections", "contextlib", "copy", "dataclasses", "enum", "functools",
     "heapq", "itertools", "math", "operator", "pickle", "re", "statistics", "struct", "typing",
-    "unicodedata", "cachetools", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
+    "unicodedata", "zlib", "cachetools", "msgspec", "numba", "numpy", "pyproj", "scipy", "soundfix",
 }  # fmt: skip
 # The core may be handed an executor, but never makes one.
 INTERFACES = [["concurrent", "futures", "Executor"], ["concurrent", "futures", "Future"]]
