@@ -40,7 +40,7 @@ def across_shortest_cut(points_m: Floats, share: float) -> Ints:
     return np.argsort(along_m[np.argmax(after_m - before_m)], kind="stable")
 
 
-def across_fewest_borders(borders: sparse.csr_array, sizes: Ints, share: float) -> Ints:
+def across_fewest_borders(borders: sparse.csr_array, sizes: Ints | Floats, share: float) -> Ints:
     """Return each group's rank across a spectral cut. `borders` has the edges between each two groups."""
     # A busy border has many times the edges of a quiet one, and is no longer.
     weights = borders.log1p().tocoo()

@@ -8,7 +8,7 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.bisection import across_fewest_borders, across_shortest_cut, bisected
 from soundfix.districts.cutting.graph import NO_LABEL, Graph
-from soundfix.districts.cutting.places import in_commonest_space, spaces
+from soundfix.districts.cutting.places import around, in_commonest_space, spaces
 from soundfix.districts.plan import NO_DISTRICT
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 
@@ -113,7 +113,8 @@ class Layout:
     def margin(self, own: Ints, old: Ints) -> Ints:
         """Return the margin of a district with these arrays, which is its old one if that is near enough."""
         old, placed = np.setdiff1d(old, own), own[self._placed[own]]
-        others, away_m = self._around(placed, (1 + _WIDTH_SLACK) * self._margin_m)
+        reach_m = (1 + _WIDTH_SLACK) * self._margin_m
+        others, away_m = around(self._points_m, placed, np.flatnonzero(self._placed), reach_m)
         linked = self._linked(own)
         # An array whose distance is unknown stays, since it may be what joins two frames.
         own_space = self._space[placed[in_commonest_space(self._space[placed])][:1]]
@@ -131,13 +132,3 @@ class Layout:
         group = self._groups[0]
         is_near = np.bincount(group[own], minlength=len(group)) >= _MARGIN_MEMBERS
         return np.union1d(own, np.flatnonzero(is_near[group]))
-
-    def _around(self, placed: Ints, reach_m: float) -> tuple[Ints, Floats]:
-        """Return the arrays within reach of any of these, and their distances."""
-        if not len(placed):
-            return placed, np.zeros(0)
-        own_m, others = self._points_m[placed], np.flatnonzero(self._placed)
-        for axis_m, low_m, high_m in zip(self._points_m.T, own_m.min(axis=0), own_m.max(axis=0), strict=True):
-            others = others[np.abs(axis_m[others] - (low_m + high_m) / 2) <= (high_m - low_m) / 2 + reach_m]
-        away_m = KDTree(own_m).query(self._points_m[others], distance_upper_bound=reach_m)[0]
-        return others[away_m <= reach_m], away_m[away_m <= reach_m]

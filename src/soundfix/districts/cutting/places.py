@@ -8,6 +8,7 @@ import functools
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.districts.cutting.site_map import STANDING, SiteMap
@@ -48,6 +49,17 @@ def spaces(points_m: Floats) -> Ints:
 def in_commonest_space(space: Ints) -> Mask:
     """Return which of some `spaces` are the one that most places are in."""
     return np.asarray(space == np.bincount(space[space >= 0], minlength=1).argmax())
+
+
+def around(points_m: Floats, own: Ints, others: Ints, reach_m: float) -> tuple[Ints, Floats]:
+    """Return those of the other arrays that are within reach of any of the first, and their distances."""
+    if not len(own):
+        return own, np.zeros(0)
+    own_m = points_m[own]
+    for axis_m, low_m, high_m in zip(points_m.T, own_m.min(axis=0), own_m.max(axis=0), strict=True):
+        others = others[np.abs(axis_m[others] - (low_m + high_m) / 2) <= (high_m - low_m) / 2 + reach_m]
+    away_m = KDTree(own_m).query(points_m[others], distance_upper_bound=reach_m)[0]
+    return others[away_m <= reach_m], away_m[away_m <= reach_m]
 
 
 def are_in_use(site: SiteMap, num_arrays: int) -> Mask:

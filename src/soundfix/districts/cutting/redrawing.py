@@ -33,9 +33,9 @@ def redrawn(plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, number
         body = layout.bodies(home == NO_DISTRICT)
         known, ready = (np.bincount(body + 1, layout.known & some)[body + 1] for some in (True, is_island))
         founds = (known >= _FOUND_FROM * own_arrays) | (ready >= np.maximum(_SMALLEST_ISLAND, known / 2))
-        for own in _members(np.where(founds, body, NO_LABEL)).values():
+        for own in members(np.where(founds, body, NO_LABEL)).values():
             home[own] = next(numbers)
-    for own in _members(home).values():
+    for own in members(home).values():
         if len(own) > _SPLIT_ABOVE * own_arrays:
             piece = layout.pieces(own, round(len(own) / own_arrays))
             home[own] = _numbered(piece, home[own], numbers)
@@ -67,7 +67,7 @@ def are_alike(one: Plan, other: Plan) -> bool:
     )
 
 
-def _members(labels: Ints) -> dict[int, Ints]:
+def members(labels: Ints) -> dict[int, Ints]:
     """Return the indices that have each label, rising."""
     order = np.argsort(labels, kind="stable")
     found, starts = np.unique(labels[order], return_index=True)
@@ -81,13 +81,13 @@ def _numbered(piece: Ints, before: Ints, numbers: Iterator[int]) -> Ints:
     An array in no piece goes where most of its district went.
     """
     home, sizes, taken = before.copy(), np.bincount(before[piece != NO_LABEL]), set[int]()
-    for rows in _members(piece).values():
+    for rows in members(piece).values():
         shared = np.bincount(before[rows])
         heir = int(shared.argmax())
         number = heir if heir not in taken and shared[heir] >= sizes[heir] // 2 else next(numbers)
         home[rows] = number
         taken.add(number)
-    for rows in _members(before).values():
+    for rows in members(before).values():
         if (is_cut := piece[rows] != NO_LABEL).any():
             home[rows[~is_cut]] = np.bincount(home[rows[is_cut]]).argmax()
     return home
@@ -96,7 +96,7 @@ def _numbered(piece: Ints, before: Ints, numbers: Iterator[int]) -> Ints:
 def _margins(home: Ints, before: Plan, layout: Layout) -> dict[int, Ints]:
     return {
         district: layout.margin(own, before.margins.get(district, _NO_ARRAYS))
-        for district, own in _members(home).items()
+        for district, own in members(home).items()
     }
 
 

@@ -1,0 +1,83 @@
+"""Blocks: the pieces of ground that parts are made of. A block is a whole district, or one region of it.
+
+The *fullness* of some blocks is what a part made of them would read, over what a part is meant to.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from scipy import sparse
+
+from soundfix.districts.cutting.graph import NO_LABEL
+from soundfix.districts.cutting.places import around, mapped_points_m
+from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.calibration import NO_ROW, Calibration
+
+# In half ranges: from a sound's first array to nearly all that hear it, or whose silence counts.
+_MARGIN = 2.0
+
+
+class Block(NamedTuple):
+    """Both lists rise."""
+
+    own: Ints
+    margin: Ints
+
+
+def regions_of(district: Block, calibration: Calibration) -> list[Block]:
+    """Return a district's regions. Array i of the calibration is the i-th lowest that the district reads."""
+    read = np.union1d(*district)
+    rows = calibration.arrays["placement"][: len(read)]
+    region = np.full(len(read), NO_LABEL)
+    region[np.flatnonzero(rows != NO_ROW)] = calibration.placements["region"][rows[rows != NO_ROW]]
+    placed, points_m = np.flatnonzero(region != NO_LABEL), mapped_points_m(SiteMap.of(calibration), len(read))
+    region[np.isin(read, district.margin)] = NO_LABEL
+    blocks = []
+    for number in np.setdiff1d(region, NO_LABEL):
+        own = np.flatnonzero(region == number)
+        near, _ = around(points_m, own, placed, _MARGIN * float(calibration.noise.half_range_m.max()))
+        blocks.append(Block(read[own], read[np.setdiff1d(near, own)]))
+    return blocks
+
+
+class Blocks:
+    """Immutable. Arrays that the same blocks read are summed once, so no question costs as the site does."""
+
+    def __init__(self, blocks: Sequence[Block], shares: Floats) -> None:
+        """`shares` is (arrays, measures): how much of a part each array fills, by each measure."""
+        self.sizes: Ints = np.array([len(block.own) for block in blocks], np.int64)
+        reads = [np.concatenate(block) for block in blocks]
+        group, owner, num_groups = np.zeros(len(shares), np.int64), np.full(len(shares), len(blocks)), 1
+        for number, read in enumerate(reads):
+            former, index = np.unique(group[read], return_inverse=True)
+            group[read], owner[blocks[number].own] = num_groups + index, number
+            num_groups += len(former)
+        group = np.cumsum(np.bincount(group) > 0)[group] - 1
+        self._shares = np.column_stack([np.bincount(group, column) for column in shares.T])
+        self._reads = np.zeros((len(blocks), len(self._shares)), bool)
+        borders = np.zeros((len(blocks), len(blocks) + 1))
+        for number, read in enumerate(reads):
+            self._reads[number, group[read]] = True
+            borders[number] = np.bincount(owner[blocks[number].margin], minlength=len(blocks) + 1)
+        self.borders: Floats = borders[:, :-1] + borders[:, :-1].T
+        """(blocks, blocks): how many arrays each of two has in the other's margin."""
+        self.alone: Floats = (self._reads @ self._shares).max(axis=1)
+        """Each block's fullness."""
+
+    def fullness(self, some: Ints | Mask) -> float:
+        """Return that of some blocks together, by the measure that they fill most."""
+        return float((self._reads[some].any(axis=0) @ self._shares).max())
+
+    def running_fullness(self, ordered: Ints) -> Floats:
+        """Return the fullness of the first of some blocks, of the first two, and so on."""
+        reads = self._reads[ordered]
+        is_read = reads.any(axis=0)
+        first = reads[:, is_read].argmax(axis=0)
+        added = [np.bincount(first, column, len(ordered)) for column in self._shares[is_read].T]
+        return np.asarray(np.cumsum(added, axis=1).max(axis=0))
+
+    def borders_among(self, some: Ints) -> sparse.csr_array:
+        """Return `borders` for some blocks alone."""
+        return sparse.csr_array(self.borders[np.ix_(some, some)])

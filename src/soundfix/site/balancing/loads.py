@@ -1,0 +1,66 @@
+"""How much work each array gives the part that reads it.
+
+A *load* is in ordinary reports a second. A report in a crowd, or on a slow machine, counts as several. That
+is not modelled but measured, from the CPU time of the core that reads it.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from soundfix.districts.plan import Plan
+from soundfix.model.arrays import Floats, Ints
+from soundfix.model.errors import InputError
+
+REPORT_COST_S = 45e-6
+"""The CPU time in which a holder's core locates and arbitrates an ordinary report, at a speed of 1."""
+IDLE_CORES = 0.15
+"""What a core spends on messages and chores, however few reports it reads."""
+
+_FASTEST_HZ = 10.0  # What an array sends above this is a backlog or no sound, and is soon passed over.
+_RECENT_S = 5.0  # This is long enough to tell a crowd from chance.
+_LASTING_S = 300.0  # A lull shorter than this merges no parts.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class PartSize:
+    """What a part is meant to read, with its margin. One that outgrows either by a quarter is relieved."""
+
+    load_hz: float = 9_000.0
+    """This takes a little over half of one core."""
+    arrays: int = 16_000
+    """This bounds a core's memory, and the time in which it makes an epoch ready."""
+
+    def __post_init__(self) -> None:
+        if not (self.load_hz > 0 and self.arrays > 0):
+            raise InputError("a part's load_hz and arrays must be above 0")
+
+
+class Loads:
+    """Running means, by array. They begin with the first count, so a new leader needs no past."""
+
+    def __init__(self) -> None:
+        self.counted_s = 0.0
+        self.means_hz: Floats = np.zeros((0, 2))
+        """(arrays, 2): the recent load, and the lasting one."""
+
+    def add(self, counts: Ints, elapsed_s: float, plan: Plan, busy_cores: Mapping[int, float]) -> None:
+        """Take each array's reports in some time, and the share of it for which each part's holder ran."""
+        rates_hz = np.minimum(counts / elapsed_s, _FASTEST_HZ)
+        loads_hz, homes = rates_hz.copy(), plan.homes(len(counts))
+        for part in busy_cores.keys() & plan.margins.keys():
+            own = np.flatnonzero(homes == part)
+            read_hz = rates_hz[np.append(own, plan.margins[part])]
+            excess_hz = (busy_cores[part] - IDLE_CORES) / REPORT_COST_S - read_hz.sum()
+            if excess_hz > 0 and read_hz.any():
+                # The sounds that overlap at an array go by the square of its rate.
+                loads_hz[own] += excess_hz * rates_hz[own] ** 2 / (read_hz @ read_hz)
+        self.counted_s += elapsed_s
+        weights = [
+            math.expm1(-elapsed_s / span_s) / math.expm1(-self.counted_s / span_s)
+            for span_s in (_RECENT_S, _LASTING_S)
+        ]
+        means_hz = np.pad(self.means_hz, [(0, len(counts) - len(self.means_hz)), (0, 0)])
+        self.means_hz = means_hz + weights * (loads_hz[:, None] - means_hz)

@@ -1,0 +1,186 @@
+"""Which nodes should have each seat: the holder first, and then the one that stands by.
+
+A node's *strain* is the work placed on it, over what it can do. Parts come first, since rangers wait for
+them, and are judged by the parts' work alone. Calibration runs at a low priority, and fills what they leave.
+
+A part's standby runs a core. The standbys of one node's parts are spread, so that its loss falls on many.
+A node that is to leave a part stays listed after those two, until both are ready. A district's second node
+runs nothing, and only claims first. A district that moves loses its evidence, so it leaves only a node that
+is short of time or memory.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+Placing = dict[str, list[str]]
+"""By seat, its nodes."""
+
+_STANDBY_SHARE = 0.75  # A standby does this much of its holder's work, since it does not arbitrate.
+_WORTH_A_MOVE = 1.25  # Work moves when its node is this much more strained than the new one would be.
+_STRAINED = 0.7  # A district leaves only a node with more strain than this.
+_FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while another node has room.
+# A node sheds standbys while its parts strain it above the first, and takes one on only up to the second.
+_SHED_ABOVE = 1.15
+_STAND_BY_UP_TO = 0.95
+
+
+@dataclass(frozen=True, slots=True)
+class Machine:
+    """What a live node has left for seats, after its own process and any replica of the log."""
+
+    cores: float
+    """Scaled by their speed."""
+    memory_bytes: float
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Job:
+    """One seat's work, and who does it now."""
+
+    is_part: bool
+    cores: float
+    memory_bytes: float
+    able: Collection[str]
+    """The nodes that could do it."""
+    holder: str | None = None
+    ready: Collection[str] = ()
+    """The other nodes that could take it over with no stall."""
+    stays: bool = False
+    """Whether its holder keeps it for as long as it can, because it has duties to the whole site."""
+
+
+def placed(
+    before: Placing, jobs: Mapping[str, Job], machines: Mapping[str, Machine], may_move: bool
+) -> Placing:
+    """Return the placing that follows one. Unless work `may_move`, it only fills what is vacant."""
+    placer = _Placer(jobs, machines)
+    seats = sorted(jobs, key=lambda seat: (-jobs[seat].cores, seat))
+    parts, districts = ([seat for seat in seats if jobs[seat].is_part is each] for each in (True, False))
+    for seat in seats:
+        placer.put(seat, _still_standing(before.get(seat, []), jobs[seat]))
+    for seat in parts:
+        placer.find_holder(seat)
+    for seat in parts:
+        placer.find_standby(seat)
+    if may_move:
+        placer.even_out(parts)
+        placer.shed(parts)
+    for seat in districts:
+        placer.find_holder(seat)
+    if may_move:
+        placer.even_out(districts)
+    for seat in districts:
+        placer.find_standby(seat)
+    return {seat: nodes for seat, nodes in placer.placing.items() if nodes}
+
+
+def _still_standing(listed: list[str], job: Job) -> list[str]:
+    """Return a seat's nodes, less those that are lost or have been relieved."""
+    nodes = [node for node in listed if node in job.able]
+    is_awaited = job.is_part and not job.stays and nodes and nodes[0] == listed[0]
+    if job.holder is not None and job.holder in job.able and not is_awaited:
+        nodes = [job.holder, *(node for node in nodes if node != job.holder)]
+    is_settled = nodes[:1] == [job.holder] and all(node in job.ready for node in nodes[1:2])
+    return nodes[:2] if is_settled else nodes
+
+
+class _Move(NamedTuple):
+    """A change to one seat's nodes. The greater of two is the more pressing."""
+
+    frees_memory: bool
+    strain_relieved: float
+    ease_of_taker: float
+    seat: str
+    nodes: list[str]
+
+
+class _Placer:
+    def __init__(self, jobs: Mapping[str, Job], machines: Mapping[str, Machine]) -> None:
+        self.placing: Placing = {}
+        self._jobs = jobs
+        self._machines = machines
+        self._part_cores = dict.fromkeys(machines, 0.0)
+        self._all_cores = dict.fromkeys(machines, 0.0)
+        self._memory_bytes = dict.fromkeys(machines, 0.0)
+
+    def put(self, seat: str, nodes: list[str]) -> None:
+        job = self._jobs[seat]
+        for sign, listed in ((-1, self.placing.get(seat, [])), (1, nodes)):
+            for rank, node in enumerate(listed[: 1 + job.is_part]):
+                self._part_cores[node] += sign * _cores(job, rank) * job.is_part
+                self._all_cores[node] += sign * _cores(job, rank)
+                self._memory_bytes[node] += sign * job.memory_bytes
+        self.placing[seat] = nodes
+
+    def find_holder(self, seat: str) -> None:
+        if not self.placing[seat] and (node := self._least_strained(seat, 0)):
+            self.put(seat, [node])
+
+    def find_standby(self, seat: str) -> None:
+        if len(self.placing[seat]) == 1 and (node := self._least_strained(seat, 1)):
+            self.put(seat, [*self.placing[seat], node])
+
+    def even_out(self, seats: list[str]) -> None:
+        """Move work off the most strained nodes, one role of a seat at a time."""
+        while moves := [move for seat in seats for move in self._moves(seat)]:
+            self.put(max(moves).seat, max(moves).nodes)
+
+    def shed(self, parts: list[str]) -> None:
+        for seat in parts:
+            nodes = self.placing[seat]
+            is_settled = len(nodes) == 2 and nodes[0] == self._jobs[seat].holder
+            if is_settled and self._strain(nodes[1], self._jobs[seat]) > _SHED_ABOVE:
+                self.put(seat, nodes[:1])
+
+    def _moves(self, seat: str) -> Iterator[_Move]:
+        job, nodes = self._jobs[seat], self.placing[seat]
+        if len(nodes) > 2 or nodes[:1] != [job.holder]:
+            return
+        for rank in range(job.stays, min(len(nodes), 1 + job.is_part)):
+            if (node := self._least_strained(seat, rank)) and self._has_memory(node, job.memory_bytes):
+                now, then = self._strain(nodes[rank], job), self._strain(node, job, _cores(job, rank))
+                is_uneven = now > _WORTH_A_MOVE * then and (job.is_part or now > _STRAINED)
+                if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
+                    after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
+                    yield _Move(is_full, now, -then, seat, after)
+        if job.is_part and not job.stays and len(nodes) == 2:
+            now, then = self._strain(nodes[0], job), self._strain(nodes[1], job, job.cores - _cores(job, 1))
+            if now > max(_WORTH_A_MOVE * then, _STRAINED):
+                yield _Move(False, 0.0, -then, seat, nodes[::-1])
+
+    def _least_strained(self, seat: str, rank: int) -> str | None:
+        """Return the best node to add to a seat. A standby is judged as if the holder's node were lost."""
+        job, nodes = self._jobs[seat], self.placing[seat]
+        inherited = dict.fromkeys(set(job.able) - set(nodes if job.is_part else nodes[:1]), _cores(job, rank))
+        if rank and job.is_part:
+            inherited = {
+                node: cores
+                for node, cores in inherited.items()
+                if self._strain(node, job, cores) <= _STAND_BY_UP_TO
+            }
+        for other, theirs in self.placing.items() if rank else ():
+            is_alike = self._jobs[other].is_part == job.is_part and theirs[:1] == nodes[:1]
+            if is_alike and len(theirs) > 1 and theirs[1] in inherited:
+                inherited[theirs[1]] += self._jobs[other].cores
+
+        def unfitness(node: str) -> tuple[bool, float, str]:
+            return (
+                not self._has_memory(node, job.memory_bytes),
+                self._strain(node, job, inherited[node]),
+                node,
+            )
+
+        return min(inherited, key=unfitness, default=None)
+
+    def _strain(self, node: str, job: Job, more_cores: float = 0.0) -> float:
+        """Return a node's strain as a job of this kind feels it."""
+        cores = self._part_cores if job.is_part else self._all_cores
+        return (cores[node] + more_cores) / self._machines[node].cores
+
+    def _has_memory(self, node: str, more_bytes: float) -> bool:
+        return self._memory_bytes[node] + more_bytes <= _FULL_MEMORY * self._machines[node].memory_bytes
+
+
+def _cores(job: Job, rank: int) -> float:
+    return job.cores * (_STANDBY_SHARE if rank else 1.0)

@@ -1,0 +1,141 @@
+"""The parts' plan: what it should be, and the step that leads there.
+
+A part reads its future arrays before it owns them. So ground moves in two plans: the first widens the
+gainer's margin, and the second changes the homes. A site that one core holds keeps `WHOLE_SITE`.
+
+An array is *loose* if it is in no block: it has no district, or no place in a district that is divided.
+Nothing can be located from it, so it costs little. Part 0 reads the loose arrays unless they are very many,
+as at the cold start of a large site. They then have no part.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from soundfix.districts.cutting.redrawing import members
+from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.calibration import Calibration
+from soundfix.site.balancing.blocks import Block, Blocks, regions_of
+from soundfix.site.balancing.grouping import NO_PART, OVERFULL, ROOMY, regrouped
+from soundfix.site.balancing.loads import PartSize
+
+_MOST_LOOSE = 2.0  # Part 0 gives the loose arrays up when they are more than so many parts' worth.
+_QUIET_LOOSE = 0.25  # It takes them again only if they have less than this share of a part's load.
+_MARGIN_SLACK = 0.01  # A margin that is wrong in no more than this share of its arrays is not worth a plan.
+
+_NO_ARRAYS = np.zeros(0, np.int64)
+
+CalibrationOf = Callable[[Ints], Calibration]
+"""Given arrays, returns the newest calibration in which array i is the i-th of them."""
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Survey:
+    """All that the next plan depends on, but for the places in a district that must be divided."""
+
+    parts: Plan
+    districts: Plan
+    loads_hz: Floats
+    """`Loads.means_hz`, with a row for each array of the roster."""
+    present: Mask
+    """By array: whether it counts, and is not a name that was retired or came to nothing."""
+    size: PartSize
+    num_cores: int
+    """How many parts the site's machines could run at once."""
+    may_merge: bool
+    """Whether the load has been counted for long enough to believe that it is low."""
+    may_recut: bool = False
+    """Whether to try a fresh cut of the whole site, which takes seconds and moves many arrays."""
+
+
+def is_small(num_arrays: int, load_hz: float, size: PartSize) -> bool:
+    """Return whether a site of one part stays so, which needs no survey."""
+    return max(num_arrays / size.arrays, load_hz / size.load_hz) <= OVERFULL
+
+
+def wanted_plan(survey: Survey, calibration_of: CalibrationOf) -> Plan:
+    """Return the plan that the site should come to."""
+    num_arrays, size = len(survey.loads_hz), survey.size
+    shares = np.column_stack([survey.loads_hz / size.load_hz, survey.present / size.arrays])
+    homes = survey.parts.homes(num_arrays)
+    blocks = [
+        block
+        for district, own in members(survey.districts.homes(num_arrays)).items()
+        for block in _blocks_of(survey, district, own, homes, shares, calibration_of)
+    ]
+    before = np.array([_commonest(homes[block.own]) for block in blocks], np.int64)
+    most_parts = max(survey.num_cores, math.ceil(OVERFULL * shares[:, -1].sum()), 1)
+    after = regrouped(
+        Blocks(blocks, shares), before, most_parts, may_merge=survey.may_merge, may_recut=survey.may_recut
+    )
+    home, reads = np.full(num_arrays, NO_PART), {0: [_NO_ARRAYS]}
+    for block, part in zip(blocks, after.tolist(), strict=True):
+        home[block.own] = part
+        reads.setdefault(part, []).append(block.margin)
+    default_home = _home_of_loose(shares[home == NO_PART].sum(axis=0), survey.parts)
+    home[home == NO_PART] = default_home
+    return _plan(home, reads, default_home) if home.any() else WHOLE_SITE
+
+
+def first_step(plan: Plan, wanted: Plan) -> Plan:
+    """Return the plan in which each part reads all that it will, or `wanted` if no array changes parts."""
+    num_arrays = max(len(plan.home), len(wanted.home))
+    now, then = plan.homes(num_arrays), wanted.homes(num_arrays)
+    if not (moves := (now != then) & (now != NO_PART) & (then != NO_PART)).any():
+        return wanted
+    reads = {
+        part: [
+            plan.margins.get(part, _NO_ARRAYS),
+            wanted.margins.get(part, _NO_ARRAYS),
+            np.flatnonzero(moves & (then == part)),
+        ]
+        for part in {*wanted.margins, *np.unique(now[moves]).tolist()}
+    }
+    return _plan(np.where(moves, now, then), reads, wanted.default_home)
+
+
+def will_do(plan: Plan, wanted: Plan) -> bool:
+    """Return whether a plan has the homes of another, and very nearly its margins."""
+    num_arrays = max(len(plan.home), len(wanted.home)) + 1
+    return (
+        plan.districts == wanted.districts
+        and np.array_equal(plan.homes(num_arrays), wanted.homes(num_arrays))
+        and all(
+            len(np.setxor1d(margin, plan.margins[part], assume_unique=True)) <= _MARGIN_SLACK * len(margin)
+            for part, margin in wanted.margins.items()
+        )
+    )
+
+
+def _blocks_of(
+    survey: Survey, district: int, own: Ints, homes: Ints, shares: Floats, calibration_of: CalibrationOf
+) -> list[Block]:
+    whole = Block(own, survey.districts.margins[district])
+    read, is_divided = np.union1d(*whole), len(np.setdiff1d(homes[own], NO_PART)) > 1
+    if shares[read].sum(axis=0).max() <= (ROOMY if is_divided else OVERFULL) and (
+        survey.may_merge or not is_divided
+    ):
+        return [whole]
+    regions = regions_of(whole, calibration_of(read))
+    is_mapped = 2 * sum(len(region.own) for region in regions) > len(own)
+    return regions if is_mapped or district == survey.districts.default_home else [whole]
+
+
+def _home_of_loose(shares: Floats, plan: Plan) -> int:
+    load, number = shares[:-1].max(), shares[-1]
+    if plan.default_home == NO_PART:
+        return 0 if number <= ROOMY * _MOST_LOOSE and load <= _QUIET_LOOSE else NO_PART
+    return 0 if number <= _MOST_LOOSE else NO_PART
+
+
+def _commonest(homes: Ints) -> int:
+    """Return the part that is home to most of some arrays, or NO_PART if most have none."""
+    return int(np.bincount(homes - NO_PART).argmax()) + NO_PART
+
+
+def _plan(home: Ints, reads: dict[int, list[Ints]], default_home: int) -> Plan:
+    read = {part: np.unique(np.concatenate(reads[part])) for part in sorted(reads)}
+    return Plan(home, {part: each[home[each] != part] for part, each in read.items()}, default_home)

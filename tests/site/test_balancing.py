@@ -1,0 +1,136 @@
+"""The parts' plan follows the load. `Ground` checks at each plan that no part gains what it has not read."""
+
+import numpy as np
+import pytest
+
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
+from soundfix.site.balancing.blocks import Block, Blocks
+from soundfix.site.balancing.grouping import OVERFULL
+from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartSize
+from tests.site.ground import PEAK_HZ, Ground
+
+MOST_HZ, MOST_ARRAYS = OVERFULL * PartSize().load_hz, OVERFULL * PartSize().arrays
+
+
+def divided_districts(ground):
+    pairs = np.unique([ground.districts.home, ground.plan.home], axis=1)
+    return set(np.flatnonzero(np.bincount(pairs[0]) > 1))
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_site_that_one_core_holds_never_gets_a_plan(is_cut):
+    ground = Ground(12_000, is_cut=is_cut)
+    assert ground.settle() == 0
+    assert ground.num_places_read == 0
+
+
+@pytest.mark.parametrize("seed", [11, 12])
+def test_a_province_is_cut_into_compact_parts_of_whole_districts_with_no_look_at_places(seed):
+    ground = Ground(65_000, seed)
+    ground.loads_hz = ground.uneven_hz()
+    assert ground.settle() <= 2
+    assert ground.read_hz().max() <= MOST_HZ
+    assert len(ground.plan.districts) <= 9
+    assert ground.read_hz().sum() < 1.25 * ground.loads_hz.sum()
+    assert (divided_districts(ground), ground.num_places_read) == (set(), 0)
+    ground.assert_margins_are_whole()
+    plan = ground.plan
+    for _ in range(5):
+        ground.look(may_recut=True)
+    assert ground.plan is plan
+
+
+def test_an_uncut_site_is_divided_by_regions_and_is_whole_again_once_it_has_long_been_quiet():
+    ground = Ground(12_000, is_cut=False)
+    ground.loads_hz = 2.5 * ground.uneven_hz()
+    ground.settle()
+    assert ground.read_hz().max() <= MOST_HZ
+    assert np.unique([ground.region, ground.plan.home], axis=1).shape[1] == len(np.unique(ground.region))
+    ground.assert_margins_are_whole()
+    plan, ground.loads_hz = ground.plan, ground.loads_hz / 100
+    ground.look(may_merge=False)
+    assert ground.plan is plan
+    ground.settle()
+    assert ground.plan is WHOLE_SITE
+
+
+def test_a_quiet_site_is_cut_by_its_number_of_arrays_however_few_its_cores():
+    ground = Ground(50_000, num_cores=1)
+    ground.loads_hz *= 0
+    ground.settle()
+    assert max(map(len, ground.reads())) <= MOST_ARRAYS
+
+
+def test_names_that_came_to_nothing_make_no_parts():
+    ground = Ground(50_000, is_cut=False)
+    ground.present[800:] = ground.is_placed[800:] = ground.loads_hz[800:] = 0
+    assert ground.settle() == 0
+
+
+def test_a_crowd_divides_only_its_own_districts_and_leaves_far_ground_alone():
+    ground = Ground(40_000, 13)
+    ground.settle()
+    crowd = ground.districts.home == 3
+    ground.loads_hz[crowd], ground.num_moved = 8.0, 0
+    ground.settle()
+    assert ground.read_hz().max() <= MOST_HZ
+    assert divided_districts(ground) == {3}
+    assert ground.num_moved < ground.count / 3
+    ground.assert_margins_are_whole()
+    ground.loads_hz[crowd] = PEAK_HZ
+    ground.settle()
+    assert divided_districts(ground) == set()
+
+
+def test_there_are_no_more_parts_than_cores_and_they_share_an_overload():
+    ground = Ground(30_000, 14, num_cores=4)
+    ground.loads_hz = 3 * ground.uneven_hz()
+    ground.settle()
+    ground.loads_hz = 3 * ground.uneven_hz()
+    ground.look(may_recut=True)
+    ground.settle()
+    assert len(ground.plan.districts) == 4
+    assert ground.read_hz().max() < 1.5 * ground.read_hz().mean()
+
+
+def test_at_the_cold_start_of_a_province_arrays_have_a_part_once_they_have_a_district():
+    ground = Ground(65_000, 15)
+    cut, ground.districts, ground.is_placed[:] = ground.districts, WHOLE_SITE, False
+    ground.look(may_merge=False)
+    assert [len(read) for read in ground.reads()] == [0]
+    for found in np.split(ground.draw.permutation(cut.districts), [2, 10, 20]):
+        margins = {each: cut.margins[each] for each in {*found.tolist(), *ground.districts.districts} - {0}}
+        ground.districts = Plan(np.where(np.isin(cut.home, list(margins)), cut.home, NO_DISTRICT), margins)
+        ground.look(may_merge=False)
+        assert np.array_equal(ground.plan.home == NO_DISTRICT, ground.districts.home == NO_DISTRICT)
+        assert ground.read_hz().max() <= MOST_HZ
+    assert ground.plan.default_home == 0
+    ground.look(may_recut=True)
+    assert ground.read_hz().sum() < 1.4 * ground.loads_hz.sum()
+
+
+def test_fullness_is_that_of_the_union_of_what_the_blocks_read():
+    draw = np.random.default_rng(0)
+    owns, shares = np.array_split(draw.permutation(500), 12), draw.random((600, 3))
+    listed = [Block(np.sort(own), np.setdiff1d(draw.integers(0, 600, 60), own)) for own in owns]
+    blocks, order = Blocks(listed, shares), draw.permutation(12)
+    reads = [np.concatenate(listed[each]) for each in order]
+    naive = [shares[np.unique(np.concatenate(reads[:count]))].sum(axis=0).max() for count in range(1, 13)]
+    assert blocks.running_fullness(order) == pytest.approx(naive)
+    assert blocks.fullness(order[:5]) == pytest.approx(naive[4])
+
+
+def test_a_cores_extra_time_is_put_down_to_its_busiest_arrays():
+    loads, counts = Loads(), np.repeat([10, 50, 10], 100)
+    plan = Plan(np.repeat([0, 0, 1], 100), {0: np.zeros(0, int), 1: np.zeros(0, int)})
+    loads.add(counts, 10.0, plan, {0: IDLE_CORES + 3200 * REPORT_COST_S, 1: IDLE_CORES})
+    assert loads.means_hz[::100, 0] == pytest.approx([2, 30, 1])
+
+
+def test_the_lasting_load_outlasts_a_lull():
+    loads = Loads()
+    for count in [10] * 60 + [0] * 6:
+        loads.add(np.array([count]), 10.0, WHOLE_SITE, {})
+    recent_hz, lasting_hz = loads.means_hz[0]
+    assert recent_hz < 0.01
+    assert lasting_hz > 0.75

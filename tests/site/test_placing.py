@@ -1,0 +1,139 @@
+"""Seats are shared among machines, through losses and arrivals."""
+
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from soundfix.site.balancing.placing import Job, Machine, placed
+
+GB = 1e9
+
+
+class Site:
+    """Its nodes do at once as they are told."""
+
+    def __init__(self, cores, num_parts, num_districts, seed=0):
+        self.draw = np.random.default_rng(seed)
+        self.machines = {f"n{number}": Machine(each, 14 * GB) for number, each in enumerate(cores)}
+        self.jobs, self.placing = {}, {}
+        for kind, count, least, most in (
+            ("part", num_parts, 0.4, 0.6),
+            ("district", num_districts, 0.1, 0.25),
+        ):
+            for number, each in enumerate(self.draw.uniform(least, most, count)):
+                self.jobs[f"{kind}/{number}"] = Job(
+                    is_part=kind == "part", cores=each, memory_bytes=0.8 * GB, able=self.machines
+                )
+        self.settle()
+
+    def look(self, may_move=True):
+        self.placing = placed(self.placing, self.jobs, self.machines, may_move)
+
+    def settle(self):
+        for _ in range(12):
+            before = self.placing
+            self.look()
+            for seat, nodes in self.placing.items():
+                assert len(set(nodes)) == len(nodes)
+                self.jobs[seat] = replace(self.jobs[seat], holder=nodes[0], ready=nodes[1:])
+            if self.placing == before:
+                return
+        raise AssertionError("the placing never settles")
+
+    def scale(self, factor):
+        self.jobs = {seat: replace(job, cores=factor() * job.cores) for seat, job in self.jobs.items()}
+
+    def of(self, kind):
+        return {seat: nodes for seat, nodes in self.placing.items() if seat.startswith(kind)}
+
+    def holders(self, kind):
+        return {seat: nodes[0] for seat, nodes in self.of(kind).items()}
+
+    def strains(self, kind=""):
+        cores = Counter()
+        for seat, nodes in self.of(kind).items():
+            for node, share in zip(nodes, (1, 0.75 * self.jobs[seat].is_part), strict=False):
+                cores[node] += share * self.jobs[seat].cores
+        return np.array([cores[node] / machine.cores for node, machine in self.machines.items()])
+
+
+SIZES = {"province": ([2.6] * 3 + [3.3] * 3, 8, 32), "reserve": ([2.2] * 5 + [3.1] * 15, 31, 130)}
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_machines_share_by_their_cores_and_hold_the_site_after_losing_any_one(size):
+    for lost in (0, 3, 5):
+        site = Site(*SIZES[size], seed=lost)
+        assert site.strains().max() < 1.15 * site.strains().mean()
+        assert max(Counter(map(tuple, site.of("part").values())).values()) == 1
+        before, name = site.placing, f"n{lost}"
+        del site.machines[name]
+        for seat, nodes in before.items():
+            site.jobs[seat] = replace(site.jobs[seat], holder=nodes[nodes[0] == name])
+        site.look(may_move=False)
+        assert all(len(nodes) == 2 and name not in nodes for nodes in site.placing.values())
+        assert all(site.placing[seat] == nodes for seat, nodes in before.items() if name not in nodes)
+        assert site.strains("part").max() < 0.8
+        site.settle()
+        assert site.strains().max() < 1.1
+
+
+def test_noise_in_the_measurements_moves_nothing():
+    site = Site(*SIZES["reserve"])
+    jobs, num_changed = site.jobs, 0
+    for _ in range(10):
+        before = site.placing
+        site.jobs = {seat: replace(job, cores=jobs[seat].cores) for seat, job in site.jobs.items()}
+        site.scale(lambda: site.draw.uniform(0.95, 1.05))
+        site.settle()
+        num_changed += sum(site.placing[seat] != nodes for seat, nodes in before.items())
+    assert num_changed <= 2
+
+
+def test_a_new_machine_takes_its_share_and_no_part_is_left_without_a_ready_standby():
+    site = Site([3.0] * 5, 8, 32)
+    site.machines["new"], before = Machine(3.0, 14 * GB), site.of("part")
+    for _ in range(3):
+        site.look()
+        assert all({*nodes} <= {*site.placing[seat]} for seat, nodes in before.items())
+    site.settle()
+    assert site.strains()[-1] > 0.75 * site.strains().mean()
+    assert site.strains("part")[-1] > 0.5 * site.strains("part").mean()
+    assert all(len(nodes) == 2 for nodes in site.placing.values())
+
+
+def test_districts_stay_where_they_are_while_their_machines_have_room():
+    site = Site([8.0] * 3, 2, 20)
+    site.machines["new"], before = Machine(8.0, 14 * GB), site.holders("district")
+    site.settle()
+    assert site.holders("district") == before
+
+
+def test_a_machine_with_many_cores_gets_no_more_than_its_memory_holds():
+    site = Site([30.0, 3.0, 3.0, 3.0], 4, 32)
+    num_processes = sum("n0" in nodes[: 1 + site.jobs[seat].is_part] for seat, nodes in site.placing.items())
+    assert 10 <= num_processes <= 14
+
+
+def test_standbys_are_shed_under_overload_and_come_back():
+    site = Site([3.0] * 3, 8, 10)
+    site.scale(lambda: 2.0)
+    site.settle()
+    assert len(site.of("part")) == 8
+    assert any(len(nodes) == 1 for nodes in site.of("part").values())
+    assert site.strains("part").max() <= 1.15
+    site.scale(lambda: 0.5)
+    site.settle()
+    assert all(len(nodes) == 2 for nodes in site.of("part").values())
+
+
+def test_one_machine_holds_everything_and_a_seat_that_stays_never_leaves_it():
+    site = Site([2.0], 4, 5)
+    assert {tuple(nodes) for nodes in site.placing.values()} == {("n0",)}
+    largest = max(site.jobs, key=lambda seat: site.jobs[seat].cores)
+    site.jobs[largest] = replace(site.jobs[largest], stays=True)
+    site.machines["new"] = Machine(30.0, 60 * GB)
+    site.settle()
+    assert [seat for seat, node in site.holders("part").items() if node == "n0"] == [largest]
