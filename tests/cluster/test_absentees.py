@@ -40,7 +40,7 @@ class Site:
 
     @property
     def listed(self):
-        return self.hosts[-1]._work.shortlist.roster.arrays.names
+        return self.hosts[-1]._work.district.shortlist.roster.arrays.names
 
 
 @pytest.fixture

@@ -451,8 +451,10 @@ def test_the_calibrator_reads_what_a_second_token_brings_after_a_withdrawn_one(m
         withdraw(cluster, ROGUE)
         cluster.until(lambda: any(isinstance(m, Prepare) and m.exclude.withdrawals for m in told))
         host = CalibratorHost([m for m in told if isinstance(m, Prepare)][-1])
-        monkeypatch.setattr(host._work.shortlist, "take", lambda rows: rows)
-        monkeypatch.setattr(host._work.calibrator, "observe", lambda rows: observed.extend(rows["seq"]))
+        monkeypatch.setattr(host._work.district.shortlist, "take", lambda rows: rows)
+        monkeypatch.setattr(
+            host._work.district.calibrator, "observe", lambda rows: observed.extend(rows["seq"])
+        )
 
         def read_a_round():
             told.clear()

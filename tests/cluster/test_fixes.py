@@ -66,7 +66,7 @@ def test_the_calibrator_is_given_the_ties_and_the_test_sounds(tmp_path, monkeypa
     store.flush()
     host = CalibratorHost(Prepare(str(store.path), CalibratorOptions(), 1, True, Exclude([], b"")))
     for name in ("set_ties", "set_test_sounds"):
-        monkeypatch.setattr(type(host._work.calibrator), name, lambda _, rows: given.append(rows))
+        monkeypatch.setattr(type(host._work.district.calibrator), name, lambda _, rows: given.append(rows))
     for _ in range(2):
         host.run(Calibrate(START_S, **named))
     assert given == [ties, sounds]

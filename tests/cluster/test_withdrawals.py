@@ -75,7 +75,7 @@ def test_the_calibrator_starts_again_without_the_withdrawn_reports(monkeypatch, 
         cluster.until(lambda: len(prepared) == 2)
     host = calibrator_process.CalibratorHost(prepared[1])
     monkeypatch.setattr(
-        host._work.calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist())
+        host._work.district.calibrator, "observe", lambda reports: observed.extend(reports["seq"].tolist())
     )
     host._read_news(Calibrate(START_S, None))
     assert observed == [0, 2]

@@ -90,7 +90,7 @@ class DrawnSite:
     def maker(self):
         """Return a stitcher that has every version, and has yet to make an epoch."""
         maker = EpochMaker(CalibratorOptions(), SiteEpoch(), ())
-        maker.follow(1, self.plan.districts, NOW_S)
+        maker.follow(1, self.plan, NOW_S)
         for version in self.versions:
             maker.offer(version, NOW_S)
         return maker

@@ -142,7 +142,7 @@ def test_a_silent_district_holds_no_epoch_up_and_an_old_version_changes_nothing(
     maker = site.maker()
     maker.offer(replace(site.versions[1], number=1), site.now_s)
     assert maker.due_s == np.inf
-    maker.follow(2, site.plan.districts, site.now_s)
+    maker.follow(2, site.plan, site.now_s)
     for district in 1, 2, 3:
         maker.offer(replace(site.versions[district], plan=2, number=1), site.now_s)
     assert site.now_s + 5 < maker.due_s <= site.now_s + 10
@@ -154,7 +154,7 @@ def test_a_silent_district_holds_no_epoch_up_and_an_old_version_changes_nothing(
 def test_an_array_that_a_plan_leaves_out_keeps_its_home(site):
     home, array = site.plan.home.copy(), timed(site.whole)[0]
     home[array] = NO_DISTRICT
-    kept = with_homes_kept(replace(site.plan, home=home), site.plan, site.whole)
+    kept = with_homes_kept(replace(site.plan, home=home), site.plan, timed(site.whole))
     assert np.array_equal(kept.home, site.plan.home)
 
 

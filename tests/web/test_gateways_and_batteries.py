@@ -10,7 +10,7 @@ import pytest
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.roles.messages import Begin, Heard
-from soundfix.cluster.roles.shortlist import Shortlist
+from soundfix.districts.shortlist import Shortlist
 from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.state_times import with_state_times

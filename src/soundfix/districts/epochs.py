@@ -8,10 +8,12 @@ import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.districts.assignment import assign
-from soundfix.districts.plan import WHOLE_SITE
+from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.districts.stitching.pieces import Piece, condense
 from soundfix.districts.stitching.stitch import Alignment, Stitch
 from soundfix.districts.stitching.stitcher import stitch
@@ -20,9 +22,9 @@ from soundfix.model.calibration import last_numbers
 
 _GATHER_S = 0.5  # A new version waits this long for others, which one cause may bring together.
 _LEAST_GAP_S = 4.0  # Every reader works on every epoch, and a reboot must still be mended within 20 s.
-_PLAN_WAIT_S = (
-    10.0  # A new plan waits this long for its districts, whose arrays are unused until they answer.
-)
+_PLAN_WAIT_S = 10.0  # A new plan's first epoch waits this long for its districts to answer it.
+# It waits this long for a new district that takes over mapped ground, which would otherwise go out of use.
+_HEIR_WAIT_S = 60.0
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -48,6 +50,8 @@ class EpochMaker:
         self.newest = dict(self.versions)
         """Each district's newest version."""
         self._plan, self._districts = epoch.plan, set(self.versions)
+        self._heirs = set[int]()
+        """The districts that were home to a placed array when the plan came into force."""
         self._made_s = self._planned_s = -math.inf
         self._changed_s = math.inf
         """When the first news came that no epoch has yet."""
@@ -58,14 +62,26 @@ class EpochMaker:
         if self._plan == 0:
             return self._changed_s
         due_s = max(self._changed_s + _GATHER_S, self._made_s + _LEAST_GAP_S)
-        answered = {district for district, version in self.newest.items() if version.plan == self._plan}
-        return due_s if answered == self._districts else max(due_s, self._planned_s + _PLAN_WAIT_S)
+        if self._heirs - self.newest.keys():
+            return max(due_s, self._planned_s + _HEIR_WAIT_S)
+        return due_s if self._have_answered(self.newest) else max(due_s, self._planned_s + _PLAN_WAIT_S)
 
-    def follow(self, plan: int, districts: Iterable[int], now_s: float) -> None:
-        """Take the number of the plan in force, and its districts."""
-        self._districts = set(districts)
-        if plan != self._plan:
-            self._plan, self._planned_s = plan, now_s
+    @property
+    def is_settled(self) -> bool:
+        """Whether the plan may be replaced, since the newest epoch has all that seeds are cut from."""
+        if not self.epoch.number or not self._plan:
+            return self._changed_s == math.inf
+        return self.epoch.plan == self._plan and self._have_answered(self.versions)
+
+    def _have_answered(self, versions: Mapping[int, Version]) -> bool:
+        return {each.district for each in versions.values() if each.plan == self._plan} == self._districts
+
+    def follow(self, number: int, plan: Plan, now_s: float, placed: Iterable[int] = ()) -> None:
+        """Take the plan in force, and the arrays that the newest epoch has `placed`."""
+        self._districts = set(plan.districts)
+        if number != self._plan:
+            self._plan, self._planned_s = number, now_s
+            self._heirs = self._districts.intersection(plan.home_of(np.fromiter(placed, int)).tolist())
             self._changed_s = min(self._changed_s, now_s if self.epoch.number else math.inf)
             # A version of the uncut site has no pieces, and cannot be stitched.
             kept = (each for each in self.newest.values() if each.district in self._districts and each.plan)

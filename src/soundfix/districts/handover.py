@@ -1,34 +1,56 @@
-"""Turns a new plan into an order for each district, such that no array loses its past."""
+"""What a change of plan means for each district, such that no array loses its past.
 
-from collections.abc import Mapping
-from dataclasses import dataclass, replace
+A district works that out alone, from the new plan and the last epoch before it. That epoch has every array's
+past, because no plan is replaced until each of its districts has answered it.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.districts.assignment import Assignment, assign
+from soundfix.districts.assignment import Assignment
+from soundfix.districts.compose import compose
 from soundfix.districts.plan import NO_DISTRICT, Plan
 from soundfix.districts.seeding import Seeder
+from soundfix.districts.stitching.stitch import Stitch
 from soundfix.districts.version import Version
-from soundfix.model.calibration import Calibration
+from soundfix.model.arrays import Ints
+
+# A calibrator whose map has a greater share of arrays that it no longer reads solves them in vain.
+_MOST_UNREAD_SHARE = 0.25
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Order:
-    """What one district is told when the plan changes."""
+class Inheritance(NamedTuple):
+    """The last epoch before a plan."""
 
-    assignment: Assignment
-    seed: Version | None
-    """What its calibrator starts from. None if the one that is running carries on."""
+    plan_number: int
+    plan: Plan
+    stitch: Stitch
+    versions: Callable[[Sequence[int]], Sequence[Version]]
+    """Returns the versions that the epoch names, of those of some districts that have one."""
 
 
-def with_homes_kept(plan: Plan, earlier: Plan, site: Calibration) -> Plan:
-    """Return a plan in which every array that has ever had a place has a home, where its past is kept.
+def placed_by(plan: Plan, versions: Iterable[Version]) -> Ints:
+    """Return, rising, the arrays to which the version of their home has ever given a place."""
+    placed = [np.zeros(0, np.int64)]
+    for version in versions:
+        arrays = version.arrays[version.calibration.placements["array"]]
+        placed.append(arrays[plan.home_of(arrays) == version.district])
+    return np.unique(np.concatenate(placed))
+
+
+def with_homes_kept(plan: Plan, earlier: Plan, placed: Ints) -> Plan | None:
+    """Return a plan in which every array that has ever been `placed` has a home, where its past is kept.
 
     One that the plan leaves out stays where it was, or goes with most of a district that has ended.
+    None refuses a plan with no district, if a map has come since the planner looked.
     """
-    placed = np.unique(site.placements["array"])
     if not len(homeless := placed[plan.home_of(placed) == NO_DISTRICT]):
         return plan
+    if not plan.districts:
+        return None
     count = max(len(plan.home), int(homeless.max()) + 1)
     home, before = plan.homes(count), earlier.homes(count)
     for district in np.unique(before[homeless]).tolist():
@@ -41,28 +63,30 @@ def with_homes_kept(plan: Plan, earlier: Plan, site: Calibration) -> Plan:
     )
 
 
-def hand_over(
-    plan: Plan,
-    number: int,
-    earlier: Plan,
-    versions: Mapping[int, Version],
-    site: Calibration,
-    num_arrays: int,
-) -> list[Order]:
-    """Return the orders for the plan with this number, given the newest plan, versions and epoch."""
-    seeder, before, orders = (
-        Seeder(site, num_arrays),
-        {each.district: each for each in assign(earlier, 0)},
-        [],
-    )
-    for assignment in assign(plan, number):
-        version = versions.get(assignment.district)
-        if (
-            version
-            and version.plan
-            and not seeder.is_needed(version, before[assignment.district], assignment)
-        ):
-            orders.append(Order(assignment, None))
-        else:
-            orders.append(Order(assignment, seeder.seed(assignment, version or Version(assignment.district))))
-    return orders
+def seed_for(
+    assignment: Assignment, version: Version, before: Inheritance, num_arrays: int
+) -> Version | None:
+    """Return what a district must start again from, to follow a new assignment; or None if it can carry on.
+
+    `version` is its newest. Only the districts that it takes arrays from, or reads, are loaded.
+    """
+    read = assignment.read(num_arrays)
+    homes = before.plan.home_of(read)
+    gained = read[assignment.owns(read) & (homes != assignment.district) & (homes != NO_DISTRICT)]
+    # A version of the uncut site has no pieces, and an older one is of a district that had since ended.
+    is_fit = version.plan >= max(before.plan_number, 1)
+    is_fit &= np.isin(version.arrays, read, invert=True).sum() <= _MOST_UNREAD_SHARE * len(version.arrays)
+    if is_fit and not len(gained):
+        return None
+    versions = before.versions(np.setdiff1d(homes, NO_DISTRICT).tolist())
+    seeder = Seeder(compose(before.plan, before.stitch, versions), num_arrays)
+    if is_fit and seeder.has_pasts(version, gained):
+        return None
+    seed = seeder.seed(assignment, version)
+    return replace(seed, calibration=replace(seed.calibration, forgotten=_forgotten_by_all(versions)))
+
+
+def _forgotten_by_all(versions: Sequence[Version]) -> tuple[str, ...]:
+    """Return the withdrawals that every one of some districts has acted on. A seed still owes the others."""
+    lists = [version.calibration.forgotten for version in versions]
+    return tuple(name for first in lists[:1] for name in first if all(name in each for each in lists))

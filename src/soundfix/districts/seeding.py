@@ -34,9 +34,6 @@ from soundfix.model.calibration import (
 from soundfix.model.numbering import Numbering
 from soundfix.model.tables import joined
 
-_MOST_UNREAD_SHARE = (
-    0.25  # A calibrator whose map has more arrays that it no longer reads solves them in vain.
-)
 _NEIGHBOURS = 8  # An array is cut off from its ground if its district reads none of so many nearest.
 _FRAMES_APART_M = 1e7  # This is wider than any site.
 # Two districts' views of one kept sound agree to within these.
@@ -57,15 +54,12 @@ class Seeder:
         points_m = np.column_stack([site.placements["position_m"][:, :2], _FRAMES_APART_M * self._frames])
         self._tree = KDTree(points_m[self._present])
 
-    def is_needed(self, version: Version, before: Assignment, now: Assignment) -> bool:
-        """Return whether a district with this version must start again, to follow a new assignment."""
-        read = now.read(self._num_arrays)
-        if np.isin(version.arrays, read, invert=True).sum() > _MOST_UNREAD_SHARE * len(version.arrays):
-            return True
-        gained = read[now.owns(read) & ~before.owns(read) & self._pasts[read].any(axis=1)]
+    def has_pasts(self, version: Version, arrays: Ints) -> bool:
+        """Return whether a version knows as much of some arrays' pasts as the site's map does."""
+        gained = arrays[self._pasts[arrays].any(axis=1)]
         count = len(version.arrays)
         known = _pasts(version.calibration, count + 1)[Numbering(version.arrays).of(gained).clip(max=count)]
-        return not np.allclose(known, self._pasts[gained], 0, 0.5)
+        return np.allclose(known, self._pasts[gained], 0, 0.5)
 
     def seed(self, assignment: Assignment, version: Version) -> Version:
         """Return what a district starts from, in place of its last version. It has no pieces yet."""

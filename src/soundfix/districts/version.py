@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.districts.stitching.pieces import SHAPE_ERROR, Piece
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.numbering import Numbering
 
 REGIONS_A_DISTRICT = 100_000
 """Region n of district d is the site's region d * REGIONS_A_DISTRICT + n."""
@@ -38,6 +39,10 @@ class Version:
     def serial(self) -> tuple[int, int]:
         """What names it among its district's versions. A later one is greater."""
         return self.plan, self.number
+
+    def in_site_numbers(self) -> Calibration:
+        """Return its calibration with the arrays numbered as the site's roster has them."""
+        return Numbering(self.arrays).widen(self.calibration)
 
     def site_region_numbers(self) -> Ints:
         """Return the number that each region has in the site."""

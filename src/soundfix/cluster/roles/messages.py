@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.districts.options import DistrictOptions
 from soundfix.model.arrays import Mask
+from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.state import Setting
 
@@ -166,6 +168,8 @@ class Prepare(_Message):
     exclude: Exclude
     resumes: bool = True
     """Whether saved progress will do. That of a calibrator which asked to be replaced will not."""
+    district: int = 0
+    districts: DistrictOptions = DistrictOptions(MAX_ARRAYS)
 
 
 class Calibrate(_Message):
@@ -194,6 +198,8 @@ class Calibrated(_Message):
     """Whether it holds many names that have come to nothing, which a new calibrator would be without."""
     lacking: bool = False
     """Whether it passed over reports that a new calibrator would read, since their array is back."""
+    outgrown: bool = False
+    """Whether the site, which is not cut, has more arrays than one calibrator should."""
 
 
 Message = (

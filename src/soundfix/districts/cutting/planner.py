@@ -23,12 +23,12 @@ from soundfix.districts.cutting.places import (
 from soundfix.districts.cutting.pool import Pool
 from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn
 from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, Plan, Planned
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
-_WHOLE_UP_TO = 2.0  # districts' worth of arrays. Below that, margins would cost more than cutting saves.
 _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
 _WAIT_AN_ARRAY_S = 2e-4  # A larger site is looked at less often, so that looks take a twentieth of a core.
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
@@ -60,7 +60,7 @@ class SitePlanner:
 
     @property
     def _is_small(self) -> bool:
-        return len(self._roster.arrays) <= _WHOLE_UP_TO * self._own_arrays
+        return len(self._roster.arrays) <= DistrictOptions(self._own_arrays).most_uncut
 
     def observe(self, reports: Table) -> None:
         """Take the whole site's `REPORT` rows."""

@@ -17,7 +17,7 @@ from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.epochs import EpochMaker, SiteEpoch
-from soundfix.districts.handover import Order, hand_over, with_homes_kept
+from soundfix.districts.handover import Inheritance, placed_by, seed_for, with_homes_kept
 from soundfix.districts.plan import WHOLE_SITE, Plan, Planner
 from soundfix.districts.version import Version
 from soundfix.model.arrays import Table
@@ -29,7 +29,7 @@ from soundfix.model.tables import joined, widened
 from soundfix.model.tie import Tie
 from soundfix.site.recording import Recording
 from soundfix.site.replaying.cursor import Cursor
-from soundfix.site.replaying.district_runs import Finished, Host, Step
+from soundfix.site.replaying.district_runs import Finished, Host, Order, Step
 
 _STEP_S = 2.0  # The planner looks this often, while anything happens and the site is not cut.
 # Hosts wait for each other after each step, so it must be as long as a solve for several to run side by side.
@@ -91,7 +91,7 @@ class CalibrationRun:
         self._planned_s = -math.inf
         """When the planner's last look ends."""
         self.epochs = EpochMaker(options, SiteEpoch(), ())
-        self.epochs.follow(0, WHOLE_SITE.districts, self._cursor.start_s)
+        self.epochs.follow(0, WHOLE_SITE, self._cursor.start_s)
         self._site, self._map = Calibration(), SiteMap()
         self._boots: Table = np.zeros(0, np.int64)
         """By array: that of its last report."""
@@ -139,19 +139,27 @@ class CalibrationRun:
         if self._next_plan is None and now_s >= self._planned_s:
             self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._map)
             self._planned_s = now_s + delay_s
-        # Seeds are cut from the newest epoch, which must be of the plan that they replace.
-        is_settled = self.epochs.epoch.plan == len(self.plans) - 1 or not self.epochs.epoch.number
-        if self._next_plan and now_s >= self._planned_s and is_settled:
-            # A map may have come while the planner was deciding that the site should wait for its first cut.
-            if self._next_plan.districts or not len(self._site.placements):
-                self._follow(with_homes_kept(self._next_plan, self.plans[-1], self._site), now_s)
+        if self._next_plan and now_s >= self._planned_s and self.epochs.is_settled:
+            placed = placed_by(self.plans[-1], self.epochs.versions.values())
+            if plan := with_homes_kept(self._next_plan, self.plans[-1], placed):
+                self._hand_over(plan)
+                self.epochs.follow(len(self.plans) - 1, plan, now_s, placed)
             self._next_plan = None
 
-    def _follow(self, plan: Plan, now_s: float) -> None:
+    def _hand_over(self, plan: Plan) -> None:
         number, num_arrays = len(self.plans), len(self._cursor.roster.arrays)
-        orders = hand_over(plan, number, self.plans[-1], self.epochs.newest, self._site, num_arrays)
+        epoch, named, newest = self.epochs.epoch, self.epochs.versions, self.epochs.newest
+        before = Inheritance(
+            epoch.plan,
+            self.plans[epoch.plan],
+            epoch.stitch,
+            lambda districts: [named[each] for each in districts if each in named],
+        )
+        orders = [
+            Order(each, seed_for(each, newest.get(each.district, Version(each.district)), before, num_arrays))
+            for each in assign(plan, number)
+        ]
         self.plans.append(plan)
-        self.epochs.follow(number, plan.districts, now_s)
         if self._workers is not self._hosting.workers:
             self._workers, self._new_ties = self._hosting.workers, self._ties
             self._workers.host(self._spare_hosts)

@@ -16,8 +16,8 @@ from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
 from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import SIGN, Sign, Signs
 from soundfix.calibrate.workers import Workers
+from soundfix.districts.assignment import Assignment
 from soundfix.districts.district import District
-from soundfix.districts.handover import Order
 from soundfix.districts.version import Version
 from soundfix.model.arrays import Table
 from soundfix.model.known_sound import KnownSound
@@ -28,6 +28,14 @@ from soundfix.site.replaying.cursor import LAST_WAIT_S
 _LEAST_PAUSE_S = 0.01  # between a calibrator's rounds
 _RESTART = Round(None, delay_s=10.0, pause_s=0.1)  # This stands for a round that failed.
 _HANDOVER = Round(None, delay_s=0.2, pause_s=0.0)  # This stands for the making of a plan's first version.
+
+
+class Order(NamedTuple):
+    """What one district is told when the plan changes."""
+
+    assignment: Assignment
+    seed: Version | None
+    """What its calibrator starts from. None if the one that is running carries on."""
 
 
 class Finished(NamedTuple):

@@ -4,7 +4,7 @@ import dataclasses
 
 import numpy as np
 
-from soundfix.cluster.roles.shortlist import Shortlist
+from soundfix.districts.shortlist import Shortlist
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster, tabulate
 from soundfix.site.epochs.calibration_lines import calibration_lines

@@ -1,0 +1,1 @@
+"""Calibration on the nodes: districts, the planner and the stitcher, each with its process."""
