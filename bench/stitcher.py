@@ -10,9 +10,8 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.districts.compose import compose
-from soundfix.districts.epochs import SiteEpoch
 from soundfix.model.calibration import position_covariance_m2
-from soundfix.store.district_epochs import Chain, VersionChain
+from soundfix.store.district_epochs import EpochChain, VersionChain
 from tests.districts.drawn import NOW_S, DrawnSite
 
 
@@ -35,7 +34,7 @@ def main():
     epoch = timed("stitching times alone", maker.advance, NOW_S + 5)
     timed("composing one district", compose, site.plan, epoch.stitch, site.versions[:1])
     found = timed("composing all", compose, site.plan, epoch.stitch, site.versions)
-    epochs, versions, version = Chain(SiteEpoch), VersionChain(), site.versions[7]
+    epochs, versions, version = EpochChain(), VersionChain(), site.versions[7]
     print(
         "bytes of a key frame, and of the next: an epoch",
         *(len(epochs.pack(each)) for each in (first, epoch)),

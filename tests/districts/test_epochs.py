@@ -17,7 +17,6 @@ from soundfix.districts.district import District
 from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import with_homes_kept
 from soundfix.districts.plan import NO_DISTRICT
-from soundfix.districts.version import Version
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
@@ -80,8 +79,7 @@ def readings(calibration, arrays, shown_s):
 
 def stored(message):
     """Return a message as it is read back from a key frame."""
-    chain = VersionChain if isinstance(message, Version) else partial(Chain, type(message))
-    return chain().unpack(chain().pack(message))
+    return Chain(type(message)).unpack(Chain(type(message)).pack(message))
 
 
 def timed(calibration):
@@ -170,8 +168,7 @@ def test_an_epoch_is_read_back_from_its_blocks_and_another_stitcher_carries_on(s
     version = site.altered(1, placements=placements)
     key_frame, block = map(VersionChain().pack, (site.versions[1], version))
     assert len(block) < len(key_frame) / 4
-    _, read = map(VersionChain().unpack, (key_frame, block))
-    taken_over = site.composed(EpochMaker(OPTIONS, epoch, versions), read)
+    taken_over = site.composed(EpochMaker(OPTIONS, epoch, versions), stored(version))
     assert pack_calibration(taken_over, None) == pack_calibration(site.composed(site.maker(), version), None)
 
 

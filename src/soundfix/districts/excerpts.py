@@ -27,7 +27,7 @@ def excerpt(calibration: Calibration, arrays: Ints, numbers: Ints, placements: M
     """Return a copy with only these arrays and, of their placements, only those of the mask.
 
     The arrays get the `numbers`, but the table of arrays is left in the order of `arrays`. Regions and
-    kept sounds that nothing refers to are dropped. The frames stay.
+    kept sounds that nothing refers to are dropped. The frames stay. A table may have been left empty.
     """
     number_of = np.full(max(len(calibration.arrays), int(arrays.max(initial=-1)) + 1) + 1, NO_ROW)
     number_of[arrays] = numbers
@@ -47,7 +47,7 @@ def excerpt(calibration: Calibration, arrays: Ints, numbers: Ints, placements: M
     ]
     kept["rejected_ties"] = np.array([array != NO_ROW for array, _ in rejected], bool)
     for name, column, target in _REFERENCES:
-        tables[name][column] = renumbering(kept[target])[tables[name][column]]
+        tables[name][column] = renumbering(kept[target])[np.minimum(tables[name][column], len(kept[target]))]
     return replace(calibration, rejected_ties=tuple(each for each in rejected if each[0] != NO_ROW), **tables)
 
 

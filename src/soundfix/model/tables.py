@@ -40,6 +40,12 @@ def rows_of(table: Table, rows: Ints) -> Table:
     return table.view((np.void, table.dtype.itemsize)).take(rows).view(table.dtype)
 
 
+def put_rows(table: Table, rows: Ints, values: Table) -> None:
+    """Do `table[rows] = values`, as fast as bytes are copied."""
+    raw = np.dtype((np.void, table.dtype.itemsize))
+    table.view(raw)[rows] = values.view(raw)
+
+
 def renumbering(kept: Mask) -> Ints:
     """Return each row's index once only `kept` remain. Dropped rows, and NO_ROW itself, map to NO_ROW."""
     return np.append(np.where(kept, np.cumsum(kept) - 1, NO_ROW), NO_ROW)

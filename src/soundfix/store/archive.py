@@ -9,7 +9,9 @@ import heapq
 import itertools
 import math
 import operator
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,6 +28,7 @@ from soundfix.site.storage.repeats import among
 from soundfix.store.blocks import ArchiveDamaged, join, unpack_table, unseal
 from soundfix.store.copies import COPY, merged
 from soundfix.store.database import Database, as_json
+from soundfix.store.district_reader import DistrictReader
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.mirrors import ESSENTIALS, check_mirror
 from soundfix.store.records import DeviceHints
@@ -76,6 +79,10 @@ class Archive(Database):
     def __init__(self, path: Path, patience_s: float = math.inf, segments_of: Path | None = None) -> None:
         super().__init__(path)
         self.blocks = BlockReader(self, SegmentFiles(segments_of or path, patience_s))
+        own = weakref.proxy(self)
+        self.districts = DistrictReader(
+            self.blocks, partial(Archive.state, own), partial(Archive._uncut, own)
+        )
         self._lines: LRUCache[int, dict[int, PackedLines]] = LRUCache(_CACHED_LINE_CHUNKS)
         """By chunk, and by the cursor of its first line: each block that has been read."""
         self._array_names: list[str] = []
@@ -388,7 +395,13 @@ class Archive(Database):
             return stored(bisect.bisect_right(numbers, time_s, key=lambda number: stored(number)[1]))[0]
 
     def calibration(self, epoch: int, tables: tuple[str, ...] = TABLES) -> Calibration:
-        """Return a stored calibration with only these tables. Reading in order unpacks one block each."""
+        """Return a whole stored calibration, with only these tables. For less ground, see `districts`."""
+        if self.districts.cut(epoch):
+            return self.districts.of_districts(epoch, None, tables)
+        return self._uncut(epoch, tables)
+
+    def _uncut(self, epoch: int, tables: tuple[str, ...]) -> Calibration:
+        """Reading in order unpacks one block each."""
         if epoch == 0:
             return Calibration()
         with self.snapshot():

@@ -81,7 +81,13 @@ def read_newest(archive: Archive) -> None:
     archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
     list(archive.blocks.segments(Series.REPORTS, lambda each: each.between(first_id, state.next_report_id)))
     archive.lines_before(state.cursor + 1)
-    archive.calibration(state.stored_epoch)
+    archive.districts.site_epoch(state.stored_epoch)
+    archive.districts.versions(state.stored_epoch, [0])
+    list(
+        archive.districts.blocks_behind(
+            each.block for chain in state.districts.chains.values() for each in chain
+        )
+    )
 
 
 def archive_bytes(archive: Archive) -> int:

@@ -22,7 +22,6 @@ from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, rem
 from soundfix.store.blocks import seal, unseal
 from soundfix.store.database import Database, connect
 from soundfix.store.disk import holding_lock
-from soundfix.store.epochs import pack_calibration
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.segments.files import folder_of, store_copy
@@ -235,8 +234,7 @@ def amend_restored(path: Path, kept: Iterable[Setting], others: Iterable[State])
 
 def _jumping(archive: Archive, old: State, state: State) -> Changes:
     changes = Changes(state, in_force=[(old.epoch, state.epoch, state.published_s)])
-    key_frame = pack_calibration(archive.calibration(old.stored_epoch), None)
-    changes.calibrations.append((state.epoch, True, key_frame))
+    changes.calibrations.append((state.epoch, True, archive.districts.key_frame(old.stored_epoch)))
     return changes
 
 

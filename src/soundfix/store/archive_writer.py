@@ -26,6 +26,7 @@ from soundfix.store.segments.ground import Cells
 from soundfix.store.segments.lines import add_lines, index_rows
 from soundfix.store.segments.reports import add_reports
 from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
+from soundfix.store.segments.versions import add_link
 from soundfix.store.segments.writer import TABLES, BlockWriter
 from soundfix.store.state import Changes, State
 from soundfix.store.versions import FORMAT, check_format
@@ -207,6 +208,8 @@ class ArchiveWriter:
             execute("INSERT INTO hints VALUES (?)", [seal(changes.hints)])
         if changes.lines:
             add_lines(self._blocks, changes.lines, index_rows(changes.lines))
+        for number, link in changes.links:
+            add_link(self._blocks, number, link, changes.state.active_s)
         for epoch, is_key_frame, block in changes.calibrations:
             execute("INSERT INTO epochs VALUES (?, ?, NULL, x'')", [epoch, is_key_frame])
             add_epoch(self._blocks, epoch, block, changes.state.active_s)

@@ -12,6 +12,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.tables import recast
 from soundfix.store.blocks import pack_table, seal, unpack_run, unseal
+from soundfix.store.district_state import CutEpoch
 
 # Reading an old epoch unpacks at most this many.
 KEY_FRAME_EVERY = 32
@@ -44,6 +45,21 @@ class _Stored(msgspec.Struct):
     widened: bool = False
 
 
+class _StoredCut(msgspec.Struct):
+    cut: CutEpoch | None = None
+    widened: bool = False
+
+
+def pack_cut(cut: CutEpoch) -> bytes:
+    """Return the block of an epoch of a site that has been cut."""
+    return seal(_StoredCut(cut, widened=True))
+
+
+def cut_of(block: bytes) -> CutEpoch | None:
+    """Return what `pack_cut` was given, or None for a block of `pack_calibration`."""
+    return unseal(block, _StoredCut).cut
+
+
 def pack_calibration(calibration: Calibration, base: Calibration | None) -> bytes:
     """Return the calibration as a difference from `base`, or as a key frame."""
     tables = {name: pack_table(getattr(calibration, name), base=getattr(base, name, None)) for name in TABLES}
@@ -56,7 +72,7 @@ def pack_calibration(calibration: Calibration, base: Calibration | None) -> byte
 
 def is_widened(block: bytes) -> bool:
     """Return a packed calibration's `StoredEpoch.widened`."""
-    return unseal(block, _Stored).widened
+    return unseal(block, _StoredCut).widened
 
 
 def unpack_tables(blocks: Sequence[bytes], base: Tables, wanted: Container[str] = TABLES) -> Tables:

@@ -16,6 +16,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.store.archive import Archive
+from soundfix.store.district_ledger import add_district_part
 from soundfix.store.feed.ledger import FeedLedger
 from soundfix.store.recent import RecentCopies
 from soundfix.store.records import (
@@ -23,6 +24,7 @@ from soundfix.store.records import (
     PARTS_PLAN_KEY,
     CalibrationPart,
     Claim,
+    DistrictPart,
     Feed,
     Fenced,
     GuardedPut,
@@ -183,6 +185,10 @@ class Ledger:
                 self._add_parts_plan(record)
             case Placing():
                 self.state.placing = record.nodes
+            case DistrictPart():
+                return Outcome(add_district_part(self.state, self._changes, record))
+            case CalibrationPart() if self.state.districts.plan:
+                return Outcome(taken=False)
             case CalibrationPart():
                 self._add_part(record)
         return Outcome()

@@ -260,6 +260,13 @@ class CalibrationPart(_OfCalibrator, tag=6):
     data: bytes
 
 
+class DistrictPart(_OfCalibrator, tag=30):
+    """A piece of a `Draft`: the districts' next plan, a district's next version, or the next epoch."""
+
+    last: bool
+    data: bytes
+
+
 class Put(_Record, tag=7):
     """Replaces a setting, if it still has this version. None deletes it."""
 
@@ -291,6 +298,7 @@ Record = (
     | PartsPlan
     | Placing
     | CalibrationPart
+    | DistrictPart
     | Put
     | GuardedPut
     | GuardedReports

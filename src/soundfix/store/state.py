@@ -13,6 +13,7 @@ from soundfix.model.location import RegionState
 from soundfix.model.tables import extended
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.storage.history import Head, merged_regions
+from soundfix.store.district_state import Districts, Link
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
@@ -97,6 +98,7 @@ class State(msgspec.Struct, dict=True):
     epoch: int = 0
     """In force. epoch <= stored_epoch."""
     stored_epoch: int = 0
+    districts: Districts = msgspec.field(default_factory=Districts)
     published_s: float = 0.0
     received_s: float = 0.0
     revision_floor: int = 0
@@ -226,6 +228,8 @@ class Changes:
     lines: PackedLines = NO_LINES
     calibrations: list[tuple[int, bool, bytes]] = field(default_factory=list)
     """Epoch, whether it is a key frame, and block."""
+    links: list[tuple[int, Link]] = field(default_factory=list)
+    """The districts' plans and versions, each with its block number."""
     in_force: list[tuple[int, int, float]] = field(default_factory=list)
     """For each change of the epoch in force: from which, to which, and when."""
     settings: dict[str, Setting] = field(default_factory=dict)

@@ -1,6 +1,6 @@
 """History as blocks, gathered in segments.
 
-A *series* is the reports, the lines or the epochs. Each is numbered: by id, by cursor or by epoch. A *block*
+A *series* is the reports, the lines, the epochs or the districts' versions. Each is numbered. A *block*
 holds a run of one series, compressed. A *segment* is all the blocks of a longer run. The data alone decides
 where a segment ends, so every node makes the same segments, under the same names.
 

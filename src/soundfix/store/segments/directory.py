@@ -26,13 +26,14 @@ class Series(enum.StrEnum):
     REPORTS = "reports"
     LINES = "lines"
     EPOCHS = "epochs"
+    VERSIONS = "versions"
 
 
 class Role(enum.IntEnum):
     """What a unit holds. The numbers are part of the format."""
 
     ROWS = 0
-    """Consecutive reports, lines or one epoch. In the catalogue, a whole segment."""
+    """Consecutive reports or lines, or one epoch or version. In the catalogue, a whole segment."""
     TILE = 1
     """Those of a run of reports, or of a segment's index of lines, that are from one piece of ground."""
     INDEX = 2

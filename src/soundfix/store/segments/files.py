@@ -29,7 +29,7 @@ from soundfix.store.database import Database
 from soundfix.store.disk import holding_lock, replacing, sync_path
 from soundfix.store.segments.directory import ENTRY, Column, Directory, Series, Unit
 
-NAME = re.compile(r"(reports|lines|epochs)-([0-9]+)-([0-9]+)-[0-9a-f]{16}")
+NAME = re.compile(r"(reports|lines|epochs|versions)-([0-9]+)-([0-9]+)-[0-9a-f]{16}")
 """A segment's series, its first number, its stop and its digest."""
 
 TRAILER = struct.Struct("<II")
