@@ -22,6 +22,7 @@ from soundfix.store.segments.directory import DAY_S, Role, cover
 from soundfix.store.segments.files import SegmentMissing, folder_of, names_in, span_of
 from soundfix.store.segments.ground import cells_of
 from soundfix.store.state import Changes, State
+from tests.districts.sites import cut
 from tests.store.histories import add_days, all_pages, everything
 from tests.store.ledgers import BASE, START_S, Store, report
 from tests.store.spoiling import spoil_block
@@ -158,14 +159,14 @@ def test_a_salvage_without_a_whole_segment_gives_no_event_as_it_once_was(store, 
 
 
 def test_a_reader_of_some_arrays_unpacks_only_their_ground(store, blocks_read, tmp_path):
-    calibration = true_calibration(make_world("fernmoor", 1, duration_s=1))
+    calibration = true_calibration(world := make_world("fernmoor", 1, duration_s=1))
     draw, count = np.random.default_rng(1), 200_000
     rows = np.zeros(count, REPORT)
     rows["id"], rows["array"] = np.arange(count), draw.integers(0, 810, count)  # The last ten have no place.
     rows["received_s"] = START_S + DAY_S * (rows["id"] == count - 1)
     rows["array_time_s"] = START_S - draw.random(count)
     store.writer.write(Changes(arrays=[f"a{number}" for number in range(810)]))
-    store.writer.sort_by(cells_of(calibration))
+    store.writer.sort_by(cells_of(cut(world, 32)))
     for part in np.split(rows, [100, 130_000]):
         store.writer.write(Changes(State(next_report_id=int(part["id"][-1]) + 1), reports=part))
     store.writer.seal_all()

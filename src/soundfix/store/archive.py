@@ -21,7 +21,7 @@ from cachetools import LRUCache
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import recast
+from soundfix.model.tables import recast, rows_of
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.storage.history import showing
 from soundfix.site.storage.repeats import among
@@ -34,7 +34,7 @@ from soundfix.store.mirrors import ESSENTIALS, check_mirror
 from soundfix.store.records import DeviceHints
 from soundfix.store.retention import HORIZON_KEY, KEPT_PREFIX, Horizon, decode_horizon
 from soundfix.store.segments import reports as report_blocks
-from soundfix.store.segments.directory import END, Column, Directory
+from soundfix.store.segments.directory import END, Column, Directory, Series
 from soundfix.store.segments.epochs import key_frame_of, read_epochs
 from soundfix.store.segments.files import SegmentFiles
 from soundfix.store.segments.frozen import Frozen, has_frozen_tables
@@ -251,8 +251,10 @@ class Archive(Database):
                     self.blocks, test, report_blocks.with_arrays(self.blocks, arrays)
                 )
                 is_wanted = np.append(np.bincount(arrays) > 0, False)
-                sifted = map(sift, itertools.chain(old, new))
-                parts = [rows.compress(is_wanted.take(rows["array"], mode="clip")) for rows in sifted]
+                parts = [
+                    sift(rows_of(rows, np.flatnonzero(is_wanted.take(rows["array"], mode="clip"))))
+                    for rows in itertools.chain(old, new)
+                ]
         return report_blocks.in_order_of_id(parts)
 
     def first_id_since(self, received_s: float, stop_id: int) -> int:
@@ -267,6 +269,18 @@ class Archive(Database):
             if ids and receipt_s(ids[-1]) >= received_s:
                 return ids[bisect.bisect_left(ids, received_s, key=receipt_s)]
             return report_blocks.first_id_since(self.blocks, received_s, stop_id)
+
+    def first_id_of(self, arrays: Ints, first_id: int, stop_id: int) -> int:
+        """Return an id from `first_id` to `stop_id`, such that these arrays have no report between."""
+        with self.snapshot():
+            if self.frozen():
+                return first_id
+            for sealed in (False, True):
+                directory = self.blocks.directory(Series.REPORTS, sealed=sealed)
+                may_have = directory.meeting(Column.ARRAY, [arrays.min(initial=2**31 - 1)], [np.inf])
+                firsts = directory.units["first"][may_have & directory.between(first_id, stop_id)]
+                stop_id = int(firsts.min(initial=stop_id))
+        return max(first_id, stop_id)
 
     def holds(self, reports: Table) -> Mask:
         """Return which of these reports are stored."""

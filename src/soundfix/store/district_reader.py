@@ -149,6 +149,11 @@ class DistrictReader:
         versions = self.versions(epoch, districts, tables)
         return self._composer.compose(self.plan_of(epoch), self.site_epoch(epoch).stitch, versions)
 
+    def around(self, epoch: int, arrays: Ints | None, tables: tuple[str, ...] = TABLES) -> Calibration:
+        """Return `of_districts` for the homes of these arrays. None stands for all."""
+        homes = None if arrays is None else np.unique(self.plan_of(epoch).home_of(arrays)).tolist()
+        return self.of_districts(epoch, homes if self.cut(epoch) else None, tables)
+
     def overview(self, epoch: int) -> Overview:
         """Return a stored epoch in brief."""
         if epoch == self._overview.number:

@@ -17,6 +17,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _SLICE_REPORTS = 32 * CHUNK_REPORTS  # 10 MB
+_DISTRICTS_AT_ONCE = 32  # Their calibration takes 25 MB, and the reports are read once for each such group.
 
 
 class Unfounded(NamedTuple):
@@ -30,12 +31,20 @@ class Unfounded(NamedTuple):
 
 def unfounded_arrays(archive: Archive, new: Withdrawn) -> list[int]:
     """Return the arrays of which the newest calibration has anything `unfounded`."""
-    stored = archive.calibration(archive.state().stored_epoch)
-    found = unfounded(archive, stored, new)
-    arrays = np.union1d(
-        stored.placements["array"][found.placements], stored.sightings["array"][found.sightings]
+    epoch, found = archive.state().stored_epoch, set[int]()
+    plan = archive.districts.plan_of(epoch)
+    districts = (
+        plan.home_of(np.array([new.number])).tolist()
+        if new.column == "array" and new.number >= 0
+        else plan.districts
     )
-    return list(map(int, arrays))
+    for start in range(0, len(districts), _DISTRICTS_AT_ONCE):
+        stored = archive.districts.of_districts(epoch, districts[start : start + _DISTRICTS_AT_ONCE])
+        placements, sightings = unfounded(archive, stored, new)
+        found.update(
+            stored.placements["array"][placements].tolist(), stored.sightings["array"][sightings].tolist()
+        )
+    return sorted(found)
 
 
 def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Unfounded:
@@ -44,8 +53,9 @@ def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Unfounde
     rows = np.flatnonzero(_are_later(archive, stored, new.since_s) & ~_are_tied(stored))
     excess, withdrawn_sightings = np.zeros(len(placements), np.int64), np.zeros(len(sightings), np.bool_)
     stop_id = archive.state().next_report_id if len(rows) or len(sightings) else 0
+    arrays = np.union1d(placements["array"][rows], sightings["array"])
     for first_id in range(max(new.first_id, archive.horizon().report_id), stop_id, _SLICE_REPORTS):
-        reports = archive.reports_by_id(first_id, min(first_id + _SLICE_REPORTS, stop_id))
+        reports = archive.reports_of(arrays, first_id, min(first_id + _SLICE_REPORTS, stop_id))
         reports = reports.compress((reports["kind"] != HEARTBEAT_KIND) & ~is_reserve(reports))
         withdrawn = is_withdrawn(reports, [new])
         excess[rows] += _sums(np.where(withdrawn, 1, -1), reports, placements[rows])
@@ -56,7 +66,8 @@ def unfounded(archive: Archive, stored: Calibration, new: Withdrawn) -> Unfounde
 def _are_later(archive: Archive, stored: Calibration, since_s: float) -> Mask:
     """Return which placements the epoch in force at a time did not have."""
     sql = "SELECT coalesce(max(epoch), 0) FROM epochs WHERE published_s < ?"
-    before = archive.calibration(archive.select(sql, since_s)[0][0], ("placements",)).placements
+    epoch, arrays = archive.select(sql, since_s)[0][0], stored.placements["array"]
+    before = archive.districts.around(epoch, arrays, ("placements", "regions")).placements
     # NaN stands for an array that had no placement, since an array's first is from minus infinity.
     newest_s = np.full(len(stored.arrays), np.nan)
     before = before[before["array"] < len(newest_s)]

@@ -1,14 +1,17 @@
 """The past as a node's core sees it, and the process in which its backfill reads that past."""
 
+import bisect
+import copy
 import logging
 import math
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import ParamSpec, TypeVar
+from uuid import UUID, uuid4
 
 import msgspec
 import numpy as np
@@ -20,7 +23,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
 from soundfix.site.storage.history import SCAN_REPORTS, Head, Revision, SiteHistory, showing
-from soundfix.store.archive import Archive
+from soundfix.store.archive import Archive, around
 from soundfix.store.archive_events import as_revisions, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.recent import RecentReports
@@ -28,6 +31,7 @@ from soundfix.store.recent import RecentReports
 _NICENESS = 10  # after live reports, and before calibration
 _CACHED_EPOCHS = 6
 _HELD_S = 3600.0
+_SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
 _RUN_GAP_REPORTS = 4096  # a sound's reports further apart than this, as after a backlog, are read apart
 
 _logger = logging.getLogger(__name__)
@@ -46,32 +50,61 @@ class ArchiveHistory:
         self._epochs: LRUCache[int, Calibration] = LRUCache(_CACHED_EPOCHS)
         self.withdrawals: Sequence[Withdrawn] = ()
         """Their reports read as heartbeats without a time, which nothing is located from."""
+        self._head: tuple[object, Head] = None, Head()
+        """With SQLite's count of the archive's changes when it was read."""
+        self._run = uuid4()
+        self._arrays: Ints | None = None
+        self._whole: ArchiveHistory | None = None
+        """Of a view: its arrays, and the history whose withdrawals it goes by."""
 
     def head(self) -> Head:
-        head, horizon = self._archive.state().head(), self._archive.horizon()
-        return msgspec.structs.replace(
-            head,
-            next_report_id=self.reports.next_id,
-            kept_from_s=horizon.time_s or -math.inf,
-            first_report_id=horizon.report_id,
-        )
+        if (version := self._archive.select("PRAGMA data_version")) != self._head[0]:
+            with self._archive.snapshot():
+                head, horizon = self._archive.state().head(), self._archive.horizon()
+            kept = {"kept_from_s": horizon.time_s or -math.inf, "first_report_id": horizon.report_id}
+            self._head = version, msgspec.structs.replace(head, **kept)
+        return msgspec.structs.replace(self._head[1], next_report_id=self.reports.next_id)
 
     def reports_by_id(self, first_id: int, stop_id: int) -> Table:
+        if stop_id == first_id + 1 and len(own := self._archived_with_ids(np.array([first_id]))):
+            return self._without_withdrawn(own)
         return self._without_withdrawn(self.reports.by_id(first_id, stop_id))
 
     def reports_with_ids(self, ids: Ints) -> Table:
-        runs = np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1)
-        return join([self.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs], REPORT)
+        parts = []
+        for run in np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1):
+            if len(rows := self._archived_with_ids(run)) < len(run):
+                rows = self.reports.by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]]
+            parts.append(rows)
+        return self._without_withdrawn(join(parts, REPORT))
+
+    def first_id_since(self, received_s: float, stop_id: int) -> int:
+        def receipt_s(report_id: int) -> float:
+            return float(self.reports.by_id(report_id, report_id + 1)["received_s"][0])
+
+        archived_id = min(self.reports.first_id, stop_id)
+        if archived_id < stop_id and receipt_s(archived_id) < received_s:
+            return bisect.bisect_left(range(stop_id), received_s, archived_id, key=receipt_s)
+        return self._archive.first_id_since(received_s, archived_id)
 
     def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
-        return self.reports_by_id(first_id, next_id := min(first_id + SCAN_REPORTS, stop_id)), next_id
+        if self._arrays is None or first_id >= (archived_id := min(self.reports.first_id, stop_id)):
+            return self.reports_by_id(first_id, next_id := min(first_id + SCAN_REPORTS, stop_id)), next_id
+        next_id, parts = self._archive.first_id_of(self._arrays, first_id, archived_id), list[Table]()
+        while next_id < archived_id and 2 * sum(map(len, parts)) < SCAN_REPORTS and len(parts) < _SCAN_STEPS:
+            first_id, next_id = next_id, min(next_id + (SCAN_REPORTS << len(parts)), archived_id)
+            parts.append(self._archive.reports_of(self._arrays, first_id, next_id))
+        return self._without_withdrawn(join(parts, REPORT)), next_id
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
-        return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s)))
+        archived_id = self.reports.first_id
+        older = self._archive.reports_around(since_s, until_s, archived_id, self._arrays)
+        newer = around(self.reports.by_id(archived_id, self.reports.next_id), since_s, until_s)
+        return self.mask(self._without_withdrawn(join([older, newer], REPORT)))
 
     def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
         archived_id = self.reports.first_id
-        older = self._archive.reports_showing(spans_s, first_id, min(stop_id, archived_id))
+        older = self._archive.reports_showing(spans_s, first_id, min(stop_id, archived_id), self._arrays)
         reports = join([older, self.reports.by_id(max(first_id, archived_id), stop_id)], REPORT)
         return reports.compress(showing(self._without_withdrawn(reports), spans_s))
 
@@ -92,12 +125,15 @@ class ArchiveHistory:
         return as_revisions(self._archive.lines_before(cursor))
 
     def of(self, arrays: Ints) -> SiteHistory:
-        return self
+        view = copy.copy(self)
+        view._arrays, view._whole, view._epochs = arrays, self._whole or self, LRUCache(_CACHED_EPOCHS)
+        return view
 
     def opener(self) -> Callable[[], SiteHistory]:
         first_id = self.reports.first_id
         rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()
-        return partial(_reopen, self._path, first_id, rows, self.withdrawals)
+        reopen = partial(_reopen, self._path, first_id, rows, (self._whole or self).withdrawals)
+        return reopen if self._arrays is None else partial(_reopen_view, reopen, self._run, self._arrays)
 
     def mask(self, reports: Table) -> Table:
         """Turn the reports that the live locator must not hear into heartbeats without a time, in place.
@@ -110,11 +146,18 @@ class ArchiveHistory:
 
     def _calibration(self, epoch: int) -> Calibration:
         if epoch not in self._epochs:
-            self._epochs[epoch] = self._archive.calibration(epoch)
+            self._epochs[epoch] = self._archive.districts.around(epoch, self._arrays)
         return self._epochs[epoch]
 
+    def _archived_with_ids(self, ids: Ints) -> Table:
+        """Return those that a view finds among its own arrays' reports, which are far fewer than all."""
+        if self._arrays is None or ids[-1] >= self.reports.first_id:
+            return np.zeros(0, REPORT)
+        rows = self._archive.reports_of(self._arrays, int(ids[0]), int(ids[-1]) + 1)
+        return rows.compress(np.isin(rows["id"], ids))
+
     def _without_withdrawn(self, reports: Table) -> Table:
-        if (found := is_withdrawn(reports, self.withdrawals)).any():
+        if (found := is_withdrawn(reports, (self._whole or self).withdrawals)).any():
             _silence(reports, found)
         return reports
 
@@ -174,8 +217,24 @@ def _politely(job: Callable[[], _Result]) -> _Result:
     return job()
 
 
-def _reopen(path: Path, first_id: int, rows: bytes, withdrawals: Sequence[Withdrawn]) -> SiteHistory:
-    history = ArchiveHistory(path, Archive(path), first_id, masked_id=0)
+def _reopen(
+    path: Path,
+    first_id: int,
+    rows: bytes,
+    withdrawals: Sequence[Withdrawn],
+    open_archive: Callable[[Path], Archive] = Archive,
+) -> SiteHistory:
+    history = ArchiveHistory(path, open_archive(path), first_id, masked_id=0)
     history.reports.add(rows)
     history.withdrawals = withdrawals
     return history
+
+
+def _reopen_view(reopen: Callable[..., SiteHistory], run: UUID, arrays: Ints) -> SiteHistory:
+    return reopen(open_archive=partial(_lasting_archive, run)).of(arrays)
+
+
+@lru_cache(1)
+def _lasting_archive(run: UUID, path: Path) -> Archive:
+    """One core's jobs share a reader, which has their districts unpacked. Each would take it 0.5 s afresh."""
+    return Archive(path)

@@ -31,8 +31,6 @@ GRACE_S = 600.0
 
 _SEAL_EVERY_S = 5.0  # The largest site completes a segment of reports in twice this time.
 _RETRY_S = 60.0
-_CELLS_EVERY_S = 60.0  # Stale cells cost only speed, and arrays gain their places over minutes.
-_LEAST_SORTED_ARRAYS = 8192  # Fewer arrays never bring enough reports in one write to sort them by ground.
 _CONVERTING_REST = 2.0  # Conversion rests so many times as long as it works.
 # SQLite keeps the room that converted rows leave until the last has gone, and puts new ones there meanwhile.
 _CONVERTING_ROOM_BYTES = 2**30
@@ -54,11 +52,12 @@ class Housekeeping:
         archiver = self._archiver
 
         def ends() -> int:
-            return archiver.stored.next_report_id + archiver.stored.cursor + archiver.stored.stored_epoch
+            state = archiver.stored
+            return state.next_report_id + state.cursor + state.stored_epoch + state.districts.last_block
 
         async with running(
             self._whenever(lambda: 0, self._convert),
-            self._whenever(lambda: archiver.stored.stored_epoch, self._find_cells, _CELLS_EVERY_S),
+            self._whenever(lambda: archiver.stored.districts.plan, self._find_cells),
             self._whenever(lambda: self._ledger.setting(HORIZON_KEY).version, self._delete),
         ):
             await self._whenever(ends, self._seal, _SEAL_EVERY_S)
@@ -96,7 +95,7 @@ class Housekeeping:
             await asyncio.sleep(_CONVERTING_REST * (time.monotonic() - began_s))
 
     async def _find_cells(self) -> None:
-        if len(self._ledger.roster.arrays) >= _LEAST_SORTED_ARRAYS:
+        if self._archiver.stored.districts.plan:
             await self._archiver.change(ArchiveWriter.sort_by, await self._archiver.chore(_newest_cells))
 
     async def _delete(self) -> None:
@@ -127,4 +126,4 @@ def _may_grow(archive: Archive) -> bool:
 
 
 def _newest_cells(archive: Archive) -> Cells:
-    return cells_of(archive.calibration(archive.state().stored_epoch, ("placements", "regions")))
+    return cells_of(archive.districts.plan())

@@ -13,7 +13,7 @@ from soundfix.model.tables import joined, recast
 from soundfix.site.backfill.past_calibration import reading_error_s
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History, first_id_since
+from soundfix.site.storage.history import History
 
 _MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
@@ -65,7 +65,7 @@ def spoiled_since(
     if len(discredited) and any(frame.is_surveyed for frame in epoch.calibration.frames):
         spoiled.append(Invalidated(discredited.tolist(), since_id, stop_id, 0.0))
     if len(arrays := np.setdiff1d(_shifted(earlier, epoch), new["array"])):
-        first_id = first_id_since(history, head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
+        first_id = history.first_id_since(head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id, np.inf))
     return spoiled + _taken_over(earlier, epoch, history)
 
@@ -94,7 +94,7 @@ def _taken_over(earlier: Epoch, epoch: Epoch, history: History) -> list[Invalida
     first_ids, dated = gains["first_id"].copy(), ~pins & (gains["from_array_time_s"] > -np.inf)
     if dated.any():
         since_s = site_time_s(gains[dated], gains["from_array_time_s"][dated]).min()
-        first_ids[dated] = first_ids[dated].clip(first_id_since(history, since_s, stop_id))
+        first_ids[dated] = first_ids[dated].clip(history.first_id_since(since_s, stop_id))
     stop_ids = np.where(pins, first_ids + 1, stop_id)
     return [
         Invalidated([array], *rest)

@@ -33,7 +33,7 @@ from soundfix.site.backfill.unread_reports import Doubt, find_doubts
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.refit import read_reports
-from soundfix.site.storage.history import History, Revision, first_id_since
+from soundfix.site.storage.history import History, Revision
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
 BEFORE_S, AFTER_S = 6.0, 4.0
@@ -398,7 +398,7 @@ def _heard_around(history: History, window: Window, epoch: Epoch) -> Table:
     reports = history.reports_around(window.since_s - _CLOCK_SLACK_S, window.until_s + SETTLE_S)
     if len(spans_s := _shown_by_absent(reports, window, epoch)):
         stop_id = int(window.known_ids.max()) + 1
-        late = history.reports_showing(spans_s, first_id_since(history, window.since_s, stop_id), stop_id)
+        late = history.reports_showing(spans_s, history.first_id_since(window.since_s, stop_id), stop_id)
         reports = joined(reports, late.compress(~np.isin(late["id"], reports["id"])))
     if len(unfiled := np.sort(window.known_ids[~np.isin(window.known_ids, reports["id"])])):
         reports = joined(reports, read_reports(unfiled.tolist(), history))

@@ -34,6 +34,9 @@ class LocalHistory:
     def reports_with_ids(self, ids: Ints) -> Table:
         return self._ground.renumbered(self._near.reports_with_ids(ids))
 
+    def first_id_since(self, received_s: float, stop_id: int) -> int:
+        return self._near.first_id_since(received_s, stop_id)
+
     def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
         reports, next_id = self._near.scan(first_id, stop_id)
         return self._ground.select(reports), next_id

@@ -3,7 +3,6 @@
 The archive answers for a running node, and memory answers in a replay. Both hold only what is committed.
 """
 
-import bisect
 from collections.abc import Callable, Iterator, Mapping
 from typing import Protocol
 
@@ -93,6 +92,9 @@ class History(Protocol):
     def reports_with_ids(self, ids: Ints) -> Table:
         """Return the reports with these ids, which rise."""
 
+    def first_id_since(self, received_s: float, stop_id: int) -> int:
+        """Return the id of the first report received at or after this time; `stop_id` if none before it."""
+
     def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
         """Return up to about SCAN_REPORTS from the start of a range of ids, and the id to go on from."""
 
@@ -152,18 +154,3 @@ def is_deleted(reports: Table) -> Mask:
 def showing(reports: Table, spans_s: Floats) -> Mask:
     """Return which reports' `array_time_s` is in any of some (n, 2) spans, which rise and do not overlap."""
     return np.asarray(spans_s.ravel().searchsorted(reports["array_time_s"], "right") % 2 == 1)
-
-
-def first_id_since(history: History, received_s: float, stop_id: int) -> int:
-    """Return the id of the first report received at or after this time; `stop_id` if none before it.
-
-    It looks back in growing steps, so that a recent time costs no read of old history.
-    """
-
-    def receipt_s(report_id: int) -> float:
-        return float(history.reports_by_id(report_id, report_id + 1)["received_s"][0])
-
-    step = 1
-    while step <= stop_id and receipt_s(stop_id - step) >= received_s:
-        stop_id, step = stop_id - step, 2 * step
-    return bisect.bisect_left(range(stop_id), received_s, max(stop_id - step, 0), key=receipt_s)

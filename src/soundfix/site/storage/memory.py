@@ -96,6 +96,9 @@ class MemoryHistory:
     def reports_with_ids(self, ids: Ints) -> Table:
         return self._reports[: self._next_report_id].take(ids)
 
+    def first_id_since(self, received_s: float, stop_id: int) -> int:
+        return bisect.bisect_left(self._reports["received_s"], received_s, 0, stop_id)
+
     def scan(self, first_id: int, stop_id: int) -> tuple[Table, int]:
         return self.reports_by_id(first_id, next_id := min(first_id + SCAN_REPORTS, stop_id)), next_id
 

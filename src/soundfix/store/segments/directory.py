@@ -63,6 +63,8 @@ class Column(enum.IntEnum):
     LON = 12
     POSITION = 13
     """The log's, when a segment was sealed. It is 0 for one that is older than the log."""
+    ARRAY = 14
+    """Arrays are numbered as they first report, so this rules out the history from before an array."""
 
 
 ENTRY = np.dtype(

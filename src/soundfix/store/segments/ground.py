@@ -1,13 +1,15 @@
-"""Cuts ground into compact pieces with equal numbers of points, as a k-d tree does. No I/O."""
+"""Cuts ground into compact pieces: points as a k-d tree does, and arrays by their districts. No I/O."""
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import reverse_cuthill_mckee
 
+from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.calibration import Calibration
 
 Cells = NDArray[np.uint8]
-"""By array, the number of its piece of ground. Close numbers are close on the ground. 0 means no place."""
+"""By array, the number of its piece of ground. Close numbers are close on the ground. 0 means no home."""
 
 _NUM_CELLS = 255
 
@@ -27,20 +29,18 @@ def pieces_of(frames: Ints, points_m: Floats, most: int) -> list[Ints]:
     return [piece for rows in by_frame if len(rows) for piece in halve(rows)]
 
 
-def cells_of(calibration: Calibration) -> Cells:
-    """Return each array's cell, by its newest placement."""
-    placements = calibration.placements
-    cells = np.zeros(placements["array"].max(initial=-1) + 1, np.uint8)
-    by_age = np.argsort(-placements["from_s"], kind="stable")
-    arrays, newest = np.unique(placements["array"][by_age], return_index=True)
-    rows = by_age[newest]
-    frames = calibration.regions["frame"][placements["region"][rows]]
-    pieces = pieces_of(frames, placements["position_m"][rows, :2], len(rows) // _NUM_CELLS + 1)
-    num_before = 0
-    for piece in pieces:
-        cells[arrays[piece]] = 1 + _NUM_CELLS * num_before // len(rows)
-        num_before += len(piece)
-    return cells
+def cells_of(plan: Plan) -> Cells:
+    """Return each array's cell, by its home. Districts that share arrays get close numbers."""
+    if not (count := len(districts := np.array(plan.districts))):
+        return np.zeros(0, np.uint8)
+    shares_arrays = np.array(
+        [np.isin(districts, plan.home_of(plan.margins[each])) for each in plan.districts]
+    )
+    cells = np.zeros(districts[-1] + 2, np.uint8)  # The last is for NO_DISTRICT.
+    cells[districts[reverse_cuthill_mckee(csr_array(shares_arrays))]] = (
+        1 + _NUM_CELLS * np.arange(count) // count
+    )
+    return cells[plan.home]
 
 
 def cell_of(cells: Cells, arrays: Ints) -> Cells:

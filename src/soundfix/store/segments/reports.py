@@ -107,6 +107,7 @@ def _pack(first: int, rows: Table) -> NewBlock:
     late = received_s > times_s + _LATE_S
     late &= late.mean() >= _LEAST_LATE_SHARE
     ranges = {Column.STORED_S: one_range(received_s[0], received_s[-1])}
+    ranges[Column.ARRAY] = one_range(0, rows["array"].max())
     grain_s = max(TIME_GRAIN_S, received_s[-1] - received_s[0])
     # A lost report has no time.
     for column, chosen in ((Column.ARRAY_TIME_S, ~late & ~np.isnan(times_s)), (Column.LATE_TIME_S, late)):

@@ -81,6 +81,7 @@ def _ranges_of(blocks: Directory, whole: Unit, position: int) -> Ranges:
     grain_s, count = max(TIME_GRAIN_S, highs_s.max() - lows_s.min()), whole.stop - whole.first
     grains = dict.fromkeys([Column.STORED_S, Column.ARRAY_TIME_S, Column.LATE_TIME_S], grain_s)
     grains |= {Column.TIME_US: 1e6 * grain_s, Column.EVENT: count, Column.INCIDENT: count}
+    grains[Column.ARRAY] = np.inf
     ranges = {each: cover(*blocks.ranges(each)[1:], grain, _MOST_RANGES) for each, grain in grains.items()}
     return ranges | {Column.POSITION: one_range(position, position)}
 
