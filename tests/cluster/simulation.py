@@ -18,7 +18,6 @@ from soundfix.cluster.roles.core_process import CoreHost
 from soundfix.cluster.roles.messages import Begin, Calibrate, Calibrated, Warm
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.service import Service, ServiceOptions
-from soundfix.cluster.serving.post import Post
 from soundfix.site.replay import Inline
 from soundfix.store.archive_files import export_state, import_archive
 from soundfix.store.epochs import pack_calibration
@@ -94,10 +93,8 @@ class FaultyLog:
 class FaultyRelay:
     """Loses some records, and all for a node that cannot take them."""
 
-    silent_s = 0.0
-
-    def __init__(self, cluster, log, far_end=lambda node: node.relay):
-        self._cluster, self._log, self._far_end, self.deliver = cluster, log, far_end, None
+    def __init__(self, cluster, log):
+        self._cluster, self._log, self.deliver = cluster, log, None
 
     def gatherer(self):
         """The next running node after the leader, as etcd's lead keeps off the leader's node."""
@@ -113,18 +110,12 @@ class FaultyRelay:
         node = next(node for node in self._cluster.nodes if node.name == name)
         reachable = node.service and self._log.cut_at_s is None and node.log.cut_at_s is None
         if reachable and self._cluster.random.random() >= self._cluster.trouble:
-            far_end = self._far_end(node)
+            far_end = node.relay
             node.loop.call_soon(lambda: far_end.deliver and far_end.deliver(record))
         return True
 
     def drop_link(self):
         pass
-
-
-class FaultyPost(Post):
-    def __init__(self, cluster, log):
-        self.inbox = FaultyRelay(cluster, log, lambda node: node.post.inbox)
-        self._links = {node.name: self.inbox for node in cluster.nodes}
 
 
 class CoreWorker:
@@ -189,10 +180,9 @@ class Node:
     def start(self):
         cluster = self._cluster
         self.loop, self.log = Loop(), FaultyLog(cluster)
-        self.relay, self.post = FaultyRelay(cluster, self.log), FaultyPost(cluster, self.log)
+        self.relay = FaultyRelay(cluster, self.log)
         options = ServiceOptions(
             relay=self.relay,
-            post=self.post,
             first_tokens=cluster.first_tokens,
             num_replicas=len(cluster.nodes),
             wall_clock=lambda: cluster.wall_s + self.skew_s,
@@ -201,11 +191,18 @@ class Node:
         self.service = Service(self.name, self.log, self.archive, options)
         self.running = self.loop.create_task(self.service.run())
 
+    @property
+    def cores(self):
+        return {seat: core._worker for seat, core in self.service._core.cores.items()}
+
+    @property
+    def core(self):
+        return self.cores[LEADER]
+
     @contextlib.asynccontextmanager
     async def _start_worker(self, module):
         if module == "core_process":
-            self.core = CoreWorker()
-            yield self.core
+            yield CoreWorker()
         else:
             yield CalibratorWorker(self._cluster.calibration)
 

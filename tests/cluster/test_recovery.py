@@ -12,7 +12,6 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, load_
 from soundfix.cluster.files.settings import LOOPBACK, NodeSettings, Settings
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum import channel
-from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import check_archive, read_state
@@ -80,7 +79,6 @@ def test_a_slow_copy_of_an_archive_is_waited_for_and_a_dead_one_is_not(tmp_path,
         certify(tmp_path, [node])
         identity, answers = identity_of(tmp_path, node.name), Answers()
         answers.relay = Relay(Settings(nodes=[node], keys=tmp_path), identity)
-        answers.post = Post(Settings(nodes=[node], keys=tmp_path), identity)
         async with (
             channel.answering(node, identity, answers),
             contextlib.aclosing(channel.Peers(identity)) as peers,

@@ -140,7 +140,8 @@ def begin_fault(cluster, node, fault):
         node.skew_s = cluster.random.choice([-3600.0, 3600.0])
         return lambda: setattr(node, "skew_s", 0.0)
     if fault == "core":
-        node.core.ending = WorkerEnded("killed", crashed=False)
+        for core in node.cores.values():
+            core.ending = WorkerEnded("killed", crashed=False)
         return lambda: None
     node.kill()
     if fault == "wipe":

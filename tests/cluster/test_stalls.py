@@ -18,6 +18,6 @@ def test_another_node_leads_soon_after_only_the_leader_s_core_hangs(monkeypatch,
         cluster.start()
         cluster.run(1.0)
         hung = cluster.leader()
-        hung.service._core._worker._host.step = lambda messages: []
-        hung.service._core._worker.is_still = is_still
+        hung.core._host.step = lambda messages: []
+        hung.core.is_still = is_still
         cluster.until(lambda: cluster.leader() not in (None, hung), bound_s)

@@ -113,7 +113,7 @@ class Node(Author):
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def children(self):
-        return _Child(lambda: Pulse(1 << 60, 1, {})), _Child(lambda: Calibrated(None, False, 0.0))
+        return _Child(lambda: Pulse(1 << 60, {})), _Child(lambda: Calibrated(None, False, 0.0))
 
     @contextlib.asynccontextmanager
     async def serving(self):
@@ -138,7 +138,7 @@ class Node(Author):
             await stack.enter_async_context(Port(listener, None).serving(self.app))
             self.port = listener.getsockname()[1]
             self.url = f"http://127.0.0.1:{self.port}"
-            while not (self.service.ready and self.service._core._term):
+            while not (self.service.ready and self._core.term):
                 await asyncio.sleep(0.01)
             self.cursor = self.service.cursor
             yield

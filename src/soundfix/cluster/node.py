@@ -93,7 +93,6 @@ async def run_node(
                     options,
                     rest=backing.rest,
                     relay=backing.relay,
-                    post=backing.post,
                     vote_fault=backing.vote_fault,
                     unlisted_voters=backing.unlisted_voters,
                     damage=lambda: folder.damage,

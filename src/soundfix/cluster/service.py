@@ -17,7 +17,8 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Expired, Unavailable
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibrator import CalibratorRole
-from soundfix.cluster.roles.core import CoreRole
+from soundfix.cluster.roles.core import Surroundings
+from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
@@ -30,7 +31,6 @@ from soundfix.cluster.serving.housekeeping import Housekeeping
 from soundfix.cluster.serving.intake import Intake, Room
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
-from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.presence import AskClocks, Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
@@ -65,6 +65,7 @@ from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.rest import Rest
 from soundfix.store.senders import Sender
 from soundfix.store.settings import Role
+from soundfix.store.tail import Tail
 
 _LOOK_EVERY_S = 0.025
 _EXPORT_REPORTS = 2048
@@ -87,7 +88,6 @@ class ServiceOptions:
     calibrator_processes: int | None = None
     rest: Rest = field(default_factory=Rest)
     relay: Relay | None = None
-    post: Post | None = None
     wall_clock: Callable[[], float] = time.time
     ask_clocks: AskClocks | None = None
     start_worker: StartWorker = start_process
@@ -122,6 +122,7 @@ class Service(SendersDesk):
             self._archiver = files.enter_context(
                 contextlib.closing(Archiver(archive_path, ledger, metrics, self.rest))
             )
+            tail = files.enter_context(contextlib.closing(Tail(ledger.reports, ledger.state.next_report_id)))
             self._files = files.pop_all()
         warm_up(ledger)
         self.roster = ledger.roster
@@ -132,7 +133,7 @@ class Service(SendersDesk):
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
         self.census = census = Census(replica, archive, presence.now_s)
-        self._core = CoreRole(replica, presence, census, metrics, options.start_worker, options.post)
+        self._core = CoreRole(Surroundings(replica, presence, census, metrics, tail), options.start_worker)
         self._feed = FeedTail(replica, presence, metrics)
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
@@ -151,7 +152,7 @@ class Service(SendersDesk):
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: calibrator})
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)
-        presence.faults, presence.core_lag = self.faults, self._core.lag
+        presence.faults, presence.core_lag = self.faults, self._core.site_lag
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
         self._add_gauges(metrics)
 
@@ -447,7 +448,7 @@ class Service(SendersDesk):
             "Regions that are degraded",
             lambda: sum(r.state == "degraded" for r in self.regions),
         )
-        gauge("core_lag_reports", "Reports that this node's core has still to read", self._core.lag)
+        gauge("core_lag_reports", "Reports that its slowest core has still to read", self._core.lag)
         gauge("log_position", "The last entry applied", lambda: state.position)
         gauge("synced_position", "The last entry that the archive has synced", lambda: self.synced_position)
         gauge("archive_failing", "Whether the disk refuses writes", lambda: bool(self._archiver.failure))

@@ -1,5 +1,6 @@
 """All of a site's reports: the newest in memory, because the archive lags, and the rest from the archive."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
 import numpy as np
@@ -14,15 +15,31 @@ from soundfix.store.mappings import Ring
 _LEAST_CAPACITY = 2**21  # Ten seconds of the reserve's reports. Room that is not in use takes no memory.
 
 
-class RecentReports:
-    """Invariant: every report below `first_id` is in the archive, and those from there on are here."""
+class AllReports(ABC):
+    """Invariant: every report below `first_id` is in the archive."""
 
     def __init__(self, archive: Archive, first_id: int) -> None:
         self._archive = archive
-        self._ring = Ring(REPORT, _LEAST_CAPACITY)
         self.first_id = first_id
         self.next_id = first_id
         """One more than the newest report's id."""
+
+    @abstractmethod
+    def by_id(self, first_id: int, stop_id: int) -> Table:
+        """Return the reports with first_id <= id < stop_id."""
+
+    def around(self, since_s: float, until_s: float) -> Table:
+        """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
+        older = self._archive.reports_around(since_s, until_s, self.first_id)
+        return join([older, around(self.by_id(self.first_id, self.next_id), since_s, until_s)], REPORT)
+
+
+class RecentReports(AllReports):
+    """Holds those from `first_id` on."""
+
+    def __init__(self, archive: Archive, first_id: int) -> None:
+        super().__init__(archive, first_id)
+        self._ring = Ring(REPORT, _LEAST_CAPACITY)
 
     def add(self, rows: bytes) -> None:
         """Take the next `REPORT` rows."""
@@ -51,7 +68,6 @@ class RecentReports:
         return True
 
     def by_id(self, first_id: int, stop_id: int) -> Table:
-        """Return the reports with first_id <= id < stop_id."""
         recent = np.frombuffer(
             self._ring.read(max(first_id, self.first_id), min(stop_id, self.next_id)), REPORT
         )
@@ -59,11 +75,6 @@ class RecentReports:
             return recent
         older = self._archive.reports_by_id(max(first_id, 0), min(stop_id, self.first_id))
         return join([older, recent], REPORT)
-
-    def around(self, since_s: float, until_s: float) -> Table:
-        """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
-        older = self._archive.reports_around(since_s, until_s, self.first_id)
-        return join([older, around(self.by_id(self.first_id, self.next_id), since_s, until_s)], REPORT)
 
 
 class RecentCopies:

@@ -26,7 +26,6 @@ from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
-from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
@@ -69,10 +68,6 @@ class Backing(Protocol):
         """The way to pass records to other nodes, if there are any."""
 
     @property
-    def post(self) -> Post | None:
-        """The same for letters between cores."""
-
-    @property
     def waiting_for(self) -> str:
         """What holds the node up, while it does."""
 
@@ -106,7 +101,7 @@ def open_backing(
 
 
 class Embedded:
-    relay = post = None
+    relay = None
     waiting_for = "starting"
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
@@ -168,7 +163,6 @@ class Replicated:
         self._histories = histories
         self.rest = Rest()
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
-        self.post = Post(settings, identity_of(settings.keys, node.name))
         self.seats: Seats = lambda: None
         self._settings = settings
         self._disk = DiskTimer(node.dir)

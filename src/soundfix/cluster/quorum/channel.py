@@ -22,7 +22,6 @@ from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.raft_port import RaftPorts
 from soundfix.cluster.quorum.rejoin import Holding
-from soundfix.cluster.serving.post import POST_PATH, Post
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
@@ -86,7 +85,6 @@ class Histories(Protocol):
 
 class Answers(Protocol):
     relay: Relay
-    post: Post
 
     def progress(self) -> Progress: ...
 
@@ -144,7 +142,6 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get(SEGMENTS_PATH + "/{name}", segment),
             web.put("/v1/without", without),
             web.get(RELAY_PATH, answers.relay.answer),
-            web.get(POST_PATH, answers.post.inbox.answer),
         ]
     )
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)

@@ -1,6 +1,7 @@
-"""The child process that runs the site's core, which leads, stands by or rests."""
+"""The child process that runs the core of one part, which leads, stands by or rests."""
 
 import gc
+import math
 import time
 from collections.abc import Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
@@ -16,6 +17,7 @@ from soundfix.cluster.roles.messages import (
     Heard,
     Lead,
     Message,
+    Planned,
     Pulse,
     Spare,
     Status,
@@ -24,6 +26,7 @@ from soundfix.cluster.roles.messages import (
 )
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
+from soundfix.site.parts.ground import Ground
 from soundfix.site.site import Prepared, Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
@@ -51,18 +54,23 @@ class CoreHost:
         self._epochs = Archive(Path(begin.archive))
         self._roster = Roster()
         extend_roster(self._roster, begin.arrays, begin.kinds)
-        self._roster.gateways.update(begin.gateways)
         self._history = ArchiveHistory(
-            Path(begin.archive), Archive(Path(begin.archive)), begin.status.archived_id, begin.masked_id
+            Path(begin.archive),
+            Archive(Path(begin.archive)),
+            begin.status.archived_id,
+            begin.masked_id,
+            begin.tail,
         )
         backfill = Held(executor) if begin.holds_backfill else executor
-        self._site = Site(self._roster, self._history, backfill, names_reports=False)
+        self._site = Site(
+            self._roster, self._history, backfill, begin.planned.assignment(), names_reports=False
+        )
         self._status = begin.status
         self._epoch = 0
         self._preparing: Future[Prepared] | None = None
         self._adopt(wait=True)
         self._term: int | None = None
-        self._unheard = bytearray()
+        self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
         self._take(begin.exclude)
 
@@ -99,7 +107,9 @@ class CoreHost:
             self._pulsed_s = started_s
             site = self._site
             replies.append(
-                Pulse(site.next_report_id, 1, site.take_ignored(), int(not site.is_cold), False, site.is_cold)
+                Pulse(
+                    site.next_report_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time()
+                )
             )
         return replies
 
@@ -110,13 +120,16 @@ class CoreHost:
         match message:
             case Heard():
                 extend_roster(self._roster, message.arrays, message.kinds)
-                self._roster.gateways.update(message.gateways)
-                self._history.reports.add(message.rows)
+                self._history.reports.next_id = message.stop_id
+                self._site_heard_s = max(self._site_heard_s, message.heard_s)
                 self._unheard += message.rows
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status = message
                 self._site.is_spare = message.is_spare
+            case Planned():
+                self._hear()
+                self._site.assign(message.assignment())
             case Spare():
                 self._take(Exclude(message.applied_to(self._history.withdrawals), self._absent))
             case Exclude():
@@ -136,24 +149,25 @@ class CoreHost:
                 self._site.lead()
 
     def _hear(self) -> None:
-        if self._unheard:
+        if (stop_id := self._history.reports.next_id) > self._site.next_report_id:
             reports, self._unheard = np.frombuffer(self._unheard, REPORT), bytearray()
             if (reports["kind"] != HEARTBEAT_KIND).any():
                 self._heard_s = time.monotonic()
-            self._site.receive(self._history.mask(reports))
+            self._site.receive(self._history.mask(reports), stop_id, self._site_heard_s)
 
     def _adopt(self, wait: bool) -> None:
-        """Go on toward the newest stored epoch, or all the way there."""
-        while self._epoch != self._status.epoch:
-            self._preparing = self._preparing or self._threads.submit(self._prepare, self._status.epoch)
+        """Go on toward the newest stored epoch for the present ground, or all the way there."""
+        while self._epoch != self._status.epoch or self._site.needs_epoch:
+            if self._preparing is None:
+                self._preparing = self._threads.submit(self._prepare, self._status.epoch, self._site.ground)
             if not (wait or self._preparing.done()):
                 return
             prepared, self._preparing = self._preparing.result(), None
             self._site.enter(prepared)
             self._epoch = prepared.epoch.number
 
-    def _prepare(self, epoch: int) -> Prepared:
-        return self._site.prepare(epoch, self._epochs.calibration(epoch))
+    def _prepare(self, epoch: int, ground: Ground) -> Prepared:
+        return self._site.prepare(epoch, self._epochs.districts.around(epoch, ground.read_arrays), ground)
 
 
 def _serve(parent: Parent) -> None:

@@ -26,7 +26,7 @@ from soundfix.site.storage.history import SCAN_REPORTS, Head, Revision, SiteHist
 from soundfix.store.archive import Archive, around
 from soundfix.store.archive_events import as_revisions, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
-from soundfix.store.recent import RecentReports
+from soundfix.store.tail import SharedReports
 
 _NICENESS = 10  # after live reports, and before calibration
 _CACHED_EPOCHS = 6
@@ -43,8 +43,8 @@ _Result = TypeVar("_Result")
 class ArchiveHistory:
     """Implements `History` over a node's archive, and the reports that have not reached it yet."""
 
-    def __init__(self, path: Path, archive: Archive, first_id: int, masked_id: int) -> None:
-        self.reports = RecentReports(archive, first_id)
+    def __init__(self, path: Path, archive: Archive, first_id: int, masked_id: int, tail: str = "") -> None:
+        self.reports = SharedReports(archive, first_id, tail)
         self._path, self._archive = path, archive
         self._masked_id = masked_id
         self._epochs: LRUCache[int, Calibration] = LRUCache(_CACHED_EPOCHS)
@@ -130,9 +130,8 @@ class ArchiveHistory:
         return view
 
     def opener(self) -> Callable[[], SiteHistory]:
-        first_id = self.reports.first_id
-        rows = self.reports.by_id(first_id, self.reports.next_id).tobytes()
-        reopen = partial(_reopen, self._path, first_id, rows, (self._whole or self).withdrawals)
+        recent = range(self.reports.first_id, self.reports.next_id)
+        reopen = partial(_reopen, self._path, self.reports.tail, recent, (self._whole or self).withdrawals)
         return reopen if self._arrays is None else partial(_reopen_view, reopen, self._run, self._arrays)
 
     def mask(self, reports: Table) -> Table:
@@ -219,13 +218,13 @@ def _politely(job: Callable[[], _Result]) -> _Result:
 
 def _reopen(
     path: Path,
-    first_id: int,
-    rows: bytes,
+    tail: str,
+    recent: range,
     withdrawals: Sequence[Withdrawn],
     open_archive: Callable[[Path], Archive] = Archive,
 ) -> SiteHistory:
-    history = ArchiveHistory(path, open_archive(path), first_id, masked_id=0)
-    history.reports.add(rows)
+    history = ArchiveHistory(path, open_archive(path), recent.start, masked_id=0, tail=tail)
+    history.reports.next_id = recent.stop
     history.withdrawals = withdrawals
     return history
 

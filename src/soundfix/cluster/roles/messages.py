@@ -8,10 +8,13 @@ import msgspec
 import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.districts.assignment import Assignment, share_of
 from soundfix.districts.options import DistrictOptions
+from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.arrays import Mask
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.withdrawals import Withdrawn
+from soundfix.store.district_epochs import Chain
 from soundfix.store.state import Setting
 
 _LENGTH_BYTES = 4
@@ -34,10 +37,6 @@ class Status(_Message):
     """The archive has every report below this."""
     epoch: int
     """The newest in the archive."""
-    peers: list[str]
-    """The other nodes that are alive."""
-    unreached: list[str] = []
-    """Those of them that this node's letters do not get to."""
     is_spare: bool = False
     """Whether enough other cores stand by to take over from the leader."""
     resting: bool = False
@@ -95,11 +94,24 @@ class Tied(_Message):
     blocks: dict[str, Setting]
 
 
+class Planned(_Message):
+    """To the core: its part, and the parts' plan with its number. Plan 0 has no block."""
+
+    part: int
+    number: int
+    block: bytes | None
+
+    def assignment(self) -> Assignment:
+        """Return the part's share of the plan."""
+        return share_of(Chain(Plan).unpack(self.block) if self.block else WHOLE_SITE, self.number, self.part)
+
+
 class Begin(_Message):
     """To the core: start from the archive. The reports from `status.archived_id` on will follow."""
 
-    node: str
     archive: str
+    tail: str
+    """The path of the node's `Tail`."""
     status: Status
     arrays: list[str]
     kinds: list[str]
@@ -108,17 +120,19 @@ class Begin(_Message):
     holds_backfill: bool
     """Whether even the backfill must wait, because its sounds may be what crashes the core."""
     exclude: Exclude
-    gateways: dict[int, str] = {}
+    planned: Planned
 
 
 class Heard(_Message):
-    """To the core: the next `REPORT` rows, and the names that are new with them."""
+    """To the core: the next `REPORT` rows of the arrays that it reads, and the site's new names."""
 
     rows: bytes
+    stop_id: int
+    """The site's reports go up to this id."""
+    heard_s: float
+    """The receipt of the last of those."""
     arrays: list[str]
     kinds: list[str]
-    gateways: dict[int, str] = {}
-    """By array: those that have changed."""
 
 
 class Lead(_Message):
@@ -131,22 +145,14 @@ class Pulse(_Message):
     """From the core: it is running, and has read the reports below this id."""
 
     next_report_id: int
-    num_parts: int
     ignored: dict[str, int]
-    """By cause, the reports that the locators have turned away since the last pulse."""
-    num_held: int = 0
-    speaking: bool = False
-    """Whether the leader is waiting for its proposals."""
+    """By cause, the reports that the locator has turned away since the last pulse."""
     is_cold: bool = False
     """Whether it would have to read the last seconds again before it could lead."""
-
-
-class Letter(_Message):
-    """Between the cores of two nodes. The nodes carry it unread."""
-
-    node: str
-    """Its address. It is empty on delivery."""
-    body: bytes
+    is_ready: bool = True
+    """Whether it has followed the open sounds of its ground from their start."""
+    cpu_s: float = 0.0
+    """The CPU time that it has taken so far."""
 
 
 class Decided(_Message):
@@ -212,7 +218,7 @@ Message = (
     | Heard
     | Lead
     | Pulse
-    | Letter
+    | Planned
     | Decided
     | Prepare
     | Calibrate

@@ -1,13 +1,12 @@
 """Passes bytes to one other node at a time. Nothing is acknowledged or retried here.
 
 Records go this way to share the leader's entries in the log, which is only a saving: a sender that does not
-see its record come back appends it itself, and a second copy is harmless. `Post` carries letters this way.
+see its record come back appends it itself, and a second copy is harmless.
 """
 
 import asyncio
 import contextlib
 import ssl
-import time
 from collections.abc import Callable
 
 import aiohttp
@@ -21,38 +20,32 @@ from soundfix.store.etcd_quorum import Identity
 RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 1.0
 _RETRY_S = 1.0
-_PING_S = 0.5
-_RECORDS_PING_S = 10.0  # A record that does not come back shows a dead link sooner than any ping.
+_PING_S = 10.0  # A record that does not come back shows a dead link sooner than any ping.
 _MAX_WAITING = 64
-_MAX_MESSAGE_BYTES = 32 * 2**20  # a core's recent tracks on the largest site
+_MAX_MESSAGE_BYTES = 8 * 2**20  # That is far more than etcd would take.
 
 
 class Relay:
     """Both ends, over WebSockets on the nodes' own authenticated port."""
 
-    def __init__(self, settings: Settings, identity: Identity, path: str = RELAY_PATH) -> None:
+    def __init__(self, settings: Settings, identity: Identity) -> None:
         self.deliver: Callable[[bytes], None] | None = None
         """Takes the records that other nodes send."""
         self.gatherer: Callable[[], str | None] = lambda: None
         """Gives the node to send them to: the one whose member leads etcd, where they must go in any case."""
-        self._urls = {node.name: f"https://{node.address(node.peer_port)}{path}" for node in settings.nodes}
+        self._urls = {
+            node.name: f"https://{node.address(node.peer_port)}{RELAY_PATH}" for node in settings.nodes
+        }
         self._tls = tls_context(identity, ssl.Purpose.SERVER_AUTH)
-        self._ping_s = _RECORDS_PING_S if path == RELAY_PATH else _PING_S
         self._target: str | None = None
         self._link: asyncio.Task[None] | None = None
         self._waiting: asyncio.Queue[bytes] | None = None
-        self._answered_s = 0.0
-
-    @property
-    def silent_s(self) -> float:
-        """How long the node at the far end has answered no ping. Its core has no part in that."""
-        return time.monotonic() - self._answered_s if self._target else 0.0
 
     def send(self, node: str, record: bytes) -> bool:
         """Return whether the record is on its way. A link that is not up yet is opened for the next."""
         if node != self._target and node in self._urls:
             self.drop_link()
-            self._target, self._answered_s = node, time.monotonic()
+            self._target = node
         if node == self._target and self._link is None:
             self._link = asyncio.create_task(self._carry(self._urls[node]))
         if node != self._target or self._waiting is None or self._waiting.full():
@@ -97,5 +90,4 @@ class Relay:
             await socket.ping()
             if (await socket.receive()).type != aiohttp.WSMsgType.PONG:
                 raise ConnectionResetError("the far end has closed the link")
-            self._answered_s = time.monotonic()
-            await asyncio.sleep(self._ping_s)
+            await asyncio.sleep(_PING_S)
