@@ -149,8 +149,11 @@ class _Node:
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
             async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
                 await not_ready.aclose()
-                await asyncio.sleep(self.copy_after_s)
-                await self.backing.until_replaceable()
+                try:
+                    await asyncio.sleep(self.copy_after_s)
+                    await self.backing.until_replaceable()
+                finally:
+                    await service.hand_over()
         raise _Replaceable(self.folder.damage)
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:

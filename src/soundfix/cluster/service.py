@@ -37,6 +37,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
 from soundfix.cluster.serving.seats import Seats, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
+from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.evidence.record import EpochNote, Sound
@@ -161,8 +162,9 @@ class Service(SendersDesk):
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
         parts += [self.census.run, self.census.keep_reading_ahead]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
+        parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
         try:
-            async with running(*(part() for part in parts), self._seats.run()):
+            async with running(*(part() for part in parts)):
                 await self._watch_readiness()
         except asyncio.CancelledError:
             self._archiver.write_rest()
@@ -171,6 +173,11 @@ class Service(SendersDesk):
             self._set_ready(False)
             self._replica.close()
             self._files.close()
+
+    async def hand_over(self) -> None:
+        """Before a stop, give this node's parts to other nodes as they become ready. It waits only briefly."""
+        if self.ready:
+            await self._seats.hand_over()
 
     @property
     def ready(self) -> bool:

@@ -125,6 +125,8 @@ class RegionReason(StrEnum):
     """Sounds came out double along a crack in its map."""
     UNEXPLAINED = "unexplained"
     """Its map does not explain what a district of its arrays reports."""
+    UNSERVED = "unserved"
+    """No node is able to locate its sounds."""
 
 
 class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):

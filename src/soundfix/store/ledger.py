@@ -11,8 +11,10 @@ Whether a record counts is decided here and nowhere else. Invariants:
 import copy
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.location import RegionState
+from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.store.archive import Archive
@@ -36,9 +38,11 @@ from soundfix.store.records import (
     Record,
     Reports,
     Resign,
+    Unserved,
     decode_entry,
     format_of,
     needs_guard,
+    seat_number,
 )
 from soundfix.store.reports.applier import ReportsApplier, ReportsOutcome
 from soundfix.store.settings import counter_of
@@ -114,6 +118,8 @@ class Ledger:
                 outcome = Outcome(self._beat(record))
             case Claim():
                 outcome = Outcome(self._claim(record))
+            case Unserved():
+                outcome = self._mark_unserved(record)
             case Resign():
                 outcome = Outcome(self._resign(record))
             case Put():
@@ -168,6 +174,27 @@ class Ledger:
             return False
         seat.origin = NOBODY
         return True
+
+    def _mark_unserved(self, mark: Unserved) -> Outcome:
+        state, part, reason = self.state, seat_number(mark.seat), RegionReason.UNSERVED.value
+        if (
+            mark.seat not in state.seats
+            or state.seats[mark.seat].pulse != mark.pulse
+            or not self._resign(mark)
+        ):
+            return Outcome(taken=False)
+        # Arrays that have no place are `calibrating` whatever happens.
+        marked = [
+            replace(
+                each,
+                state="degraded" if each.frame else each.state,
+                reason=reason,
+                published=mark.published_s,
+            )
+            for each in state.served_regions(part)
+        ]
+        state.put_regions(part, marked, gone=())
+        return Outcome(regions=state.regions)
 
     def _pass_fence(self, record: Fenced) -> bool:
         seat, fence = self.state.seats.get(record.seat), (record.origin, record.term, record.sequence)

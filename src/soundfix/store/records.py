@@ -215,6 +215,13 @@ class Resign(_Record, tag=4):
     term: int
 
 
+class Unserved(Resign, tag=23):
+    """Degrades the regions of a part that nobody works in, and ends its term. It counts as a claim would."""
+
+    pulse: int
+    published_s: float
+
+
 class _Sequenced(_Record):
     term: int
     sequence: int
@@ -294,6 +301,7 @@ Record = (
     | Reports
     | Claim
     | Resign
+    | Unserved
     | Feed
     | PartsPlan
     | Placing

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.location import RegionState
+from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.tables import extended
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.storage.history import Head, merged_regions
@@ -136,6 +136,11 @@ class State(msgspec.Struct, dict=True):
             changed = list((kept | {each.region: each for each in changed}).values())
         self.part_regions = self.part_regions | {part: changed}
         vars(self).pop("regions", None)
+
+    def served_regions(self, part: int) -> list[RegionState]:
+        """Return the regions that are shown as a part has them, but for those already marked as unserved."""
+        shown = set(self.regions).intersection(self.part_regions.get(part, ()))
+        return [each for each in self.regions if each in shown and each.reason != RegionReason.UNSERVED]
 
     def put_checkpoint(self, part: int, checkpoint: bytes) -> None:
         """Replace a part's checkpoint."""

@@ -100,6 +100,8 @@ class Presence:
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._clock_is_wrong = False
         self._namesake_heard_s = -math.inf
+        self._fed_s: dict[SeatName, float] = {}
+        """When each part's last record from this node came back."""
         self._wanted = asyncio.Event()
         replica.observers.append(self._observe)
 
@@ -183,9 +185,11 @@ class Presence:
 
     async def _until_due(self, rest_s: float) -> None:
         rest = self._replica.rest
-        if not rest_s:
+        while not rest_s:
             self._wanted.clear()
-            await rest.wait(self._wanted, max(self._sent_s + self._interval_s() - time.monotonic(), 0.0))
+            await rest.wait(self._wanted, max((due_s := self._due_s()) - time.monotonic(), 0.0))
+            if self._due_s() <= due_s:
+                break
         # A look lasts up to one and a half times the usual, and the beat must leave before the rest is over.
         while rest.is_resting and time.monotonic() < self._sent_s + rest_s - 1.5 * LOOK_S:
             if self._is_news(self._beat()):
@@ -193,12 +197,15 @@ class Presence:
             self._wanted.clear()
             await rest.wait(self._wanted, 0.0)
 
-    def _interval_s(self) -> float:
+    def _due_s(self) -> float:
+        sent_s, parts = self._sent_s, [seat for seat in self.holds if seat_kind(seat) == LEADER]
         if self._alone and self.peers.clock_in_use:
-            return _SLOW_BEAT_S
-        if LEADER in map(seat_kind, self.holds):
-            return _LEADER_BEAT_S
-        return _BEAT_S if len(self.nodes) < _MANY_NODES else _SLOW_BEAT_S
+            return sent_s + _SLOW_BEAT_S
+        if len(self.nodes) < _MANY_NODES:
+            return sent_s + (_LEADER_BEAT_S if parts else _BEAT_S)
+        # A part's own records are signs of life too, so only a part that has none needs the quick beats.
+        renewals_s = (max(self._fed_s.get(seat, sent_s), sent_s) + _LEADER_BEAT_S for seat in parts)
+        return min([sent_s + _SLOW_BEAT_S, *renewals_s])
 
     def _beat(self) -> Beat:
         able, holds, ready = self.standing()
@@ -224,7 +231,9 @@ class Presence:
             rest.wake()
         elif rest.is_resting and isinstance(record, Beat) and time.monotonic() - self._sent_s > _REST_S / 2:
             self.hurry()  # All answer the first beat of a round together, and so share an entry.
-        if isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
+        if isinstance(record, Feed) and record.origin == self._replica.origin and outcome.taken:
+            self._fed_s[record.seat] = time.monotonic()
+        elif isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
             self.peers.hear(record, now_s)
             if record.node == self.name and record.origin != self._replica.origin:
                 self._namesake_heard_s = now_s

@@ -19,6 +19,7 @@ from typing import NoReturn, Protocol, cast
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.peers import ALIVE_S
 from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
@@ -49,6 +50,10 @@ _UNREADY_WAIT_S = 0.25
 _TURN_S = 0.15
 # Nobody waits for a seat that has just opened, so the node that it is meant for has time to start a process.
 _FIRST_TURN_S = 5.0
+# A node that is stopping waits this long for a cold core to become ready. Its launcher allows it 8 s in all.
+_LEAVING_S = 5.0
+# A seat is handed on no sooner than this. The node that is meant to have it may be the one that just failed.
+_SHORTEST_TERM_S = ALIVE_S
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,7 +154,7 @@ class _Won:
 
     since_s: float
     position: int
-    """A node is handed the seat only if it has beaten since this entry. It may be the one that failed."""
+    """A node is handed the seat only if it has beaten since this entry."""
     ending: asyncio.Future[str]
     """Why the term must end."""
 
@@ -199,12 +204,11 @@ class Seats:
 
     async def hand_over(self) -> None:
         """Claim nothing more. Return once no part is left here that another node could take."""
-        self._is_leaving = True
-        presence = self._presence
-        presence.hurry()
-        while LEADER in map(seat_kind, self._engaged) and presence.peers.other_is_able(
-            LEADER, time.monotonic()
-        ):
+        self._is_leaving, until_s = True, time.monotonic() + _LEAVING_S
+        self._presence.hurry()
+        while LEADER in map(seat_kind, self._engaged) and (now_s := time.monotonic()) < until_s:
+            if not self._presence.peers.other_is_able(LEADER, now_s):
+                return
             self._look_again.set()
             await asyncio.sleep(_LOOK_EVERY_S)
 
@@ -362,17 +366,23 @@ class Seats:
             return f"term {term} is over"
         if not self._replica.log.connected:
             return "it is cut off"
-        listed, now_s = self._state.placing.get(name), time.monotonic()
-        if self._is_leaving or (listed and listed[0] != own):
-            for beat in self._presence.peers.beats(now_s):
-                is_wanted = beat.node != own if self._is_leaving else listed and beat.node == listed[0]
-                if is_wanted and name in beat.ready and beat.position >= self._won[name].position:
-                    return f"{beat.node} is ready to take over"
-        elif not listed and name in _MANNERS:
-            is_early = now_s - self._won[name].since_s < _MANNERS[name].yielding_s
+        if successor := self._successor(name):
+            return f"{successor} is ready to take over"
+        if name in _MANNERS and not self._state.placing.get(name):
+            is_early = time.monotonic() - self._won[name].since_s < _MANNERS[name].yielding_s
             if is_early and self._is_better_elsewhere(name):
                 return "another node has less to do"
         return self._replica.archiver.failure
+
+    def _successor(self, name: SeatName) -> str | None:
+        """Return a node that should have a seat of this one's, and is ready for it."""
+        own, won, now_s = self._presence.name, self._won[name], time.monotonic()
+        preferred = (self._state.placing.get(name) or [own])[0]
+        if not self._is_leaving and (preferred == own or now_s - won.since_s < _SHORTEST_TERM_S):
+            return None
+        beats = self._presence.peers.beats(now_s)
+        ready = (beat.node for beat in beats if name in beat.ready and beat.position >= won.position)
+        return next((node for node in ready if node != own and (self._is_leaving or node == preferred)), None)
 
     async def _resign(self, name: SeatName, term: int) -> None:
         if (seat := self._state.seats.get(name)) and seat.term == term:

@@ -9,6 +9,7 @@ const REASONS = {
   quiet: ["Most arrays have been silent for unusually long in", "They may have stopped, or the forest is quiet."],
   rebooted: ["Most arrays were switched off in", "No sound has shown yet that they still stand there."],
   ties: ["Most arrays were rehung after their GPS fixes were taken in", "Ellipses are wide until new ones are."],
+  unserved: ["No server is locating sounds in", "Sounds there will be located once one is back."],
   deafened: ["Rain or other noise deafens the arrays in", "Faint sounds there are missed."],
   detached: ["Part of the map has come loose from the rest in", "Sounds there may come late."],
   doubled: ["A crack in the map made sounds come out double in", "Sounds there may come late."],
