@@ -189,6 +189,7 @@ class Node:
             start_worker=self._start_worker,
         )
         self.service = Service(self.name, self.log, self.archive, options)
+        cluster.prepare(self.service)
         self.running = self.loop.create_task(self.service.run())
 
     @property
@@ -245,6 +246,7 @@ class Cluster:
         self.folder, self.calibration, self.random = folder, calibration, random.Random(seed)
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
+        self.prepare = lambda service: None
         self._landing, self._order = [], itertools.count()
         monkeypatch.setattr(time, "monotonic", lambda: 1000 + self.now_s)
         monkeypatch.setattr(service_module, "shorten_pauses", lambda: None)

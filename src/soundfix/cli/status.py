@@ -46,7 +46,7 @@ def _print(site: dict[str, Any]) -> None:
             [
                 node["name"],
                 "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down",
-                "; ".join(filter(None, [", ".join(node["roles"]), *node.get("faults", ())])),
+                "; ".join(filter(None, [_seats(node["roles"]), _standbys(node), *node.get("faults", ())])),
             ]
             for node in site["nodes"]
         ],
@@ -70,6 +70,18 @@ def _print(site: dict[str, Any]) -> None:
         click.echo("\n" + "\n".join(summary))
     if titles := [plain(problem["title"]) for problem in site["problems"]]:
         click.echo("\n".join(["\nPROBLEMS", *titles]))
+
+
+def _seats(seats: list[str]) -> str:
+    """Return, for example, "leader, part 2 5, district 7"."""
+    numbers: dict[str, list[int]] = {}
+    for kind, _, number in (seat.partition("/") for seat in seats):
+        numbers.setdefault(kind, []).extend([int(number)] if number else [])
+    return ", ".join(" ".join([kind, *map(str, sorted(each))]) for kind, each in numbers.items())
+
+
+def _standbys(node: dict[str, Any]) -> str:
+    return f"standby for {_seats(node['standby_for'])}" if node.get("standby_for") else ""
 
 
 async def _needs(client: Client) -> dict[str, object]:

@@ -175,7 +175,7 @@ class Service(SendersDesk):
             self._files.close()
 
     async def hand_over(self) -> None:
-        """Before a stop, give this node's parts to other nodes as they become ready. It waits only briefly."""
+        """Before a stop, give this node's parts to others as they become ready. It waits only briefly."""
         if self.ready:
             await self._seats.hand_over()
 

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName
+from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
 
 ALIVE_S = 3.0
 # A silent standby is replaced after this long, so that the new one is ready before a killed node is back.
@@ -44,6 +44,8 @@ class NodeHealth:
     """Its machine's clock less the service's."""
     faults: list[str]
     """What on it does not work. A node with any is not `ready`, though it may still take reports."""
+    standby_for: list[str] = field(default_factory=list)
+    """The parts' seats that it could take over with no stall."""
 
 
 @dataclass(slots=True)
@@ -170,6 +172,7 @@ class Peers:
                 silent_s=round(now_s - peer.heard_s, 3),
                 clock_error_s=round(max(peer.offsets_s) - self.offset_s, 3),
                 faults=peer.beat.faults if alive else [],
+                standby_for=[seat for seat in peer.beat.ready if alive and seat_kind(seat) == LEADER],
             )
             for name, peer in self._peers.items()
             if name in nodes or now_s - peer.heard_s < _FORGET_S

@@ -361,7 +361,7 @@ class Seats:
                 won.ending.set_result(cause)
 
     def _cause_to_end(self, name: SeatName) -> str | None:
-        seat, term, own = self._state.seats.get(name), self._presence.holds[name], self._presence.name
+        seat, term = self._state.seats.get(name), self._presence.holds[name]
         if seat is None or (seat.term, seat.origin) != (term, self._replica.origin):
             return f"term {term} is over"
         if not self._replica.log.connected:

@@ -1,4 +1,4 @@
-"""Marks the regions of a part that no node works in, so that their silence is not taken for a quiet forest."""
+"""Marks the regions of a part that no node works in, lest their silence be taken for a quiet forest."""
 
 import contextlib
 import time
