@@ -14,7 +14,7 @@ WORLDS = {
     # Every part reads nearly all of this one, so that most sounds are on a border.
     "grove": lambda: make_world("grove", 5, duration_s=DURATION_S),
     # Here a part's core is sent only some of the reports and lines.
-    "wide": lambda: make_world("fernmoor", 5, duration_s=DURATION_S, events_per_s=8.0),
+    "wide": lambda: make_world("fernmoor", 5, duration_s=DURATION_S, events_per_array_s=0.008),
 }
 
 

@@ -1,0 +1,128 @@
+"""Who holds the seats of a site in several parts, and how soon, in virtual time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from soundfix.cluster.roles.cores import CoreRole
+from soundfix.cluster.roles.messages import Calibrated
+from soundfix.simulator.truth import make_world
+from soundfix.store.records import LEADER, Beat, decode_entry
+from tests.cluster.restless import Restless
+from tests.cluster.simulation import CalibratorWorker
+from tests.cluster.test_simulated_faults import Radio, begin_fault, enrol, new_cluster
+
+NODES = {0: ["n1", "n2"], 1: ["n2", "n3"], 2: ["n2", "n4"], 3: ["n3", "n1"]}
+HOLDERS = {LEADER: "n1", "part/1": "n2", "part/2": "n2", "part/3": "n3"}
+WITHOUT_N2 = HOLDERS | {"part/1": "n3", "part/2": "n4"}
+
+
+@pytest.fixture(scope="module")
+def world():
+    return make_world("fernmoor", 5, duration_s=30, events_per_array_s=0.005)
+
+
+@pytest.fixture
+def cluster(monkeypatch, tmp_path, world):
+    """Five nodes, of which the last has no part."""
+    with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=5) as cluster:
+        restless = Restless(cluster, 4, every_s=1.0)
+        restless.next_parts, restless.next_nodes = lambda: list(NODES), NODES.get
+        cluster.start()
+        enrol(cluster, world)
+        cluster.until(lambda: restless.sizes)
+        restless.every_s = np.inf
+        cluster.until(lambda: holders(cluster) == HOLDERS and num_standing_by(cluster) == len(NODES))
+        cluster.run(1.0)
+        yield cluster
+
+
+def holders(cluster, but=()):
+    nodes = [node for node in cluster.nodes if node.service and node not in but]
+    return {seat: node.name for node in nodes for seat, core in node.cores.items() if core._host.leading}
+
+
+def num_standing_by(cluster):
+    return sum(len(node.standby_for) for node in cluster.nodes[0].service.health())
+
+
+def terms(cluster):
+    return {seat: cluster.nodes[0].service._state.seats[seat].term for seat in HOLDERS}
+
+
+def test_a_node_runs_a_core_only_for_the_parts_that_it_is_listed_for_and_one_spare(cluster):
+    assert [len(node.cores) for node in cluster.nodes] == [2, 3, 2, 1, 0]
+    assert all(len(node.service._core._free) == 1 and node.service.ready for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("fault", ["pause", "cut", "kill", "core"])
+def test_standbys_take_a_lost_node_s_parts_within_half_a_second_and_hand_them_back(cluster, fault):
+    before, lost = terms(cluster), cluster.nodes[1]
+    end_fault = begin_fault(cluster, lost, fault)
+    cluster.until(lambda: holders(cluster, but=[lost]) == WITHOUT_N2, limit_s=0.5)
+    cluster.run(2)
+    end_fault()
+    cluster.run(10)
+    assert holders(cluster) == HOLDERS
+    assert terms(cluster) == {seat: term + 2 * (HOLDERS[seat] == "n2") for seat, term in before.items()}
+
+
+def test_a_spare_takes_a_part_that_has_lost_its_holder_and_its_standby(cluster):
+    for node in (lost := cluster.nodes[1:3]):
+        node.paused = True
+    cluster.until(lambda: holders(cluster, but=lost).keys() == HOLDERS.keys(), limit_s=0.7)
+
+
+def test_a_node_that_is_stopping_first_hands_its_parts_over(cluster):
+    leaving, num_unheld = cluster.nodes[1], 0
+    task = leaving.loop.create_task(leaving.service.hand_over())
+    for _ in range(100):
+        cluster.step()
+        num_unheld += len(holders(cluster)) < len(HOLDERS)
+    assert task.done() and holders(cluster) == WITHOUT_N2 and num_unheld <= 4
+
+
+def test_a_part_is_not_handed_to_a_node_whose_core_is_not_ready(cluster, monkeypatch):
+    ready, leaving = CoreRole.ready, cluster.nodes[1]
+    monkeypatch.setattr(CoreRole, "ready", lambda role, seat: seat != "part/2" and ready(role, seat))
+    cluster.run(2)
+    leaving.loop.create_task(leaving.service.hand_over())
+    cluster.run(3)
+    assert holders(cluster) == HOLDERS | {"part/1": "n3"}
+
+
+def test_a_holder_that_falls_behind_gives_way_and_refuses_no_reports(cluster, world):
+    slow, radio = cluster.nodes[1], Radio(cluster, world)
+    slow.cores["part/1"]._host._hear = lambda: None
+    cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=2.5)
+    assert slow.gauge("core_lag_reports") > 0 and slow.service._presence.core_lag() == 0
+
+
+def test_the_regions_of_a_part_that_nobody_can_hold_are_degraded_until_somebody_does(cluster, monkeypatch):
+    def unserved():
+        return {
+            each.region for each in service.regions if (each.state, each.reason) == ("degraded", "unserved")
+        }
+
+    service, able = cluster.nodes[4].service, CoreRole.able
+    cluster.run(20)
+    part = max(NODES, key=lambda part: len(service._state.part_regions.get(part, ())))
+    own = {each.region for each in service._state.part_regions[part]}
+    assert own and len(own) < len(service.regions) and not unserved()
+    monkeypatch.setattr(CoreRole, "able", lambda role, seat: seat != list(HOLDERS)[part] and able(role, seat))
+    cluster.until(lambda: unserved() == own, limit_s=15)
+    monkeypatch.setattr(CoreRole, "able", able)
+    cluster.until(lambda: not unserved(), limit_s=3)
+
+
+def test_a_site_of_several_parts_rests(cluster, monkeypatch):
+    monkeypatch.setattr(
+        CalibratorWorker, "receive", lambda *_: asyncio.sleep(0, Calibrated(None, False, 3.0))
+    )
+    cluster.run(40)
+    num_entries, before = len(cluster.records), terms(cluster)
+    cluster.run(30)
+    records = [record for entry in cluster.records[num_entries:] for record in decode_entry(entry)]
+    assert sum(isinstance(record, Beat) for record in records) <= 4 * len(cluster.nodes)
+    assert terms(cluster) == before and all(node.gauge("resting") for node in cluster.nodes)

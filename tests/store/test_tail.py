@@ -1,0 +1,33 @@
+"""A core's history has every report, whether the archive or the node's shared memory holds it."""
+
+import contextlib
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+
+from soundfix.model.report import REPORT
+from soundfix.store.recent import RecentReports
+from soundfix.store.tail import SharedReports, Tail
+
+
+def test_a_reader_gets_every_report_however_far_the_node_has_gone_on():
+    reports, draw = np.zeros(20_000, REPORT), np.random.default_rng(1)
+    reports["id"], reports["seq"] = np.arange(len(reports)), draw.integers(1, 2**40, len(reports))
+
+    def read_archive(first_id, stop_id):
+        assert stop_id <= archived_id
+        return reports[first_id:stop_id]
+
+    archive, archived_id = SimpleNamespace(reports_by_id=read_archive), 777
+    with contextlib.closing(Tail(recent := RecentReports(archive, archived_id), archived_id)) as tail:
+        reader = SharedReports(archive, archived_id, tail.path)
+        while recent.next_id < len(reports):
+            archived_id = recent.next_id
+            recent.add(reports[archived_id:][: draw.integers(0, 400)].tobytes())
+            tail.catch_up()
+            tail.note_archived(archived_id)
+            reader.next_id = recent.next_id
+            first_id = max(reader.next_id - int(draw.integers(0, 3000)), 0)
+            assert (reader.by_id(first_id, len(reports)) == reports[first_id : reader.next_id]).all()
+        assert 512 * Path(tail.path).stat().st_blocks < reports.nbytes / 8
