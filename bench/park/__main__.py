@@ -22,7 +22,7 @@ from typing import get_args
 
 import uvloop
 
-from bench.park import calibrated, local, record, tiled, usage, verdict
+from bench.park import calibrated, local, record, tiled, timeline, usage, verdict
 from bench.park.crowd import draw_park
 from soundfix.simulator.player import Playback, play
 from soundfix.simulator.scenario import SCENARIOS
@@ -39,6 +39,7 @@ def parse_arguments():
     world.add_argument("--duration", type=float, default=1200.0)
     world.add_argument("--uneven", action=argparse.BooleanOptionalAction, help="busy and quiet districts")
     world.add_argument("--via", choices=get_args(Way), default="batches", help="as for `soundfix simulate`")
+    world.add_argument("--ties", action="store_true", help="upload the world's eight phone fixes")
     timed = argparse.ArgumentParser(add_help=False, parents=[world])
     timed.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
     timed.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
@@ -51,12 +52,13 @@ def parse_arguments():
     here.add_argument("--clients", type=int, default=2000)
     here.add_argument("--lead", type=float, default=25.0, help="seconds from the nodes' start to the world's")
     here.add_argument("--lose-at", type=float, help="seconds until a node is lost for good")
-    here.add_argument("--victim", choices=("leader", "follower"), default="leader")
+    here.add_argument("--victim", choices=local.VICTIMS, default="leader")
     here.add_argument("--cache", type=Path, help="start with the true calibration, which is kept here")
     sampling = commands.add_parser("usage", help="note a node's CPU and memory until it ends")
     sampling.add_argument("pid", type=int)
     sampling.add_argument("file", type=Path)
     commands.add_parser("summary", help="sum up such a file").add_argument("file", type=Path)
+    commands.add_parser("timeline", parents=[timed], help="show a record's").add_argument("folder", type=Path)
     playing = commands.add_parser("play", parents=[timed], help="send one share of the reports")
     playing.add_argument("site", type=Path, help="the site's cluster.json")
     playing.add_argument("shard", type=int, nargs=2)
@@ -83,6 +85,8 @@ def main():
         return usage.sample(options.pid, options.file)
     if options.command == "summary":
         return usage.summarise(options.file)
+    if options.command == "timeline":
+        return timeline.summarise(options.folder / record.TIMELINE, options.start)
     scenario = SCENARIOS[options.scenario]
     options.arrays = options.arrays or (scenario.num_arrays if scenario.district_arrays else 20_000)
     options.uneven = scenario.uneven if options.uneven is None else options.uneven
@@ -96,11 +100,7 @@ def main():
         raise SystemExit("--crowd-at moves sounds across the whole site, so it needs --scenario park")
     stage = draw_park(scenario, options.seed, options.crowd_at, options.start)
     if options.command == "judge":
-        return (
-            tiled.judge(stage, options.folder, options.jobs)
-            if scenario.district_arrays
-            else verdict.judge(options.folder)
-        )
+        return judge(stage, options.folder, options.jobs)
     described = json.loads(options.site.read_text())
     urls, tokens = [node["url"] for node in described["nodes"]], described["tokens"]
     if options.command == "play":
@@ -110,11 +110,18 @@ def main():
         )
         return print(json.dumps(uvloop.run(play(stage, playback))))
     site = record.Site(urls, tokens["admin"])
+    if options.ties:
+        record.run(None, record.upload_ties, site, stage)
     if scenario.district_arrays:
         tiled.follow(site, stage, options.clients, options.folder, options.jobs)
-        return None if options.no_judge else tiled.judge(stage, options.folder, options.jobs)
-    record.record(site, stage, options.clients, options.folder)
-    return verdict.judge(options.folder)
+    else:
+        record.record(site, stage, options.clients, options.folder)
+    return None if options.no_judge else judge(stage, options.folder, options.jobs)
+
+
+def judge(stage, folder, num_jobs):
+    timeline.summarise(folder / record.TIMELINE, stage.start_unix_s)
+    return tiled.judge(stage, folder, num_jobs) if stage.scenario.district_arrays else verdict.judge(folder)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from itertools import cycle, islice
 from urllib.parse import urlsplit
 
 from bench.broker import running_broker
@@ -19,6 +20,8 @@ from soundfix.cluster.ports import Ports
 
 BENCH = (sys.executable, "-m", "bench.park")
 WARM_UP_S = 20.0  # left out of the cost of a report
+# By the line of its metrics that shows it. The gatherer is the node whose etcd member leads.
+VICTIMS = {"leader": b"leading 1", "follower": b"leading 0", "gatherer": b"gathering 1"}
 
 
 def run(options, scenario):
@@ -64,8 +67,9 @@ def run(options, scenario):
                 settings.write(
                     f'[[mqtt]]\nname="radio"\nserver="chirpstack"\nhost="127.0.0.1"\nport={port}\ntls=false\n'
                 )
-        for number, node in enumerate(cluster.nodes):
-            cores = [(number * options.cores + each) % os.cpu_count() for each in range(options.cores)]
+        allowed = cycle(sorted(os.sched_getaffinity(0), reverse=True))
+        for node in cluster.nodes:
+            cores = list(islice(allowed, options.cores))
             confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
             node["process"] = start(*confined, *node["command"], log=f"{node['name']}.log")
             start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
@@ -75,11 +79,12 @@ def run(options, scenario):
             start(*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
         watching.append("--uneven" if scenario.uneven else "--no-uneven")
+        watching += ["--ties"] * options.ties
         recorder = start(*BENCH, "record", *watching, f"--scenario={scenario.name}", *world)
         if options.lose_at:
             time.sleep(start_s + options.lose_at - time.time())
-            leading = [is_leading(node, cluster.tokens["admin"]) for node in cluster.nodes]
-            victim = cluster.nodes[leading.index(options.victim == "leader")]
+            sign = b"\nsoundfix_" + VICTIMS[options.victim]
+            victim = next(node for node in cluster.nodes if sign in metrics_of(node, cluster.tokens["admin"]))
             print(f"{time.time() - start_s:.1f} s: losing the {options.victim} {victim['name']}", flush=True)
             # A machine that is lost closes no connection, so its processes are stopped and not killed.
             os.killpg(victim["process"].pid, signal.SIGSTOP)
@@ -93,12 +98,12 @@ def run(options, scenario):
     usage.account(sorted(folder.glob("*.usage")), start_s + WARM_UP_S, start_s + options.duration, rate)
 
 
-def is_leading(node, token):
+def metrics_of(node, token):
     async def metrics():
         async with Client([node["url"]], token) as client:
             return b"".join([piece async for piece in client.download("/metrics")])
 
-    return b"\nsoundfix_leading 1" in asyncio.run(metrics())
+    return asyncio.run(metrics())
 
 
 def end(process):

@@ -19,9 +19,10 @@ import msgspec
 import numpy as np
 import uvloop
 
+from bench.park import timeline
 from soundfix.client import Client
 from soundfix.model.location import Location, RegionState
-from soundfix.simulator.folder import write_world
+from soundfix.simulator.folder import ties_csv, write_world
 
 SETTLE_S = 25.0  # after the last sound, for its late reports and final revision
 AREA_M = 2000.0
@@ -29,6 +30,7 @@ CLIENTS_PER_PROCESS = 500
 JOINING_S = 10.0
 EPOCHS_FETCHED = 12
 EXPORTS = 6
+TIMELINE = "timeline.jsonl"
 
 
 @dataclass(frozen=True)
@@ -45,8 +47,9 @@ def record(site, stage, num_clients, folder):
     (folder / "result").mkdir(parents=True)
     until_s = stage.start_unix_s + stage.scenario.end_s + SETTLE_S
     num_groups = -(-num_clients // CLIENTS_PER_PROCESS)
-    with ProcessPoolExecutor(max(num_groups + 2, EXPORTS + 1), multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(max(num_groups + 3, EXPORTS + 1), multiprocessing.get_context("spawn")) as pool:
         jobs = [pool.submit(write_world, stage, folder / "world")]
+        jobs.append(pool.submit(run, until_s, timeline.keep, site, folder / TIMELINE))
         jobs += [
             pool.submit(run, until_s, watch_areas, site, range(first, num_clients, num_groups), folder)
             for first in range(num_groups)
@@ -54,7 +57,7 @@ def record(site, stage, num_clients, folder):
         pool.submit(run, until_s, witness, site, folder / "result").result()
         edges_s = np.linspace(stage.start_unix_s - 1, time.time(), EXPORTS + 1).tolist()
         stored = [pool.submit(run, None, stored_keys, site, *each) for each in enumerate(pairwise(edges_s))]
-        run(None, fetch_calibration, site, folder / "result")
+        run(None, fetch_calibration, site, stage, folder)
         np.save(folder / "stored.npy", np.concatenate([job.result() for job in stored]))
         for job in jobs:
             job.result()
@@ -67,6 +70,14 @@ def run(until_s, work, *arguments):
                 return await work(*arguments)
 
     return uvloop.run(bounded())
+
+
+async def upload_ties(site, stage):
+    """The site may still be starting."""
+    async with site.client() as client:
+        while True:
+            with contextlib.suppress(OSError):
+                return await client.call("PUT", "/v1/ties", body=ties_csv(stage).encode())
 
 
 async def witness(site, result):
@@ -116,19 +127,20 @@ async def watch_areas(site, numbers, folder):
         (folder / f"areas-{numbers[0]}.json").write_text(json.dumps(boxes))
 
 
-async def fetch_calibration(site, result):
+async def fetch_calibration(site, stage, folder):
     firsts, decode = {}, msgspec.json.Decoder(Location).decode
-    with (result / "locations.jsonl").open("rb") as lines:
+    with (folder / "result/locations.jsonl").open("rb") as lines:
         for line in map(decode, lines):
             if line.solved_epoch:
                 firsts.setdefault(line.frame, line.solved_epoch)
-    await fetch_epochs(site, result, firsts.values(), line.epoch)
+    await fetch_epochs(site, stage, folder, firsts.values(), line.epoch)
 
 
-async def fetch_epochs(site, result, firsts, last):
-    """Fetch each frame's first epoch, the first few of all, and others spread evenly."""
+async def fetch_epochs(site, stage, folder, firsts, last):
+    """Fetch each frame's first epoch, the first few of all, those that end the cold start, and others."""
     spread = np.linspace(1, last, EPOCHS_FETCHED).round().astype(int).tolist()
-    with (result / "calibration.jsonl").open("wb") as file:
+    spread += timeline.milestones(folder / TIMELINE, stage.scenario.num_arrays)
+    with (folder / "result/calibration.jsonl").open("wb") as file:
         async with site.client(len(site.urls) - 1) as client:
             for epoch in sorted({*firsts, *spread, *range(1, min(last, 4))}):
                 async for piece in client.download("/v1/calibration", {"epoch": epoch}):

@@ -12,7 +12,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from bench.park import jobs, record, tape, verdict
+from bench.park import jobs, record, tape, timeline, verdict
 from bench.park.jobs import Worker
 from soundfix.client import Unreachable
 from soundfix.model.report import Names
@@ -55,13 +55,14 @@ def follow(site, stage, num_clients, folder, num_jobs):
     num_groups = -(-num_clients // record.CLIENTS_PER_PROCESS)
     with (
         workers(stage, folder, num_jobs) as pool,
-        ProcessPoolExecutor(max(num_groups + 1, record.EXPORTS), _SPAWN) as clients,
+        ProcessPoolExecutor(max(num_groups + 2, len(site.urls)), _SPAWN) as clients,
     ):
         groups = [range(first, num_clients, num_groups) for first in range(num_groups)]
         following = [clients.submit(record.run, until_s, tape.witness, site, folder / "feed")]
         following += [
             clients.submit(record.run, until_s, record.watch_areas, site, each, folder) for each in groups
         ]
+        following.append(clients.submit(record.run, until_s, timeline.keep, site, folder / record.TIMELINE))
         hearing = [pool.submit(jobs.do, Worker.hear, each) for each in range(Districts(stage).count)]
         packing = pack_reels(pool, following[0], folder)
         following[0].result()
@@ -74,7 +75,7 @@ def follow(site, stage, num_clients, folder, num_jobs):
             for line in solved[np.unique(solved["frame"], return_index=True)[1]]:
                 firsts.setdefault(line["frame"], int(line["solved_epoch"]))
             last_epoch = int(lines["epoch"].max(initial=last_epoch))
-        record.run(None, record.fetch_epochs, site, folder / "result", firsts.values(), last_epoch)
+        record.run(None, record.fetch_epochs, site, stage, folder, firsts.values(), last_epoch)
         for job in following + exports + hearing:
             job.result()
 

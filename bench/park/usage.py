@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import time
 from collections import Counter
 from itertools import pairwise
@@ -10,14 +11,13 @@ import psutil
 
 EVERY_S = 2.0
 WINDOW_S = 60.0
-ROLES = {"core_process": "core", "calibrator_process": "calibrator", "etcd": "etcd"}
+ROLE = re.compile(r"(?<=\.)[a-z]+(?=_process)|etcd")  # in a command line, as in roles.core_process
 
 
 def processes_of(process, role):
     yield role, process
     for child in process.children():
-        command = " ".join(child.cmdline())
-        named = [name for word, name in ROLES.items() if word in command]
+        named = ROLE.search(" ".join(child.cmdline()))
         yield from processes_of(child, named[0] if named else f"{role.removesuffix('+')}+")
 
 
@@ -36,6 +36,7 @@ def sample(pid, path):
                 cpu_s[role] += seconds
             times = psutil.cpu_times()
             cpu_s["machine"] = sum(times) - times.idle - times.iowait
+            memory_mb["machine"] = psutil.virtual_memory().used >> 20
             line = {"time": time.time(), "cpu_s": cpu_s, "memory_mb": memory_mb}
             print(json.dumps(line | {"written": sum(written.values())}), file=file)
             time.sleep(EVERY_S)
@@ -60,7 +61,8 @@ def account(paths, since_s, until_s, reports_per_s):
     cores, written_per_s, largest_mb = Counter(), 0.0, 0
     for path in paths:
         samples = [json.loads(line) for line in path.read_text().splitlines()]
-        largest_mb = max(largest_mb, *(mb for each in samples for mb in each["memory_mb"].values()))
+        sizes_mb = (mb for each in samples for role, mb in each["memory_mb"].items() if role != "machine")
+        largest_mb = max(largest_mb, *sizes_mb)
         first, *_, last = (each for each in samples if since_s <= each["time"] <= until_s)
         span_s = last["time"] - first["time"]
         written_per_s += (last["written"] - first["written"]) / span_s
