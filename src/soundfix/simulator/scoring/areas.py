@@ -5,6 +5,7 @@ crowd are small. The worst one is the area with the largest share of misses.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from operator import itemgetter
 
 import numpy as np
@@ -37,7 +38,9 @@ def judge_areas(world: World, feed: Feed, verdicts: Verdicts, since_s: float) ->
     area_of_sound = split_into_areas(sounds.data)
     area_of_line = area_of_sound[sounds.query(_true_places_m(world, feed)[located])[1]]
     peak_count = _PEAK_HZ_PER_M2 * np.pi * _DENSITY_RADIUS_M**2 * np.ptp(events["time_s"])
-    recalled, final, areas = recalled_events(world, feed, verdicts)[1], feed.final, []
+    # A sound at a tile's edge may have been located by a line that the next tile counts.
+    recalled = recalled_events(world, replace(feed, counted=np.True_), verdicts)[1]
+    final, areas = feed.final, []
     for area in np.unique(area_of_line):
         lines, own = located[area_of_line == area], heard[area_of_sound == area]
         # Where little was located, as under a map that never formed, recall is the figure that fails.
