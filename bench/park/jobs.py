@@ -144,7 +144,7 @@ class Worker:
         index = self.roster.arrays.index
         return [array for each in line.reports if (array := index.get(each.array, UNKNOWN)) != UNKNOWN]
 
-    def score(self, tile, maps, since_s):
+    def score(self, tile, maps, since_s, homes):
         """The tile's tally. `maps` pairs each map with the name of its frame."""
         path = self.folder / f"feed/tile-{tile}.jsonl"
         own_lines, seen_arrays = self._gather(tile, path)
@@ -161,7 +161,7 @@ class Worker:
         path.unlink()
         counted = Counted(sounds=np.arange(len(world.events)) < num_own, lines=own_lines, reports=own_reports)
         maps = [replace(each, frame=feed.frames.add(frame)) for frame, each in maps]
-        return tally(world, feed, maps, counted, since_s)
+        return tally(world, feed, maps, counted, since_s, homes)
 
     def _gather(self, tile, path):
         """Writes the lines that the tile needs. Returns which it counts, and the arrays that it must see."""

@@ -18,6 +18,7 @@ from soundfix.client import Unreachable
 from soundfix.model.report import Names
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.excerpts import layout, roster_of
+from soundfix.simulator.scoring.borders import homes_of
 from soundfix.simulator.scoring.maps import cold_start_end_s, load_maps, map_figures
 from soundfix.simulator.scoring.regions import region_figures
 from soundfix.simulator.scoring.targets import render
@@ -99,7 +100,8 @@ def judge(stage, folder, num_jobs):
         maps = load_maps(folder / "result/calibration.jsonl", world, frames, regions)
         # A tile needs only each map's alignment.
         fits = [(frames.names[each.frame], _without_arrays(each)) for each in maps]
-        scoring = partial(jobs.do, Worker.score, maps=fits, since_s=cold_start_end_s(world, maps))
+        since_s, homes = cold_start_end_s(world, maps), homes_of(world, maps, regions)
+        scoring = partial(jobs.do, Worker.score, maps=fits, since_s=since_s, homes=homes)
         tallies = pool.map(scoring, range(Districts(stage).count))
         sent, lost, twice = np.sum(list(compared), axis=0).tolist()
         print(f"Reports: {sent:,} sent, {lost} not stored, {twice} twice", flush=True)

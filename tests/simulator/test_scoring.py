@@ -262,3 +262,17 @@ def test_the_command_prints_a_table_or_json_and_draws(folder, result, tmp_path):
     assert json.loads(CliRunner().invoke(main, [*command, "--json"]).output)["recall.three"] == 1
     (tmp_path / "locations.jsonl").write_text('{"event":"e1"}\n')
     assert "locations.jsonl: Object missing required field" in CliRunner().invoke(main, command).output
+
+
+def test_lines_that_cite_two_districts_are_scored_apart(result, score):
+    assert "border.median_m" not in score(result)
+    middle_m = np.median([line["x"] for line in result.calibration])
+    eastern = {line["array"] for line in result.calibration if line["x"] > middle_m}
+    for line in result.calibration:
+        line["region"] = "r200001" if line["array"] in eastern else "r100001"
+    for line in result.locations:
+        if len({array in eastern for array, *_ in line["reports"]}) == 2:
+            line["x"] += 100
+    figures = score(result)
+    assert (figures["border.median_m"], figures["inside.median_m"]) == pytest.approx((100, 0), abs=0.01)
+    assert (figures["border.misses"], figures["inside.misses"]) == (1, 0)

@@ -11,6 +11,7 @@ from soundfix.model.report import Names
 from soundfix.simulator.oracle import oracle_fixes
 from soundfix.simulator.scoring import answers, waits
 from soundfix.simulator.scoring.areas import area_figures, judge_areas
+from soundfix.simulator.scoring.borders import border_figures, homes_of
 from soundfix.simulator.scoring.feed import Feed, load_feed
 from soundfix.simulator.scoring.figures import Figures, share
 from soundfix.simulator.scoring.maps import Map, cold_start_end_s, load_maps, map_figures, step_figures
@@ -51,6 +52,7 @@ def score_result(world: World, result: Path) -> Score:
         **answers.recall_figures(world, feed, verdicts, since_s),
         **area_figures(judge_areas(world, feed, verdicts, since_s)),
         **answers.accuracy_figures(world, feed, maps, verdicts.offset_m, oracle_fixes(world)),
+        **border_figures(world, feed, verdicts, homes_of(world, maps, regions)),
         **map_figures(world, maps),
         **step_figures(result / "steps.jsonl", world),
         **region_figures(result / "regions.jsonl", world, maps, regions),

@@ -113,6 +113,8 @@ RIGHT_ANSWERS = (
     Row("final.semi_major_m", "  median semi-major", "m", 15, scenarios=_ACCURACY, tied=True, aim=10),
     Row("final.semi_major_over_allowed", "  over 50 m or 3 x the oracle's", "x", 1, tied=True),
     Row("final.area_over_oracle", "  area over the oracle's", "x"),
+    Row("border.median_m", "  median error on districts' borders", "m"),
+    Row("inside.median_m", "  and inside them", "m"),
     Row("arrays.median_m", "Array position, median error", "m"),
     Row("arrays.shape_median_m", "  shape", "m"),
     Row("arrays.scale_error", "  scale", "%"),

@@ -8,10 +8,11 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Mask
+from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.simulator.oracle import oracle_fixes
 from soundfix.simulator.scoring import answers, waits
 from soundfix.simulator.scoring.areas import area_figures, judge_areas
+from soundfix.simulator.scoring.borders import border_figures
 from soundfix.simulator.scoring.feed import Feed
 from soundfix.simulator.scoring.figures import Figures, Percentile, Share, percentile, prefixed, share
 from soundfix.simulator.scoring.maps import Map
@@ -43,8 +44,8 @@ class Tally:
     areas: list[Figures]
 
 
-def tally(world: World, feed: Feed, maps: list[Map], counted: Counted, since_s: float) -> Tally:
-    """The cold start ends at `since_s`."""
+def tally(world: World, feed: Feed, maps: list[Map], counted: Counted, since_s: float, homes: Ints) -> Tally:
+    """The cold start ends at `since_s`, and `homes` are as `homes_of` gives them."""
     verdicts = judge(world, feed, maps)
     own_lines = replace(feed, counted=counted.lines)
     of_own_sounds = np.append(counted.sounds, False)[feed.true_event]
@@ -64,6 +65,7 @@ def tally(world: World, feed: Feed, maps: list[Map], counted: Counted, since_s: 
         **answers.recall_figures(owed, feed, verdicts, since_s),
         **answers.accuracy_figures(world, own_lines, maps, verdicts.offset_m, oracle),
         **{name: value for name, value in of_sounds.items() if name.startswith("oracle.")},
+        **border_figures(world, own_lines, verdicts, homes),
         **waits.wait_figures(owed, feed, events["time_s"] >= since_s, verdicts.covered_s),
         **_window_figures(world, feed, counted.sounds),
     }
