@@ -11,7 +11,7 @@ from soundfix.model.calibration import Frame
 from soundfix.model.tables import joined
 from soundfix.site.backfill import backfill
 from soundfix.site.backfill.second_look import look_again
-from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, find_doubts
+from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, as_stored, find_doubts, tabulated
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.site.replay import Inline
@@ -142,10 +142,10 @@ def test_an_array_that_claims_ever_new_boots_has_few_doubts_and_loses_none():
     reports, epoch = shots(*range(100), count=1), Epoch(1, GROVE)
     reports["array"], reports["boot"] = 0, np.arange(1, 101)
     doubts = UnreadReports(find_doubts(reports, epoch))
-    assert not doubts.lift(epoch, leapt=False) and len(doubts.outstanding()) <= 16
-    assert not doubts.lift(Epoch(2, GROVE), leapt=False)
-    ((doubt, _),) = doubts.lift(Epoch(3, changed(GROVE, "clocks", boot=7)), leapt=False)
-    assert doubt.first_id <= 6 <= doubt.last_id
+    assert not doubts.lift(epoch, leapt=False)[0].size and len(doubts.outstanding()) <= 16
+    assert not doubts.lift(Epoch(2, GROVE), leapt=False)[0].size
+    (doubt,), _ = doubts.lift(Epoch(3, changed(GROVE, "clocks", boot=7)), leapt=False)
+    assert doubt["first_id"] <= 6 <= doubt["last_id"]
 
 
 def test_old_unread_reports_are_owed_again_only_when_the_clocks_of_their_own_time_change():
@@ -159,16 +159,17 @@ def test_old_unread_reports_are_owed_again_only_when_the_clocks_of_their_own_tim
     reports = shots(*DAY_S * np.arange(1, 366), count=1, array=0)
     doubts = UnreadReports(find_doubts(reports, epoch_until(100.0)))
     for epoch in epoch_until(100.0), epoch_until(100.001), epoch_until(107.0), epoch_until(107.0, 1):
-        assert not doubts.lift(epoch, leapt=False)
-    ((doubt, _),) = doubts.lift(epoch_until(1.5 * DAY_S), leapt=False)
-    assert doubt.first_id == 0
+        assert not doubts.lift(epoch, leapt=False)[0].size
+    (doubt,), _ = doubts.lift(epoch_until(1.5 * DAY_S), leapt=False)
+    assert doubt["first_id"] == 0
 
 
 def test_a_doubt_as_release_0_5_0_stored_it_is_lifted_when_its_boot_gets_a_clock():
-    (doubt,) = find_doubts(shots(10, count=1, boot=3), Epoch(1, GROVE))
+    (doubt,) = as_stored(find_doubts(shots(10, count=1, boot=3), Epoch(1, GROVE)))
     stored = msgspec.convert(msgspec.to_builtins(doubt)[:10], Doubt)
     stored = Checkpoint.decode(msgspec.msgpack.encode(Checkpoint(doubts=[stored]))).doubts
-    assert UnreadReports(stored).lift(Epoch(2, changed(GROVE, "clocks", boot=3)), leapt=False)
+    epoch = Epoch(2, changed(GROVE, "clocks", boot=3))
+    assert UnreadReports(tabulated(stored)).lift(epoch, leapt=False)[0].size
 
 
 @pytest.mark.parametrize("trouble", ["restart", "trickle"])

@@ -9,31 +9,30 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate import habits
 from soundfix.locate.drive import drive
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.locate.state.memory import (
-    DIRECTIONS,
-    HABITS,
     HORIZON_S,
-    RADIO_LAW,
     REFUSALS,
     RETENTION_S,
-    RIFLES,
     empty_memory,
+    space_for,
     with_room,
 )
 from soundfix.locate.state.scene import Scene, lay_out, steady_arrays
-from soundfix.locate.stream import read_again
+from soundfix.locate.stream import follow_rows, read_again
 from soundfix.locate.sustained.workspace import Workspace
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, State
-from soundfix.model.numbering import Numbering, arrays_known
-from soundfix.model.tables import rows_of
+from soundfix.model.numbering import UNNUMBERED, Numbering, arrays_known
+from soundfix.model.tables import counterparts, rows_of
 
 # Room for each array to send a few reports a second, and for a busy camp on a small site.
 _REPORTS_PER_ARRAY = 64
-_REPORT_ROOM = (2**15, 2**19)
+_REPORT_ROOM = (2**15, 2**18)
+_SPARE_ARRAYS = 20_000  # So many more can be taken in without moving the others, which would pause the feed.
 _DEFAULTS = LocatorOptions()
 
 
@@ -47,12 +46,14 @@ class Setting(NamedTuple):
     usable: Mask
     steady: Mask
     """By array: whether its reports read as they did in the setting before."""
+    placement_rows: Ints
+    """For each placement of the setting before: its row now, or NO_ROW."""
     numbering: Numbering
     """All the rest is in these numbers."""
 
 
 class Locator:
-    """Groups and locates the reports of a whole site."""
+    """Groups and locates the reports of a site, or of one part of it."""
 
     HORIZON_S = HORIZON_S
 
@@ -61,14 +62,13 @@ class Locator:
         calibration: Calibration,
         options: LocatorOptions = _DEFAULTS,
         *,
-        first_track: int = 0,
         share: float = 1.0,
     ) -> None:
-        """Tracks are numbered from after `first_track`. It has this share of the room for a whole site."""
+        """It has this share of the usual room for reports."""
         self._share = share
         self._options = options
         self._memory = empty_memory(streaming=True)
-        self._memory.scratch["last_number"] = first_track
+        self._space = self._memory.listeners
         self._workspace = Workspace()
         self._next_deadline_s = math.inf
         self._degraded_numbers = np.zeros(0, np.int32)
@@ -90,9 +90,10 @@ class Locator:
             calibration, [frames.index(frame.name) for frame in calibration.frames], self._options
         )
         num_arrays = count_arrays(calibration)
-        steady = steady_arrays(self._scene, scene, max(num_arrays, len(self._memory.listeners)))
+        rows = counterparts(self._scene.placements, scene.placements)
+        steady = steady_arrays(self._scene, scene, rows, max(num_arrays, len(self._memory.listeners)))
         usable = _usable_arrays(calibration, num_arrays)
-        return Setting(scene, frames, ClockIndex(calibration.clocks), usable, steady, numbering)
+        return Setting(scene, frames, ClockIndex(calibration.clocks), usable, steady, rows, numbering)
 
     def enter(self, setting: Setting) -> None:
         """Do the rest. The setting must come from a locator whose calibration was this one's."""
@@ -100,30 +101,39 @@ class Locator:
         self._numbering, num_arrays = setting.numbering, len(setting.usable)
         room = int(np.clip(_REPORTS_PER_ARRAY * len(setting.scene.posts) * self._share, *_REPORT_ROOM))
         degraded = np.isin(setting.scene.regions["number"], self._degraded_numbers)
-        self._memory = memory = with_room(self._memory, num_arrays, room)._replace(degraded=degraded)
+        memory = self._memory._replace(degraded=degraded)
+        if num_arrays > len(self._space):
+            self._space = space_for(memory.listeners, num_arrays + _SPARE_ARRAYS)
+        self._memory = memory = with_room(memory, num_arrays, room, self._space)
         memory.listeners["usable"] = _padded(setting.usable, len(memory.listeners), False)
-        slots = np.flatnonzero(
-            ~_padded(setting.steady, len(memory.listeners), False)[memory.reports["array"]]
-        )
+        for records in (memory.runs, memory.tracks, memory.heard):
+            slots = follow_rows(records, setting.placement_rows, setting.scene.placements, setting.steady)
         slots = slots[memory.heard["usable"][slots]]
         reports = rows_of(memory.reports, slots)
         clock_rows, times_s = self._clocks.read(reports)
         clock_rows[reports["received_s"] < memory.scratch["now_s"] - RETENTION_S] = NO_ROW
         read_again(self._scene, memory, slots, clock_rows, times_s)
 
-    def learn_from(self, elder: "Locator") -> None:
-        """Take what another has learned of the radio and of each array's habits, where it has heard more."""
-        scratch, known = self._memory.scratch, elder._memory
-        if known.scratch["num_delays"] > scratch["num_delays"]:
-            for name in (*RADIO_LAW, *RIFLES, *DIRECTIONS):
-                scratch[name] = known.scratch[name]
-        ours, theirs = (
-            self._memory.listeners[: len(known.listeners)],
-            known.listeners[: len(self._memory.listeners)],
-        )
-        rows = np.flatnonzero((theirs["num_strays"] > ours["num_strays"]) | (ours["dead_s"] == 0))
-        for name in HABITS:
-            ours[name][rows] = theirs[name][rows]
+    def site_habits(self) -> dict[str, bytes]:
+        """Return what it has learned of the radio and of the site's sounds, for another's `learn`."""
+        return habits.site_habits(self._memory)
+
+    def crags(self) -> list[bytes]:
+        """Return where strays come from, for another's `learn`. Each item has a byte for each array."""
+        arrays = self._numbering.arrays[: len(self._memory.listeners)]
+        codes = np.zeros((1 + 2 * habits.NUM_CRAGS, arrays.max(initial=0) + 1), np.uint8)
+        codes[:, arrays] = habits.crags(self._memory, np.arange(len(arrays)))
+        return [each.tobytes() for each in codes]
+
+    def learn(self, site_habits: dict[str, bytes], crags: list[bytes]) -> None:
+        """Take what another has learned, where it has heard far more."""
+        habits.learn_site_habits(self._memory, site_habits)
+        if len(crags) == 1 + 2 * habits.NUM_CRAGS:
+            size = max(map(len, crags))
+            codes = np.array([np.frombuffer(each.ljust(size, b"\0"), np.uint8) for each in crags], np.int64)
+            numbers = self._numbering.of(np.arange(size))
+            known = numbers != UNNUMBERED
+            habits.learn_crags(self._memory, numbers[known], codes[:, known])
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""

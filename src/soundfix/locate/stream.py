@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from soundfix.locate.associate.drafts import gain_by_joining, window_s
 from soundfix.locate.associate.events import expire
 from soundfix.locate.associate.evidence import place_of_array
@@ -26,9 +28,9 @@ from soundfix.locate.state.memory import (
     pop_deadline,
 )
 from soundfix.locate.state.scene import Scene
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.jit import compiled_whole
+from soundfix.model.jit import compiled, compiled_whole
 
 # A track may have moved this far, in time of travel, since it told its witnesses when to expect it.
 _ANNOUNCED_SLACK_S = 0.6
@@ -119,6 +121,23 @@ def _best_track(scene: Scene, memory: Memory, heard: Record) -> tuple[int, float
         if surplus > best_surplus:
             best, best_gain, best_surplus = serial, gain, surplus
     return best, best_gain
+
+
+@compiled
+def follow_rows(records: Table, placement_rows: Ints, placements: Table, steady: Mask) -> Ints:
+    """Give reports, tracks or runs their placements' new rows and regions. Return those of unsteady arrays.
+
+    One whose placement has gone gets the first, so that no kernel reads beyond a table.
+    """
+    unsteady, count = np.empty(len(records), np.int64), 0
+    for slot in range(len(records)):
+        record = records[slot]
+        if record["serial"] != NOBODY:
+            row = placement_rows[record["placement"]] if len(placement_rows) else NO_ROW
+            record["placement"], record["region"] = max(row, 0), placements[row]["region"] if row >= 0 else 0
+            unsteady[count] = slot
+            count += row == NO_ROW or not steady[placements[row]["array"]]
+    return unsteady[:count]
 
 
 @compiled_whole

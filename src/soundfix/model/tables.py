@@ -57,6 +57,15 @@ def find_rows(ids: Ints, wanted: Ints) -> Ints:
     return np.where(np.append(ids, -1)[rows] == wanted, rows, NO_ROW)
 
 
+def equal_pairs(keys: Ints, others: Ints) -> tuple[Ints, Ints]:
+    """Return the rows of every pair of a key and an equal one among the others, in the order of the keys."""
+    order = np.argsort(others, kind="stable")
+    starts, stops = others[order].searchsorted([keys, keys + 1])
+    counts = stops - starts
+    ones = np.repeat(np.arange(len(keys)), counts)
+    return ones, order[np.arange(len(ones)) + (stops - np.cumsum(counts))[ones]]
+
+
 def ranks(groups: Ints) -> Ints:
     """Return, for each element, how many earlier ones are in its group."""
     order = np.argsort(groups, kind="stable")
@@ -64,6 +73,14 @@ def ranks(groups: Ints) -> Ints:
     result = np.empty(len(groups), np.int64)
     result[order] = np.arange(len(groups)) - np.repeat(starts, np.diff(starts, append=len(groups)))
     return result
+
+
+def counterparts(table: Table, others: Table) -> Ints:
+    """Return, for each row, the row of the others with the same rank among its `array`'s, or NO_ROW."""
+    order, counts = np.argsort(others["array"], kind="stable"), np.append(np.bincount(others["array"]), 0)
+    arrays, rank = table["array"].clip(max=len(counts) - 1), ranks(table["array"])
+    places = np.where(rank < counts[arrays], (np.cumsum(counts) - counts)[arrays] + rank, NO_ROW)
+    return np.asarray(np.append(order, NO_ROW)[places])
 
 
 class Recent:

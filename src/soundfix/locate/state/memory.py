@@ -174,12 +174,6 @@ LISTENER = in_lines(
     ]
 )
 
-HABITS = (
-    *("dead_s", "shortest_gap_s", "creep", "chains", "num_strays", "strays"),
-    *("counts", "counted_s", "listening_s", "sounds", "carried", "sounded_s"),
-)
-"""What is learned of an array."""
-
 DEADLINE = np.dtype([("due_s", "f8"), ("track", "i8")])
 """`track` is a serial, or an orphaned event's number with its sign turned."""
 
@@ -353,7 +347,7 @@ def empty_memory(streaming: bool) -> Memory:
         drafts=np.zeros(WITHOUT + 1, TRACK),
         runs=np.zeros(_LEAST_RUNS, RUN),
         events=np.zeros(1, EVENT),
-        listeners=_new_listeners(1),
+        listeners=_begin(zeros_on_lines(1, LISTENER)),
         degraded=np.zeros(0, np.bool_),
         deadlines=np.zeros(1, DEADLINE),
         proposed=np.zeros(_OUTBOX, PROPOSED),
@@ -361,11 +355,14 @@ def empty_memory(streaming: bool) -> Memory:
     )
 
 
-def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
-    """Return the same memory with room for at least this much. New arrays count as reachable."""
+def with_room(memory: Memory, num_arrays: int, num_reports: int, space: Table | None = None) -> Memory:
+    """Return the same memory with room for at least this much. New arrays count as reachable.
+
+    Its listeners grow in place if they are the start of a `space` of zeros.
+    """
     if num_arrays > len(memory.listeners):
-        listeners = _new_listeners(max(num_arrays, len(memory.listeners) * 5 // 4))
-        listeners[: len(memory.listeners)] = memory.listeners
+        listeners = (space_for(memory.listeners, num_arrays) if space is None else space)[:num_arrays]
+        _begin(listeners[len(memory.listeners) :])
         memory = memory._replace(listeners=listeners)
     if num_arrays // _ARRAYS_PER_RUN > len(memory.runs):
         runs = np.zeros(1 << (num_arrays // _ARRAYS_PER_RUN - 1).bit_length(), RUN)
@@ -387,8 +384,14 @@ def with_room(memory: Memory, num_arrays: int, num_reports: int) -> Memory:
     return memory
 
 
-def _new_listeners(count: int) -> Table:
-    listeners = zeros_on_lines(count, LISTENER)
+def space_for(listeners: Table, count: int) -> Table:
+    """Return a copy of some listeners with zeros after it, which take no memory until they are written."""
+    space = zeros_on_lines(count, LISTENER)
+    space[: len(listeners)].view(np.uint8)[:] = listeners.view(np.uint8)
+    return space
+
+
+def _begin(listeners: Table) -> Table:
     listeners["reachable"] = True
     listeners["settled_s"] = listeners["newest_s"] = -np.inf
     listeners["listening_s"] = listeners["shortest_gap_s"] = np.inf
@@ -401,7 +404,8 @@ def _new_listeners(count: int) -> Table:
 def _widen(ring: Table, last_serial: int, size: int) -> Table:
     serials = np.arange(max(last_serial - len(ring), 0), last_serial) + 1
     wider = zeros_on_lines(size, ring.dtype)
-    wider[serials % size] = ring[serials % len(ring)]
+    raw = np.dtype((np.void, ring.itemsize))
+    wider.view(raw)[serials % size] = ring.view(raw)[serials % len(ring)]
     return wider
 
 

@@ -14,12 +14,12 @@ from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import REGION, Calibration
+from soundfix.model.calibration import NO_ROW, REGION, Calibration
 from soundfix.model.handling import with_doubts
 from soundfix.model.jit import inlined
 from soundfix.model.noise import RANGE_KNOTS, RELIABILITY_KNOTS, Noise, with_defaults
 from soundfix.model.report import HEARTBEAT_KIND, MAX_KINDS
-from soundfix.model.tables import extended, recast
+from soundfix.model.tables import counterparts, extended, recast, rows_of
 
 # The commonest kinds have a family each, and the rest share the last.
 FAMILIES = 8
@@ -152,26 +152,24 @@ def lay_out(calibration: Calibration, frame_numbers: Sequence[int], options: Loc
     return Scene(options.record(), laws, regions, placements, calibration.clocks.copy(), posts, cell_starts)
 
 
-def steady_arrays(old: Scene, new: Scene, num_arrays: int) -> Mask:
-    """Return, by array, whether its reports read as good as the same in both scenes."""
-    shrunk = any(
-        len(getattr(new, name)) < len(getattr(old, name)) for name in ("clocks", "placements", "regions")
-    )
-    if shrunk or (old.laws["family"] != new.laws["family"]).any():
+def steady_arrays(old: Scene, new: Scene, placement_rows: Ints, num_arrays: int) -> Mask:
+    """Return, by array, whether its reports read as good as the same in both scenes.
+
+    `placement_rows` are the `counterparts` of the old placements.
+    """
+    if not len(new.clocks) or (old.laws["family"] != new.laws["family"]).any():
         return np.zeros(num_arrays, np.bool_)
-    before, after, rows = old.clocks, new.clocks[: len(old.clocks)], old.clocks["placement"]
-    same = np.ones(len(before), np.bool_)
-    for name in ("array", "placement", "boot", "from_array_time_s", "until_array_time_s"):
+    before, after = old.clocks, rows_of(new.clocks, clock_rows := counterparts(old.clocks, new.clocks))
+    same = (clock_rows != NO_ROW) & (placement_rows[before["placement"]] == after["placement"])
+    for name in ("boot", "from_array_time_s", "until_array_time_s"):
         same &= before[name] == after[name]
     since_s = after["reference_array_time_s"] - before["reference_array_time_s"]
     same &= np.abs(before["offset_s"] + before["drift"] * since_s - after["offset_s"]) < _STEADY_S
-    region = old.placements["region"][rows]
-    same &= (region == new.placements["region"][rows]) & (
-        old.regions["frame"][region] == new.regions["frame"][region]
-    )
+    then, now = rows_of(old.placements, before["placement"]), rows_of(new.placements, after["placement"])
+    same &= old.regions["frame"][then["region"]] == new.regions["frame"][now["region"]]
     for name, limit in (("position_m", _STEADY_M), ("frame_from_array", _STEADY_RAD)):
-        change = np.abs(new.placements[name][: len(old.placements)] - old.placements[name])
-        same &= (change < limit).all(axis=tuple(range(1, change.ndim)))[rows]
+        change = np.abs(now[name] - then[name])
+        same &= (change < limit).all(axis=tuple(range(1, change.ndim)))
     steady = np.ones(num_arrays, np.bool_)
     steady[before["array"][~same]] = False
     return steady

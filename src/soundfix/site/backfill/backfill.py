@@ -5,9 +5,9 @@ the debts back, associates each with everything heard around it at the time, and
 arbiter. Reading and association run on the executor, and the rest in small steps, so live events never wait
 long. A debt stays in the checkpoint until its sweep ends.
 
-A report that no sound clock has read is owed again when its clocks change: see `doubts.py`. One that makes
-association fail holds back only its own array's part in one window. Whatever cannot be read or associated
-stays owed, and is tried again later, while the sweep goes on without it.
+A report that no sound clock has read is owed again when its clocks change: see `unread_reports.py`. One that
+makes association fail holds back only its own array's part in one window. Whatever cannot be read or
+associated stays owed, and is tried again later, while the sweep goes on without it.
 """
 
 from collections.abc import Callable, Iterator
@@ -21,7 +21,14 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
-from soundfix.site.backfill.backfill_queue import LAST_ID, BackfillQueue, Debtors, SharedDebt, swept_to
+from soundfix.site.backfill.backfill_queue import (
+    LAST_ID,
+    MOST_LISTED,
+    BackfillQueue,
+    Debtors,
+    SharedDebt,
+    swept_to,
+)
 from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.backfill.passages import newest_first
@@ -34,7 +41,15 @@ from soundfix.site.backfill.second_look import (
     look_again,
     open_parcel,
 )
-from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, find_doubts
+from soundfix.site.backfill.unread_reports import (
+    DOUBT,
+    Cause,
+    Doubt,
+    UnreadReports,
+    as_stored,
+    find_doubts,
+    tabulated,
+)
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
@@ -78,7 +93,7 @@ class Backfill:
         """The live locator has passed over each array's sounds before its `whole_from_s`."""
         self._jobs, self._arbiter, self._labels, self._misreadings = jobs, arbiter, labels, misreadings
         self._copies = copies
-        self._debtors, self._doubts = Debtors({}), UnreadReports([])
+        self._debtors, self._doubts = Debtors({}), UnreadReports(np.zeros(0, DOUBT))
         self._noted: list[Table] = []
         self._read_s: list[Floats] = []
         self._noted_epoch = jobs.epoch
@@ -96,8 +111,8 @@ class Backfill:
 
     @property
     def doubts(self) -> list[Doubt]:
-        """What will be owed a look once its clocks have changed."""
-        return self._doubts.outstanding()
+        """What will be owed a look once its clocks have changed, but for any that are in the `summary`."""
+        return as_stored(self._divided_doubts()[0])
 
     @property
     def settled(self) -> bool:
@@ -111,12 +126,12 @@ class Backfill:
 
     def summary(self) -> tuple[BackfillQueue, list[SharedDebt]]:
         """Return the debts as a checkpoint has them."""
-        return self._debtors.summary()
+        return self._debtors.summary(self._divided_doubts()[1])
 
     def inherit(self, debts: BackfillQueue, shared: list[SharedDebt], doubts: list[Doubt]) -> None:
         """Take over a former owner's work."""
         self._debtors.inherit(debts, shared)
-        self._doubts.add(doubts)
+        self._doubts.add(tabulated(doubts))
 
     def release(self, arrays: Ints) -> None:
         """Leave the work on these arrays to their next owner."""
@@ -151,10 +166,12 @@ class Backfill:
         """Start a sweep if one is due. Call it about once a second, and say if the clock may have leapt."""
         epoch = self._jobs.epoch
         self._take_noted()
-        for doubt, misread_s in self._doubts.lift(epoch, leapt):
-            self._debtors.owe(np.array([doubt.array]), doubt.first_id, doubt.last_id, doubt.since_s)
-            if misread_s:
-                self._misreadings.suspect(doubt.array, doubt.first_id, doubt.last_id, misread_s)
+        lifted, misread_s = self._doubts.lift(epoch, leapt)
+        if len(lifted):
+            self._debtors.owe(lifted["array"], lifted["first_id"], lifted["last_id"], lifted["since_s"])
+        for row in np.flatnonzero(misread_s):
+            array, first_id, last_id = lifted[row][["array", "first_id", "last_id"]].tolist()
+            self._misreadings.suspect(array, first_id, last_id, float(misread_s[row]))
         self._debtors.note_frames(epoch.frame_names, now_s)
         if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
             self._sweeps.insert(0, self._run(spans))
@@ -168,6 +185,12 @@ class Backfill:
             elif busy:
                 self.busy = True
                 break
+
+    def _divided_doubts(self) -> tuple[Table, Table]:
+        """Return those to store as they are, and those to store as debts. A sweep finds those again."""
+        doubts = self._doubts.outstanding()
+        as_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
+        return doubts.compress(~as_debts), doubts.compress(as_debts)
 
     def _take_noted(self) -> None:
         """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""

@@ -10,7 +10,7 @@ from functools import reduce
 
 import numpy as np
 
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 BackfillQueue = dict[int, tuple[int, int]]
 """By array: the first and last id of the reports that are owed a second look."""
@@ -27,7 +27,8 @@ _WAVE_SHARE = 0.15  # of all arrays; so many are worth a reading at once, and th
 _JOINING_S = 60.0
 # What a sweep has failed on is tried again after this, and then after twice as long each time.
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 30.0, 3600.0
-_MOST_LISTED = 256  # With more debts than this, a checkpoint names each common span only once.
+MOST_LISTED = 256
+"""With more debts than this, a checkpoint names each common span only once."""
 _LEAST_SHARING = 8  # A span takes as much room as a few arrays' own debts.
 _ROUNDING_SHARE = 0.25  # Each end of a debt moves by up to this share of its length, to meet others'.
 _MOST_SWEEPS = 4  # at once; newer debts do not wait for a long sweep of older ones
@@ -73,11 +74,19 @@ class Debtors:
         arrays = arrays[arrays < len(self._owed)]
         self._seen_s[arrays] = self._ripe_s[arrays] = np.nan
 
-    def summary(self) -> tuple[BackfillQueue, list[SharedDebt]]:
-        """Return at least all that is `outstanding`, briefly: single debts, and spans that many share."""
-        debts = reduce(_widened, [self._owed, self._put_off, *self._sweeping])
+    def summary(self, more: Table) -> tuple[BackfillQueue, list[SharedDebt]]:
+        """Return at least all that is `outstanding`, briefly: single debts, and spans that many share.
+
+        It also covers `more`, which are `SPAN` rows with an array each.
+        """
+        others = Debtors({})
+        others.owe(more["array"], more["first_id"], more["last_id"])
+        debts = reduce(
+            _widened,
+            sorted([self._owed, self._put_off, others._owed, *self._sweeping], key=len, reverse=True),
+        )
         debts, shared = debts[arrays := np.flatnonzero(debts["last_id"] >= 0)], []
-        if len(arrays) > _MOST_LISTED:
+        if len(arrays) > MOST_LISTED:
             lengths = debts["last_id"] - debts["first_id"]
             steps = 1 << np.log2(np.maximum(_ROUNDING_SHARE * lengths, 1)).astype(np.int64)
             ends = debts["first_id"] // steps * steps + 1j * (debts["last_id"] // steps * steps)
@@ -107,7 +116,9 @@ class Debtors:
         ripe_s = np.nan_to_num(self._ripe_s[: len(self._due)][self._due], nan=-np.inf)
         return float(ripe_s.min(initial=self._retry_s))
 
-    def owe(self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, since_s: float = np.nan) -> None:
+    def owe(
+        self, arrays: Ints, first_ids: Ints | int, last_ids: Ints | int, since_s: Floats | float = np.nan
+    ) -> None:
         """Widen the debts of these arrays, which may repeat. `since_s` dates a debt that is not new."""
         if (num_new := int(arrays.max(initial=-1)) + 1 - len(self._owed)) > 0:
             self._owed = np.append(self._owed, np.full(num_new, _NO_SPAN))
@@ -115,7 +126,7 @@ class Debtors:
             self._ripe_s = np.append(self._ripe_s, np.full(num_new, np.nan))
         np.minimum.at(self._owed["first_id"], arrays, first_ids)
         np.maximum.at(self._owed["last_id"], arrays, last_ids)
-        self._seen_s[arrays] = np.fmin(self._seen_s[arrays], since_s)
+        np.fmin.at(self._seen_s, arrays, since_s)
 
     def expect_more(self, now_s: float) -> None:
         """Say that a backlog may be coming in."""

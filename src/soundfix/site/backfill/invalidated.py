@@ -9,7 +9,7 @@ from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
-from soundfix.model.tables import joined, recast
+from soundfix.model.tables import counterparts, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import reading_error_s
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
@@ -105,13 +105,10 @@ def _taken_over(earlier: Epoch, epoch: Epoch, history: History) -> list[Invalida
 
 
 def _gains(old: Table, new: Table) -> Table:
-    """Return `CLOCK` rows for the spans that some new rows cover, and that those in their places did not."""
-    kept = np.zeros(len(new), bool)
-    count = min(len(old), len(new))
-    kept[:count] = (old["array"][:count] == new["array"][:count]) & (
-        old["boot"][:count] == new["boot"][:count]
-    )
-    before, after, was = new[kept], new[kept], old[:count][kept[:count]]
+    """Return `CLOCK` rows for the spans that some new rows cover, and that their counterparts did not."""
+    rows = counterparts(new, old)
+    kept = (rows != NO_ROW) & (np.append(old["boot"], 0)[rows] == new["boot"])
+    before, after, was = new.compress(kept), new.compress(kept), rows_of(old, rows[kept])
     before["until_array_time_s"] = np.minimum(was["from_array_time_s"], before["until_array_time_s"])
     after["from_array_time_s"] = np.maximum(was["until_array_time_s"], after["from_array_time_s"])
     gains = joined(new[~kept], before, after)

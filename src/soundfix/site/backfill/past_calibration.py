@@ -13,7 +13,7 @@ import numpy as np
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s
-from soundfix.model.tables import joined
+from soundfix.model.tables import equal_pairs, joined
 from soundfix.site.storage.history import History
 
 # The epochs in force this long after a sound are consulted, newest first. A clock that was lost may take a
@@ -129,25 +129,17 @@ def _covers(clocks: Table, array_time_s: Floats) -> Mask:
     )
 
 
-def _pairs(arrays: Ints, others: Ints) -> tuple[Ints, Ints]:
-    """Return the rows of every pair of the same array."""
-    order = np.argsort(others, kind="stable")
-    starts, stops = others[order].searchsorted([arrays, arrays + 1])
-    ones = np.repeat(np.arange(len(arrays)), stops - starts)
-    return ones, order[np.arange(len(ones)) - ones.searchsorted(ones) + starts[ones]]
-
-
 def _forgotten(calibration: Calibration, older: Calibration, now_s: float) -> Table:
     """Return the older epoch's clocks that have been dropped for their age, on today's placements."""
     clocks, today = older.clocks, calibration.clocks
     clocks = clocks[clocks["reference_array_time_s"] - clocks["offset_s"] < now_s - _FORGOTTEN_S]
-    old, new = _pairs(clocks["array"], today["array"])
+    old, new = equal_pairs(clocks["array"], today["array"])
     shown_s = clocks["reference_array_time_s"][old]
     same_run = (clocks["boot"][old] == today["boot"][new]) & _covers(today[new], shown_s)
     # A clock that has gone back to 1970 covers those times too, but has yet to show them.
     same_run &= _site_time_s(today[new], shown_s) < now_s
     clocks = np.delete(clocks, old[same_run])
-    old, placed = _pairs(clocks["array"], calibration.placements["array"])
+    old, placed = equal_pairs(clocks["array"], calibration.placements["array"])
     time_s, placements = (clocks["reference_array_time_s"] - clocks["offset_s"])[old], calibration.placements
     then = (placements["from_s"][placed] <= time_s) & (time_s < placements["until_s"][placed])
     clocks = clocks[old[then]]
@@ -160,7 +152,7 @@ def _forgotten(calibration: Calibration, older: Calibration, now_s: float) -> Ta
 
 def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time_s: float) -> Table:
     """Return the clocks, each with the older epoch's line where that is much sharper and agrees."""
-    rows, old_rows = _pairs(clocks["array"], older.clocks["array"])
+    rows, old_rows = equal_pairs(clocks["array"], older.clocks["array"])
     new, old = clocks[rows], older.clocks[old_rows]
     shown_s = shown_at(new, time_s).clip(
         new["from_array_time_s"], np.nextafter(new["until_array_time_s"], -np.inf)
@@ -212,7 +204,7 @@ def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
 def _aired(calibration: Calibration, older: Calibration, time_s: float) -> Table:
     """Return the regions, each with the older epoch's air if that is nearer in time and in the same axes."""
     regions = calibration.regions.copy()
-    for row, old_row in zip(*_pairs(regions["number"], older.regions["number"]), strict=True):
+    for row, old_row in zip(*equal_pairs(regions["number"], older.regions["number"]), strict=True):
         new, old = regions[row], older.regions[old_row]
         same_axes = calibration.frames[new["frame"]].name == older.frames[old["frame"]].name
         if same_axes and abs(old["air_time_s"] - time_s) < abs(new["air_time_s"] - time_s):

@@ -29,7 +29,7 @@ from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.listeners import silent_listeners
 from soundfix.site.backfill.past_calibration import as_of, postdated, read_past, reading_error_s, shown_at
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
-from soundfix.site.backfill.unread_reports import Doubt, find_doubts
+from soundfix.site.backfill.unread_reports import find_doubts
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.refit import read_reports
@@ -85,7 +85,7 @@ class Gathered(NamedTuple):
     ids: Ints
     """Those that can be read, in order of the next."""
     site_time_s: Floats
-    doubts: list[Doubt]
+    doubts: Table
     next_id: int
     """The id to go on from."""
 
@@ -94,7 +94,7 @@ def gather_debts(
     opener: Opener, calibration: Calibration, spans: Table, first_id: int, stop_id: int, now_s: float
 ) -> Gathered:
     """Return the next group of owed reports."""
-    history, epoch, doubts = opener(), Epoch(0, calibration), list[Doubt]()
+    history, epoch, doubts = opener(), Epoch(0, calibration), list[Table]()
     ids, times_s, head = list[Ints](), list[Floats](), history.head()
     first_id = max(first_id, min(head.first_report_id, stop_id - 1))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
@@ -103,13 +103,13 @@ def gather_debts(
         reports = reports.compress(in_spans(reports, spans) & ~_old_strays(reports, epoch, now_s))
         time_s = read_past(reports, history, calibration)
         forgotten = np.isfinite(time_s) & (epoch.clock_index.read(reports)[0] == NO_ROW)
-        doubts += find_doubts(reports.compress(~forgotten), epoch, now_s)
+        doubts.append(find_doubts(reports.compress(~forgotten), epoch, now_s))
         possible = (time_s >= head.kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
         ids.append(reports["id"][possible])
         times_s.append(time_s[possible])
     site_time_s = np.concatenate(times_s)
     order = np.argsort(site_time_s, kind="stable")
-    return Gathered(np.concatenate(ids)[order], site_time_s[order], doubts, first_id)
+    return Gathered(np.concatenate(ids)[order], site_time_s[order], joined(*doubts), first_id)
 
 
 def _old_strays(detections: Table, epoch: Epoch, now_s: float) -> Mask:

@@ -12,12 +12,12 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from soundfix.locate.locator import Locator
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import EVERY_BOOT, NO_ROW, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.model.tables import equal_pairs, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import STALE_S, reading_error_s
 from soundfix.site.epochs.epoch import Epoch
 
@@ -54,7 +54,7 @@ _WIDEST_EXTENT = Extent(-(2**63), 2**63 - 1, -1e300, 1e300)
 
 
 class Doubt(msgspec.Struct, frozen=True, array_like=True):
-    """Some reports of one array. The fields from `last_id` to `read_s` are of the last of them."""
+    """Some reports of one array, as stored. The fields from `last_id` to `read_s` are of the last of them."""
 
     array: int
     boot: int
@@ -69,15 +69,29 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     extent: Extent = _WIDEST_EXTENT
 
 
-class Lifted(NamedTuple):
-    """A doubt whose reports are owed a look."""
+DOUBT = np.dtype(
+    [
+        (name, "f8" if name.endswith("_s") else "i8")
+        for name in (*Doubt.__struct_fields__[:-1], *Extent._fields)
+    ]
+)
+"""A `Doubt` with the fields of its extent, and NaN for None."""
+_MIXER = np.uint64(0x9E3779B97F4A7C15)  # Multiplying by this odd number carries each bit to the higher ones.
 
-    doubt: Doubt
-    misread_s: float
-    """By how much they were read wrongly: 0 if they were not, and infinite if their clock has gone."""
+
+def tabulated(doubts: list[Doubt]) -> Table:
+    """Return stored doubts as `DOUBT` rows."""
+    return np.array([(*msgspec.structs.astuple(each)[:-1], *each.extent) for each in doubts], DOUBT)
 
 
-def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> list[Doubt]:
+def as_stored(doubts: Table) -> list[Doubt]:
+    """Undo `tabulated`."""
+    *fields, read_s = (doubts[name].tolist() for name in Doubt.__struct_fields__[:-1])
+    extents = map(Extent, *(doubts[name].tolist() for name in Extent._fields))
+    return list(map(Doubt, *fields, (None if math.isnan(each) else each for each in read_s), extents))
+
+
+def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> Table:
     """Return the doubts about `REPORT` rows in order of id, as of now or of each one's receipt."""
     rows, time_s = epoch.clock_index.read(reports)
     causes = _causes(
@@ -85,7 +99,7 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
     )
     chosen = np.flatnonzero((causes != Cause.NONE) & (reports["kind"] != HEARTBEAT_KIND))
     if not len(chosen):
-        return []
+        return np.zeros(0, DOUBT)
     newest_boots = np.append(epoch.calibration.arrays["boot"], NO_ROW).take(reports["array"], mode="clip")
     boots = np.where(newest_boots == EVERY_BOOT, EVERY_BOOT, reports["boot"])
     keys = np.stack([causes[chosen], boots[chosen], reports["array"][chosen]])
@@ -98,85 +112,60 @@ def find_doubts(reports: Table, epoch: Epoch, now_s: float | None = None) -> lis
     # A step that is found anywhere in a boot bears on all that its vague lines have read.
     is_read = rows[lasts] != NO_ROW
     from_s[is_read], until_s[is_read] = _WIDEST_EXTENT.from_array_time_s, _WIDEST_EXTENT.until_array_time_s
-    extents = map(Extent, boots[lasts].tolist(), boots[lasts].tolist(), from_s.tolist(), until_s.tolist())
-    return [
-        Doubt(
-            int(reports["array"][last]),
-            int(boots[last]),
-            int(causes[last]),
-            _coverage(epoch, int(reports["array"][last]), extent),
-            int(reports["id"][first]),
-            float(reports["received_s"][first]),
-            int(reports["id"][last]),
-            float(reports["received_s"][last]),
-            float(reports["array_time_s"][last]),
-            None if rows[last] == NO_ROW else float(time_s[last]),
-            extent,
-        )
-        for first, last, extent in zip(firsts, lasts, extents, strict=True)
-    ]
+    doubts = recast(rows_of(reports, lasts), DOUBT)
+    doubts["boot"] = doubts["least_boot"] = doubts["most_boot"] = boots[lasts]
+    doubts["cause"], doubts["read_s"], doubts["last_id"] = causes[lasts], time_s[lasts], reports["id"][lasts]
+    doubts["first_id"], doubts["since_s"] = reports["id"][firsts], reports["received_s"][firsts]
+    doubts["from_array_time_s"], doubts["until_array_time_s"] = from_s, until_s
+    doubts["coverage"] = _coverage(doubts, epoch)
+    return doubts
 
 
 class UnreadReports:
-    """All of a part's."""
+    """All of a part's, as `DOUBT` rows."""
 
-    def __init__(self, inherited: list[Doubt]) -> None:
-        self._by_array: dict[int, list[Doubt]] = {}
-        self._reviewed: Epoch | None = None
-        self._unreviewed: set[int] = set()
-        self.add(inherited)
+    def __init__(self, inherited: Table) -> None:
+        self._reviewed, self._unreviewed = inherited[:0], inherited
+        self._epoch: Epoch | None = None
 
-    def outstanding(self) -> list[Doubt]:
+    def outstanding(self) -> Table:
         """Return them all."""
-        return [doubt for doubts in self._by_array.values() for doubt in doubts]
+        return joined(self._reviewed, self._unreviewed)
 
-    def add(self, doubts: list[Doubt]) -> None:
+    def add(self, doubts: Table) -> None:
         """Take more, which may be by an older epoch."""
-        for new in doubts:
-            self._by_array.setdefault(new.array, []).append(new)
-            self._unreviewed.add(new.array)
+        self._unreviewed = joined(self._unreviewed, doubts)
 
     def release(self, arrays: Ints) -> None:
         """Forget these arrays' doubts, which are another part's now."""
-        for array in self._by_array.keys() & arrays.tolist():
-            del self._by_array[array]
-            self._unreviewed.discard(array)
+        self._reviewed, self._unreviewed = (
+            each.compress(~np.isin(each["array"], arrays)) for each in (self._reviewed, self._unreviewed)
+        )
 
-    def lift(self, epoch: Epoch, leapt: bool) -> list[Lifted]:
-        """Remove and return those that this epoch reads anew, and the early ones if the present has leapt."""
-        arrays = self._unreviewed if epoch is self._reviewed and not leapt else set(self._by_array)
-        self._reviewed, self._unreviewed = epoch, set()
-        if not (doubts := [doubt for array in sorted(arrays) for doubt in self._by_array.pop(array)]):
-            return []
-        lasts, clocks = np.zeros(len(doubts), REPORT), epoch.calibration.clocks
-        for name in ("array", "boot", "array_time_s", "received_s"):
-            lasts[name] = [getattr(doubt, name) for doubt in doubts]
-        lasts["id"] = [doubt.last_id for doubt in doubts]
+    def lift(self, epoch: Epoch, leapt: bool) -> tuple[Table, Floats]:
+        """Remove and return those that this epoch reads anew, and the early ones if the present has leapt.
+
+        Return also by how much each was read wrongly: 0 if it was not, and infinite if its clock has gone.
+        """
+        if epoch is not self._epoch or leapt:
+            self._epoch, self._reviewed, self._unreviewed = epoch, self._reviewed[:0], self.outstanding()
+        doubts, self._unreviewed = self._unreviewed, self._unreviewed[:0]
+        if not len(doubts):
+            return doubts, np.zeros(0)
+        lasts, clocks = recast(doubts, REPORT), epoch.calibration.clocks
+        lasts["id"], is_early = doubts["last_id"], doubts["cause"] == Cause.EARLY
         rows, time_s = epoch.clock_index.read(lasts)
-        causes, lifted = _causes(lasts, clocks, rows, np.zeros(len(doubts))), []
-        for doubt, cause, read_s, error_s in zip(
-            doubts, causes, time_s, reading_error_s(lasts, clocks, rows), strict=True
-        ):
-            moved_s = (
-                0.0 if doubt.read_s is None else float(np.nan_to_num(abs(read_s - doubt.read_s), nan=np.inf))
-            )
-            misread_s = 0.0 if moved_s <= MISREAD_S + min(np.nan_to_num(error_s), GROSS_S) else moved_s
-            mended = leapt if doubt.cause == Cause.EARLY else cause != doubt.cause
-            if mended or misread_s or doubt.coverage != _coverage(epoch, doubt.array, doubt.extent):
-                lifted.append(Lifted(doubt, 0.0 if doubt.cause == Cause.EARLY else misread_s))
-            else:
-                self._keep(doubt, epoch)
-        for array in arrays:
-            if len(self._by_array.get(array, ())) > _MOST_SPANS:
-                self._by_array[array] = _fewer(self._by_array[array], epoch)
-        return lifted
-
-    def _keep(self, doubt: Doubt, epoch: Epoch) -> None:
-        own = self._by_array.setdefault(doubt.array, [])
-        if near := [old for old in own if _adjoin(old, doubt)]:
-            own[own.index(near[0])] = _joined([near[0], doubt], epoch)
-        else:
-            own.append(doubt)
+        moved_s = np.nan_to_num(np.abs(time_s - doubts["read_s"]), nan=np.inf)
+        error_s = np.minimum(np.nan_to_num(reading_error_s(lasts, clocks, rows)), GROSS_S)
+        misread_s = np.where(np.isnan(doubts["read_s"]) | (moved_s <= MISREAD_S + error_s), 0.0, moved_s)
+        mended = np.where(
+            is_early, leapt, _causes(lasts, clocks, rows, np.zeros(len(rows))) != doubts["cause"]
+        )
+        lifted = mended | (misread_s > 0) | (doubts["coverage"] != _coverage(doubts, epoch))
+        if not lifted.all():
+            kept = joined(self._reviewed, rows_of(doubts, np.flatnonzero(~lifted)))
+            self._reviewed = _fewer(_adjoined(kept, epoch), epoch)
+        return doubts.compress(lifted), np.where(is_early, 0.0, misread_s)[lifted]
 
 
 def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
@@ -188,53 +177,58 @@ def _causes(reports: Table, clocks: Table, rows: Ints, ahead_s: Floats) -> Ints:
     return causes
 
 
-def _coverage(epoch: Epoch, array: int, extent: Extent) -> int:
-    """Return a number that changes when rows cover other parts of this extent, or are no longer rough."""
-    index, (least_boot, most_boot, first_s, last_s) = epoch.clock_index, extent
-    rows = index.order[slice(*index.starts.take([array, array + 1], mode="clip"))]
-    spans = index.clocks[["boot", "from_array_time_s", "until_array_time_s", "rough"]][rows].tolist()
+def _coverage(doubts: Table, epoch: Epoch) -> Ints:
+    """Return numbers that change when rows cover other parts of each one's extent, or are no longer rough."""
+    clocks = epoch.calibration.clocks
+    ones, rows = equal_pairs(doubts["array"], clocks["array"])
+    least_boots, most_boots, first_s, last_s = (doubts[name][ones] for name in Extent._fields)
+    boots, from_s, until_s = (
+        clocks[name][rows] for name in ("boot", "from_array_time_s", "until_array_time_s")
+    )
+    bears = ((least_boots <= boots) & (boots <= most_boots)) | (boots == EVERY_BOOT)
+    bears &= (from_s <= last_s) & (np.maximum(from_s, first_s) < until_s)
+    ends_s = np.where([from_s > first_s, until_s <= last_s], [from_s, until_s], [[-np.inf], [np.inf]])
     # A row that ends with its array's place has that end moved by each refit, mostly by under a millisecond.
     # That is no reason to read hours of reports again.
-    digits = 0 if last_s - first_s > _SPAN_GAP_S else 6
-    parts = [
-        (
-            boot,
-            round(from_s, digits) if from_s > first_s else -math.inf,
-            round(until_s, digits) if until_s <= last_s else math.inf,
-            rough,
-        )
-        for boot, from_s, until_s, rough in spans
-        if least_boot <= boot <= most_boot or boot == EVERY_BOOT
-        if from_s <= last_s and max(from_s, first_s) < until_s
-    ]
-    # The hash of numbers is the same in every process.
-    return hash(tuple(sorted(parts)))
+    ends_s = np.where(last_s - first_s > _SPAN_GAP_S, ends_s.round(), ends_s.round(6))
+    hashes, sums = clocks["rough"][rows] + np.uint64(1), np.zeros(len(doubts), np.uint64)
+    for column in (boots, *ends_s):
+        hashes = (hashes * _MIXER ^ column.view(np.uint64)) * _MIXER
+        hashes ^= hashes >> 32
+    np.add.at(sums, ones[bears], hashes[bears])
+    return sums.view(np.int64)
 
 
-def _adjoin(one: Doubt, other: Doubt) -> bool:
-    """Return whether two doubts are close together, and were read alike."""
-    if max(one.since_s, other.since_s) - min(one.received_s, other.received_s) > _SPAN_GAP_S:
-        return False
-    offsets_s = [0.0 if each.read_s is None else each.array_time_s - each.read_s for each in (one, other)]
-    alike = (one.boot, one.cause, one.coverage) == (other.boot, other.cause, other.coverage)
-    return alike and abs(offsets_s[0] - offsets_s[1]) <= MISREAD_S
+def _adjoined(doubts: Table, epoch: Epoch) -> Table:
+    """Return the doubts with any that are close together, and were read alike, made one."""
+    offsets_s = np.nan_to_num(doubts["array_time_s"] - doubts["read_s"])
+    keys = np.array([doubts[name] for name in ("coverage", "cause", "boot", "array")])
+    order = np.lexsort((offsets_s, *keys))
+    unlike = np.diff(keys[:, order]).any(axis=0) | (np.diff(offsets_s[order]) > MISREAD_S)
+    doubts = rows_of(doubts, order[np.lexsort((doubts["first_id"][order], np.cumsum(np.append(0, unlike))))])
+    return _joined(doubts, unlike | (doubts["since_s"][1:] - doubts["received_s"][:-1] > _SPAN_GAP_S), epoch)
 
 
-def _joined(doubts: list[Doubt], epoch: Epoch) -> Doubt:
-    """Return one doubt for several of one array, none of which this epoch lifts."""
-    last = max(doubts, key=lambda each: each.last_id)
-    least_boots, most_boots, from_s, until_s = zip(*(each.extent for each in doubts), strict=True)
-    extent = Extent(min(least_boots), max(most_boots), min(from_s), max(until_s))
-    return replace(
-        last,
-        first_id=min(each.first_id for each in doubts),
-        since_s=min(each.since_s for each in doubts),
-        coverage=_coverage(epoch, last.array, extent),
-        extent=extent,
-    )
+def _fewer(doubts: Table, epoch: Epoch) -> Table:
+    """Return the doubts with the oldest of an array that has too many made one, which has no reading."""
+    if np.bincount(doubts["array"]).max() <= _MOST_SPANS:
+        return doubts
+    doubts = rows_of(doubts, np.lexsort((doubts["last_id"], doubts["array"])))
+    starts, stops = doubts["array"].searchsorted([doubts["array"], doubts["array"] + 1])
+    is_old = (stops - starts > _MOST_SPANS) & (stops - np.arange(len(doubts)) >= _MOST_SPANS)
+    doubts["read_s"][is_old] = np.nan
+    return _joined(doubts, ~(is_old[1:] & is_old[:-1]), epoch)
 
 
-def _fewer(doubts: list[Doubt], epoch: Epoch) -> list[Doubt]:
-    """Return one array's doubts with the oldest made one, for which no one report's reading stands."""
-    doubts = sorted(doubts, key=lambda each: each.last_id)
-    return [replace(_joined(doubts[: 1 - _MOST_SPANS], epoch), read_s=None), *doubts[1 - _MOST_SPANS :]]
+def _joined(doubts: Table, breaks: Mask, epoch: Epoch) -> Table:
+    """Return one doubt for each run between the `breaks`, which lie between rows. This epoch lifts none."""
+    if breaks.all():
+        return doubts
+    starts, runs = np.flatnonzero(np.append(True, breaks)), np.cumsum(np.append(0, breaks))
+    found = rows_of(doubts, np.lexsort((doubts["last_id"], runs))[np.append(breaks, True)])
+    for name in ("first_id", "since_s", "least_boot", "from_array_time_s"):
+        found[name] = np.minimum.reduceat(doubts[name], starts)
+    for name in ("most_boot", "until_array_time_s"):
+        found[name] = np.maximum.reduceat(doubts[name], starts)
+    found["coverage"] = _coverage(found, epoch)
+    return found

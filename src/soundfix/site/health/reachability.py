@@ -12,6 +12,7 @@ the whole site has. That is no proof of a fault, but nothing shows any more that
 """
 
 import math
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -94,6 +95,14 @@ class Verdicts(msgspec.Struct, frozen=True):
         return np.flatnonzero(np.unpackbits(np.frombuffer(self.overdue, np.uint8)))
 
 
+class Survey(NamedTuple):
+    """An index of an epoch's placed arrays."""
+
+    epoch: Epoch
+    tree: cKDTree
+    neighbours: Ints
+
+
 @compiled
 def _take_beats(reports: Table, rows: Table) -> None:
     """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
@@ -126,7 +135,23 @@ class Reachability:
         self._sounds: list[tuple[float, float, float, float]] = []
         self._spots: set[tuple[int, int, int]] = set()
         self._spots_since_s = -np.inf
-        self._epoch: Epoch | None = None
+        self.surveyed: Survey | None = None
+        """The last `survey`. A caller that has made the next beforehand may set it."""
+
+    def survey(self, epoch: Epoch) -> Survey | None:
+        """Index the placed arrays, unless they are too few, or have moved by only a calibration's noise."""
+        if len(epoch.placed) <= _NEAREST_TO_SOUND:
+            return None
+        last, ground_m = self.surveyed, epoch.placed_ground_m
+        same_arrays = last and np.array_equal(epoch.placed, last.epoch.placed)
+        if (
+            last
+            and same_arrays
+            and (epoch is last.epoch or np.abs(ground_m - last.tree.data).max() <= _SPOT_M)
+        ):
+            return last._replace(epoch=epoch)
+        tree = cKDTree(ground_m)
+        return Survey(epoch, tree, tree.query(ground_m, _NEIGHBOURS + 1)[1][:, 1:])
 
     def believe(self, arrays: Ints, verdicts: Verdicts) -> None:
         """Take another core's verdicts on some arrays. Each stands until a report that it had not heard."""
@@ -201,11 +226,11 @@ class Reachability:
         rows["overdue"] |= now_s - rows["heard_s"] > _patience_s(rows)
         hushed = (now_s - self._site["heard_s"] > _patience_s(self._site)).any()
         self.overdue = rows["overdue"] | (hushed & np.isnan(rows["beat_gap_s"]) & np.isnan(rows["beat_s"]))
-        if len(epoch.placed) > _NEAREST_TO_SOUND:
-            self._survey(epoch)
+        self.surveyed = self.survey(epoch)
+        if self.surveyed:
             if self._sounds:
-                self._count_misses(now_s, epoch)
-            self._spread(now_s, epoch)
+                self._count_misses(now_s, epoch, self.surveyed.tree)
+            self._spread(now_s, epoch, self.surveyed.neighbours)
         self._sounds = [sound for sound in self._sounds if sound[0] > now_s - _GRACE_S]
         if now_s - self._spots_since_s > _SPOT_S:
             self._spots, self._spots_since_s = set(), now_s
@@ -242,20 +267,9 @@ class Reachability:
         rows["unreachable"][reports["array"]] = rows["overdue"][reports["array"]] = False
         _take_beats(reports, rows)
 
-    def _survey(self, epoch: Epoch) -> None:
-        """Index the placed arrays, again whenever they have changed by more than a calibration's noise."""
-        if epoch is self._epoch:
-            return
-        ground_m = epoch.ground_m[epoch.calibration.arrays["placement"][epoch.placed]]
-        same_arrays = self._epoch is not None and np.array_equal(epoch.placed, self._epoch.placed)
-        if not same_arrays or np.abs(ground_m - self._tree.data).max() > _SPOT_M:
-            self._tree: cKDTree = cKDTree(ground_m)
-            self._neighbours = self._tree.query(ground_m, _NEIGHBOURS + 1)[1][:, 1:]
-        self._epoch = epoch
-
-    def _count_misses(self, now_s: float, epoch: Epoch) -> None:
+    def _count_misses(self, now_s: float, epoch: Epoch, tree: cKDTree) -> None:
         sounds = np.array([sound for sound in self._sounds if sound[0] <= now_s - _GRACE_S]).reshape(-1, 4)
-        range_m, nearest = self._tree.query(sounds[:, 1:3], _NEAREST_TO_SOUND)
+        range_m, nearest = tree.query(sounds[:, 1:3], _NEAREST_TO_SOUND)
         arrays = epoch.placed[nearest]
         range_scales = epoch.calibration.placements["range_scale"][
             epoch.calibration.arrays["placement"][arrays]
@@ -265,19 +279,17 @@ class Reachability:
         silent = self._rows["heard_s"][arrays] < sounds[:, :1]
         np.add.at(self._rows["missed_nats"], arrays[silent], -np.log1p(-hearing[silent]))
 
-    def _spread(self, now_s: float, epoch: Epoch) -> None:
+    def _spread(self, now_s: float, epoch: Epoch, neighbours: Ints) -> None:
         rows = self._rows.take(epoch.placed)
         caught = rows["missed_nats"] > _CAUGHT_NATS
-        witnesses = caught & (caught[self._neighbours].sum(axis=1) >= _WITNESS_NEIGHBOURS)
+        witnesses = caught & (caught[neighbours].sum(axis=1) >= _WITNESS_NEIGHBOURS)
         if witnesses.any():
             patience_s: Floats = _UNUSUAL_GAPS * rows["gap_s2"] / rows["gap_s"]
             silent = caught | (now_s - rows["heard_s"] > patience_s)
-            apart_s = np.abs(rows["heard_s"][:, None] - rows["heard_s"][self._neighbours])
-            together = (
-                silent[:, None] & silent[self._neighbours] & (apart_s < patience_s[:, None] + _SPREAD_S)
-            )
+            apart_s = np.abs(rows["heard_s"][:, None] - rows["heard_s"][neighbours])
+            together = silent[:, None] & silent[neighbours] & (apart_s < patience_s[:, None] + _SPREAD_S)
             one, slot = np.nonzero(together)
-            links = coo_array((np.ones(len(one)), (one, self._neighbours[one, slot])), shape=(len(rows),) * 2)
+            links = coo_array((np.ones(len(one)), (one, neighbours[one, slot])), shape=(len(rows),) * 2)
             _, patches = connected_components(links, directed=False)
             caught |= np.isin(patches, patches[witnesses])
         self._rows["unreachable"][epoch.placed[caught]] = True

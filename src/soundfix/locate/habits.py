@@ -1,0 +1,48 @@
+"""What a locator has learned that no calibration holds, in few enough bytes to hand on to another.
+
+An array's dead time and retriggers are left out, since the calibration gives those.
+"""
+
+import numpy as np
+
+from soundfix.locate.state.memory import DIRECTIONS, RADIO_LAW, RIFLES, Memory
+from soundfix.model.arrays import Ints
+
+NUM_CRAGS = 3
+"""So many of the bearings from which an array's strays come are kept. The rest are spread evenly."""
+_WEIGHT_STEPS = 255  # A bearing's share of the strays is stored in one byte.
+
+
+def site_habits(memory: Memory) -> dict[str, bytes]:
+    """Return what is known of the radio, of rifles and of directions, by the name of its field."""
+    names = (*RADIO_LAW, *RIFLES, *DIRECTIONS)
+    return {name: np.asarray(memory.scratch[name], "<f4").tobytes() for name in names}
+
+
+def learn_site_habits(memory: Memory, habits: dict[str, bytes]) -> None:
+    """Take another locator's `site_habits`, if it has heard more and has the same fields."""
+    sizes = [{name: len(packed) for name, packed in each.items()} for each in (habits, site_habits(memory))]
+    values, scratch = {name: np.frombuffer(packed, "<f4") for name, packed in habits.items()}, memory.scratch
+    if sizes[0] == sizes[1] and values["num_delays"][0] > 2 * scratch["num_delays"]:
+        for name, value in values.items():
+            scratch[name] = value.reshape(np.shape(scratch[name]))
+
+
+def crags(memory: Memory, arrays: Ints) -> Ints:
+    """Return (1 + 2 NUM_CRAGS, arrays) bytes: each one's number of strays, and bearings and shares."""
+    strays, totals = memory.listeners["strays"][arrays], memory.listeners["num_strays"][arrays]
+    bins = np.argpartition(-strays, NUM_CRAGS)[:, :NUM_CRAGS]
+    shares = _WEIGHT_STEPS * np.take_along_axis(strays, bins, 1).T / np.maximum(totals, 1)
+    return np.asarray(np.vstack([totals, bins.T, shares]).round().clip(0, _WEIGHT_STEPS), np.int64)
+
+
+def learn_crags(memory: Memory, arrays: Ints, codes: Ints) -> None:
+    """Take another locator's `crags`, for the arrays of which it has heard far more."""
+    listeners = memory.listeners
+    new = codes[0] > 2 * listeners["num_strays"][arrays]
+    totals, bins, shares = (each.T for each in np.split(codes[:, new], [1, 1 + NUM_CRAGS]))
+    weights, num_bins = totals * shares / _WEIGHT_STEPS, listeners["strays"].shape[1]
+    rest = (totals - weights.sum(axis=1, keepdims=True)).clip(0) / (num_bins - NUM_CRAGS)
+    strays = np.repeat(rest, num_bins, axis=1)
+    np.put_along_axis(strays, bins, weights, 1)
+    listeners["strays"][arrays[new]], listeners["num_strays"][arrays[new]] = strays, strays.sum(axis=1)
