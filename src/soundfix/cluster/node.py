@@ -81,6 +81,7 @@ async def run_node(
                 nodes=[each.name for each in settings.nodes],
                 calibrator=settings.calibration.options(),
                 calibrator_processes=settings.calibration.processes,
+                districts=settings.calibration.districts(),
                 start_worker=start_worker,
             )
             folder = NodeFolder(node.dir, has_peers=not settings.embedded)

@@ -16,9 +16,11 @@ from typing import NoReturn
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Expired, Unavailable
 from soundfix.cluster.gathering import gather
+from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
 from soundfix.cluster.roles.cores import CoreRole
+from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
@@ -40,6 +42,7 @@ from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.districts.options import DistrictOptions
 from soundfix.evidence.record import EpochNote, Sound
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.ids import is_id, number_of
@@ -87,6 +90,7 @@ class ServiceOptions:
     """The names of the site's nodes, workers too."""
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
+    districts: DistrictOptions = field(default_factory=DistrictOptions)
     rest: Rest = field(default_factory=Rest)
     relay: Relay | None = None
     wall_clock: Callable[[], float] = time.time
@@ -141,14 +145,11 @@ class Service(SendersDesk):
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
         self.retention = Retention(replica, metrics)
         self._intake = Intake(replica, presence, census, metrics)
+        prepare = Prepare(
+            str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
+        )
         self._calibrator = calibrator = CalibratorRole(
-            replica,
-            presence,
-            census,
-            metrics,
-            options.start_worker,
-            options.calibrator,
-            options.calibrator_processes,
+            HostNode(replica, presence, census, metrics, prepare), options.start_worker
         )
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: calibrator})
         self._leader_work = self._core.leader_work
@@ -160,7 +161,7 @@ class Service(SendersDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
-        parts += [self.census.run, self.census.keep_reading_ahead]
+        parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.processes.run]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
         try:

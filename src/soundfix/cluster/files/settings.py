@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Meta, field
 
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
+from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
@@ -104,12 +105,17 @@ class CalibrationSettings(Section, frozen=True):
     thermometer_error_c: float = THERMOMETER_ERROR_C
     true_clocks: bool = False
     left_handed: bool = False
+    district_arrays: Annotated[int, Meta(ge=20, le=500_000)] = DistrictOptions().own_arrays
+    district_margin_m: Annotated[float, Meta(ge=100, le=20_000)] = DistrictOptions().margin_m
 
     def __post_init__(self) -> None:
         try:
             self.options()
         except InputError as error:
             raise ValueError(str(error)) from None
+
+    def districts(self) -> DistrictOptions:
+        return DistrictOptions(self.district_arrays, self.district_margin_m)
 
     def options(self) -> CalibratorOptions:
         return CalibratorOptions(

@@ -12,7 +12,6 @@ from soundfix.districts.assignment import Assignment, share_of
 from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.arrays import Mask
-from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.district_epochs import Chain
 from soundfix.store.state import Setting
@@ -164,22 +163,22 @@ class Decided(_Message):
 
 
 class Prepare(_Message):
-    """To the calibrator: start from the archive's newest calibration."""
+    """To a calibrator, the planner or the stitcher: start from the archive's newest calibration."""
 
     archive: str
     options: CalibratorOptions
     processes: int | None
-    reread: bool
+    reread: bool = True
     """Whether to read the recent reports again. One of them may be what crashed it."""
-    exclude: Exclude
+    exclude: Exclude = msgspec.field(default_factory=lambda: Exclude([], b""))
     resumes: bool = True
     """Whether saved progress will do. That of a calibrator which asked to be replaced will not."""
     district: int = 0
-    districts: DistrictOptions = DistrictOptions(MAX_ARRAYS)
+    districts: DistrictOptions = DistrictOptions()
 
 
 class Calibrate(_Message):
-    """To the calibrator: read the archive's new reports, and run a round."""
+    """To a calibrator or the planner: read the archive's new reports, and run a round."""
 
     now_s: float
     ties: bytes | None
@@ -195,7 +194,7 @@ class Calibrate(_Message):
 
 
 class Calibrated(_Message):
-    """From the calibrator: a round is over, perhaps with a packed calibration."""
+    """From either: a round is over, perhaps with a packed calibration, version or plan."""
 
     block: bytes | None
     key_frame: bool
@@ -206,6 +205,41 @@ class Calibrated(_Message):
     """Whether it passed over reports that a new calibrator would read, since their array is back."""
     outgrown: bool = False
     """Whether the site, which is not cut, has more arrays than one calibrator should."""
+    cpu_s: float = 0.0
+    """What a district's round took."""
+
+
+class Stitch(_Message):
+    """To the stitcher: read the archive's new versions, and make what is due."""
+
+    now_s: float
+    proposal: bytes | None
+    """The planner's next plan, until the stitcher has answered it."""
+
+
+class Stitched(_Message):
+    """From the stitcher: perhaps a plan or an epoch to commit."""
+
+    block: bytes | None
+    pause_s: float | None
+    """None if nothing is due until more versions come."""
+    has_answered: bool = False
+
+
+class Addressed(_Message):
+    """To or from one thread of a process that districts share."""
+
+    thread: int
+    body: bytes
+    """A message in its `frame`. An empty body ends the thread."""
+
+
+class Failed(_Message):
+    """From such a thread, in place of its answer."""
+
+    cause: str
+    is_damage: bool
+    """Whether it met damage in the archive."""
 
 
 Message = (
@@ -223,6 +257,10 @@ Message = (
     | Prepare
     | Calibrate
     | Calibrated
+    | Stitch
+    | Stitched
+    | Addressed
+    | Failed
 )
 
 _encode = msgspec.msgpack.Encoder().encode

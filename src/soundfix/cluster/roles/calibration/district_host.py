@@ -1,0 +1,83 @@
+"""One district of a cut site. All that it starts from is stored, so any node can run it."""
+
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from soundfix.calibrate.workers import InProcess
+from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster
+from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
+from soundfix.districts.assignment import assign
+from soundfix.districts.handover import Inheritance, seed_for
+from soundfix.districts.version import Version
+from soundfix.model.report import Roster
+from soundfix.store.archive import Archive
+from soundfix.store.district_epochs import VersionChain
+
+_ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.
+
+
+class DistrictHost(Rounds):
+    """Its first answer, and its first under each new plan, is a version that needs no round."""
+
+    def __init__(self, prepare: Prepare, roster: Roster) -> None:
+        """Other districts may share the `roster`."""
+        super().__init__(prepare, Archive(Path(prepare.archive)), InProcess())
+        self._roster, self._chain = roster, VersionChain()
+        self._plan = 0
+        """The number of the plan that it works by, or 0 until it has begun."""
+
+    def close(self) -> None:
+        """Release the archive."""
+        self._archive.close()
+
+    def run(self, request: Calibrate) -> Calibrated:
+        began_s, districts = time.thread_time(), self._archive.state().districts
+        if self._prepare.district not in districts.numbers:
+            return Calibrated(None, False, _ENDED_PAUSE_S)
+        if districts.plan != self._plan:
+            self._follow(districts.plan, request)
+        result = super().run(request)
+        result.cpu_s = time.thread_time() - began_s
+        return result
+
+    def _follow(self, plan: int, request: Calibrate) -> None:
+        reader, number = self._archive.districts, self._prepare.district
+        (assignment,) = (each for each in assign(reader.plan(plan), plan) if each.district == number)
+        last, seed = self._newest() if self._plan else reader.version(number) or Version(number), None
+        if last.plan < plan:
+            read_roster(self._roster, self._archive)
+            seed = seed_for(assignment, last, self._before(plan), len(self._roster.arrays))
+        if seed or not self._plan:
+            start = self._with_places_forgotten((seed or last).in_site_numbers())
+            self._begin(
+                self._roster, assignment, seed or last, start, request.exclude or self._prepare.exclude
+            )
+        self._read_fixes(request)
+        self._work.district.follow(assignment)
+        self._plan, self._unsent = plan, True
+        self._pace.wake()
+
+    def _before(self, plan: int) -> Inheritance:
+        reader = self._archive.districts
+        epoch = reader.site_epoch(reader.last_epoch_before(plan))
+        return Inheritance(
+            epoch.plan,
+            reader.plan_of(epoch.number),
+            epoch.stitch,
+            lambda districts: reader.versions(epoch.number, districts),
+        )
+
+    def _newest(self) -> Version:
+        """Return the district's newest version, with what only a node's rounds record."""
+        version, in_site = self._work.district.version, self._work.newest
+        rows, since_s = version.calibration.arrays.copy(), np.append(in_site.arrays["state_since_s"], 0.0)
+        rows["state_since_s"] = since_s.take(version.arrays[: len(rows)], mode="clip")
+        return replace(
+            version, calibration=replace(version.calibration, arrays=rows, forgotten=in_site.forgotten)
+        )
+
+    def _pack(self) -> tuple[bytes, bool]:
+        return self._chain.pack(self._newest()), False
