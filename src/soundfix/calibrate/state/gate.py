@@ -48,7 +48,9 @@ def admit(working_map: WorkingMap, rows: Ints, supported: Mask, bending_m2: Floa
     passed = (refusals == Refusal.NONE) & ~candidates["shown"]
     if placements["shown"][context].sum() + passed.sum() < GATE.min_shown:
         refusals[passed], passed[:] = Refusal.LOOSE_MAP, False
-    shown = (candidates["shown"] | passed) & (candidates["position_sigma_m"] < GATE.withdrawn_sigma_m)
+    # A placement that has ended gains no evidence, so once withdrawn it would be lost to its array's past.
+    may_stay = (candidates["position_sigma_m"] < GATE.withdrawn_sigma_m) | (candidates["until_s"] < np.inf)
+    shown = (candidates["shown"] | passed) & may_stay
     working_map.show(rows, shown, refusals)
     return np.asarray(~shown & (refusals == Refusal.UNCHECKED))
 
