@@ -1,12 +1,11 @@
 """Lines like a busy park's, made fast enough to feed the log at the reserve's rate from one core."""
 
-import msgspec
 import numpy as np
 
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.feed.packed.packing import pack
 from soundfix.site.storage.history import Revision
-from soundfix.store.feed.steps import NewLines, Step
+from soundfix.store.feed.steps import PackedBatch
 
 SPACING_M = 274.0
 ORIGIN = (-24.0, 31.5)
@@ -42,7 +41,8 @@ class Script:
         lines = self._lines.take(2 * (events // 2 % _EVENTS) + is_second)
         lines.heads["cursor"] = self._first + places
         lines.heads["event"] = lines.heads["incident"] = self._first + events
-        return msgspec.msgpack.encode(Step(epoch, now_s, lines=NewLines(cursor, *lines.encode())))
+        (step,) = PackedBatch(epoch, now_s, cursor, *lines.encode()).steps()
+        return step
 
 
 def _line(draw, place_m, kind, revision, count):

@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -53,10 +55,13 @@ class Desk:
     def run(self, verb, *proposals, now_s=101.0):
         """Return the event's order of appearance, the status and the reports of each new line."""
         self.feed_writer.advance(now_s)
+        (dealer := self.feed_writer.dealer).follow()
+        dealer.resume(1)
         for proposal in proposals:
-            getattr(self.arbiter, verb)(proposal, EPOCH)
-        lines, self.feed_writer.written = self.feed_writer.written, []
-        self.history.commit(Batch(1, self.feed_writer.now_s, lines))
+            dealer.deal(partial(getattr(self.arbiter, verb), proposal, EPOCH))
+        lines, _ = self.feed_writer.finish()
+        dealer.close(batch := Batch(1, self.feed_writer.now_s, lines))
+        self.history.commit(batch)
         self.feed += lines
         events = list(check_order(self.feed))
         return [(events.index(line.location.event), line.location.status, line.report_ids) for line in lines]

@@ -114,4 +114,7 @@ class Store:
 
     def calibrate(self, calibration, base=None):
         block = pack_calibration(calibration, base)
-        assert self.apply(CalibrationPart(*self._fence(CALIBRATOR), base is None, True, block)).taken
+        names = [frame.name for frame in calibration.frames]
+        assert self.apply(
+            CalibrationPart(*self._fence(CALIBRATOR), base is None, True, block, frames=names)
+        ).taken

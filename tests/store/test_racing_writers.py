@@ -8,23 +8,24 @@ import itertools
 import os
 import random
 from collections import Counter
+from functools import partial
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from soundfix.model.ids import make_id, number_of
-from soundfix.model.report import Roster
 from soundfix.site.feed.packed.packing import pack
-from soundfix.site.storage.history import Batch, Revision
+from soundfix.site.storage.history import Batch, Deals, Revision
 from soundfix.store.archive_events import as_revisions
 from soundfix.store.feed import races
-from soundfix.store.feed.races import Deals
-from soundfix.store.feed.steps import encode_deals
+from soundfix.store.feed.stamping import stamped
+from soundfix.store.feed.steps import encode_steps
 from soundfix.store.records import LEADER, Feed
 from tests.store.ledgers import BASE, START_S, Store, location
 
-MOST_UNSEEN = 40
+MOST_UNSEEN = 24
+MOST_TOUCHES = 64
 
 
 class Breach(Exception):
@@ -101,7 +102,7 @@ class Draft:
         return pack(self.lines, (), 0, self.now_s)
 
     def step(self, epoch=0):
-        return encode_deals(Batch(epoch, self.now_s, self.lines), self.deals, Roster())
+        return next(encode_steps(Batch(epoch, self.now_s, self.lines, deals=self.deals)))
 
     def naive_verdicts(self, unseen):
         """The rule as it is stated, pair by pair."""
@@ -127,7 +128,8 @@ class Draft:
                 touched(self.lines[row]) & raced or any(rests_on(row, each) for each in void) for row in deal
             ):
                 void += deal
-        return [len(unseen) <= MOST_UNSEEN and row not in void for row in rows]
+        is_recent = len(unseen) <= MOST_UNSEEN and sum(map(len, map(touched, unseen))) <= MOST_TOUCHES
+        return [is_recent and row not in void for row in rows]
 
     def as_committed(self, cursors, published_s):
         """Return what the lines that stand must read, once they have these cursors."""
@@ -187,7 +189,7 @@ def simulate(path, seed):
                     each for each in log if each[0] > store.state.position
                 ):
                     again = store.ledger.apply(position, record)
-                    assert (again.cursors[0].tolist(), as_revisions(again.lines)) == (cursors, lines)
+                    assert (again.verdicts[0].cursors, as_revisions(again.lines)) == (cursors, lines)
                     counts["applied again"] += 1
             elif writer not in flying:
                 flying[writer] = random_draft(rng, feed[: len(feed) - rng.choice([0, 0, 3])], turn)
@@ -197,11 +199,11 @@ def simulate(path, seed):
             else:
                 draft = flying.pop(min(flying) if chance < 0.3 else writer)
                 outcome = store.apply(record := Feed(1, len(log), [draft.step()]))
-                cursors, lines = outcome.cursors[0].tolist(), as_revisions(outcome.lines)
+                cursors, lines = outcome.verdicts[0].cursors, as_revisions(outcome.lines)
                 for line in lines:
                     truth.take(line)
                 unseen = feed[draft.seen - BASE :]
-                published_s = max(published_s, draft.now_s * (len(unseen) <= MOST_UNSEEN))
+                published_s = max(published_s, draft.now_s)
                 assert lines == draft.as_committed(cursors, published_s)
                 counts["misjudged"] += list(map(bool, cursors)) != draft.naive_verdicts(unseen)
                 counts.update(
@@ -216,7 +218,9 @@ def simulate(path, seed):
 
 @pytest.fixture(autouse=True)
 def short_memory(monkeypatch):
-    monkeypatch.setattr(races, "MOST_UNSEEN_LINES", MOST_UNSEEN)
+    monkeypatch.setattr("soundfix.store.state.MOST_UNSEEN_LINES", MOST_UNSEEN)
+    monkeypatch.setattr(races, "MOST_UNSEEN_TOUCHES", MOST_TOUCHES)
+    monkeypatch.setattr("soundfix.store.feed.ledger._MOMENT_S", 1000.0)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SOUNDFIX_SEEDS", 10))))
@@ -240,14 +244,16 @@ def test_no_deal_can_overtake_any_two_others_and_break_a_promise(held):
     start = Draft([])
     for report_ids in held:
         start.deal(None, report_ids)
-    winners = [(draft := Draft(start.lines).deal(*deal), draft.packed()) for deal in every_deal(start.view)]
+    winners = [(Draft(start.lines).deal(*deal), races.Touches()) for deal in every_deal(start.view)]
+    for winner, unseen in winners:
+        unseen.add(winner.packed())
     for first in every_deal(start.view):
         for second in every_deal(Draft(start.lines).deal(*first).view):
             written = (late := Draft(start.lines).deal(*first).deal(*second)).packed()
             for winner, unseen in winners:
-                stands = races.standing(written, late.deals, late.seen, unseen)
+                stands = unseen.standing(written, late.deals, late.seen)
                 if stands.any():
-                    kept = races.renumbered(written, stands, late.seen, winner.view.cursor, START_S)
+                    kept, _, _ = stamped(written, stands, [], winner.view.cursor, 0, START_S)
                     assert (
                         View([*start.lines, *winner.lines, *as_revisions(kept)]).cursor > winner.view.cursor
                     )
@@ -262,8 +268,8 @@ def test_no_deal_can_overtake_any_two_others_and_break_a_promise(held):
     ids=["no rule", "no heed of the reports that a void deal would have freed"],
 )
 def test_the_simulation_finds_a_breach_of_a_weakened_rule(tmp_path, monkeypatch, weakened):
-    rule = races.standing
-    monkeypatch.setattr(races, "standing", lambda *arguments: weakened(rule, *arguments))
+    rule = races.Touches.standing
+    monkeypatch.setattr(races.Touches, "standing", lambda self, *rest: weakened(partial(rule, self), *rest))
     with pytest.raises(Breach):
         for seed in range(10):
             simulate(tmp_path / str(seed), seed)
@@ -276,4 +282,4 @@ def test_a_batch_is_void_whole_if_it_is_ahead_of_the_feed_or_names_an_epoch_that
         outcome = store.apply(
             Feed(1, 0, [Draft(first.lines).deal(None, [2]).step(), first.step(1), first.step()])
         )
-    assert outcome.taken and [each.tolist() for each in outcome.cursors] == [[0], [0], [BASE + 1]]
+    assert outcome.taken and [each.cursors for each in outcome.verdicts] == [[0], [0], [BASE + 1]]

@@ -37,11 +37,6 @@ class Jobs:
                 yield True
                 return None
 
-    def await_lines(self, cursor: int) -> Steps[None]:
-        """Wait until a job would see the feed up to this cursor."""
-        while self.history.head().cursor < cursor:
-            yield False
-
     def keeps(self, epoch: Epoch) -> bool:
         """Return whether all the frames of an earlier epoch are still there."""
         return epoch.frame_names <= self.epoch.frame_names

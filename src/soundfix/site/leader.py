@@ -8,6 +8,7 @@ has been published and which reports are still owed a look. A sound belongs to t
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import compress, islice
 
 import msgspec
@@ -56,6 +57,7 @@ _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
 _BACKFILL_GAP_S = 0.015
+_MOST_BACKFILL_STEPS = 3  # Those that fall due while a verdict is awaited are made up for, but only so many.
 
 
 class Leader:
@@ -82,6 +84,7 @@ class Leader:
         self._checkpoint = Checkpoint.decode(head.checkpoints.get(ground.part) or _OF_NO_ARRAY)
         self._plan_number = self._checkpoint.plan_number
         feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
+        self._dealer = feed_writer.dealer
         regions = (state for states in head.regions.values() for state in states)
         feed_writer.degraded = {state.region for state in regions if state.state == "degraded"}
         arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
@@ -96,7 +99,7 @@ class Leader:
         self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
         self.narrowing = Narrowing(published, feed_writer, spans)
         self._lone_pairs = LonePairs()
-        self._unsettled = Unsettled(history, published, feed_writer, head.cursor)
+        self._unsettled = Unsettled(history, published, feed_writer)
         self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
         self._inherited: dict[int, Track] = {}
         """The tracks of gained arrays that the feed has not yet been brought up to, oldest first."""
@@ -105,10 +108,11 @@ class Leader:
         self._epoch_in_force = head.epoch
         self._regions = head.regions.get(ground.part, [])
         self._regions_changed = False
+        self._sent_regions: list[RegionState] | None = None
         self._checkpoint_s = -math.inf
-        self._checkpoint_changed = False
+        self._checkpoint_changed = self._checkpoint_was_sent = False
         self._progress: deque[tuple[float, int]] = deque()
-        self._num_refits = 0
+        self._num_refits = self._num_backfill_steps = 0
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = -math.inf
 
@@ -116,7 +120,8 @@ class Leader:
     def settled(self) -> bool:
         """Whether time alone will bring no more lines, open tracks aside."""
         return (
-            self.backfill.settled
+            self._dealer.is_idle
+            and self.backfill.settled
             and self.narrowing.settled
             and not self._invalidations.is_reading
             and not self._lone_pairs.pending
@@ -126,7 +131,7 @@ class Leader:
     @property
     def idle_until_s(self) -> float:
         """A time before which time alone will bring no line, open tracks aside."""
-        if self._unsettled.pending or self.withdrawals.busy:
+        if self._unsettled.pending or self.withdrawals.busy or not self._dealer.is_idle:
             return -math.inf
         return min(self.backfill.idle_until_s, self._invalidations.idle_until_s)
 
@@ -145,10 +150,18 @@ class Leader:
 
     def begin(self, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
-        assert self._epoch.number >= self._epoch_in_force, "the core was not given the newest calibration"
         self._feed_writer.epoch, self._now_s = self._epoch.number, now_s
         if now_s is not None:
             self._feed_writer.advance(now_s)
+        if taken := self._dealer.follow():
+            self._unsettled.note(taken.lines)
+            self._lone_pairs.note(taken.lines)
+            if taken.verdict and not all(taken.verdict.cursors):
+                self._checkpoint_changed |= self._checkpoint_was_sent
+            # A neighbour may have read too few of an event's reports to locate it again.
+            for line in filter(self._labels.is_home, taken.ended):
+                self._owe_reports(line.report_ids)
+        self._dealer.resume(self._epoch.number)
 
     def cover(
         self,
@@ -169,8 +182,6 @@ class Leader:
         self._ground, self._covered, self._own, self._checkpoint_s = ground, covered, own, -math.inf
         self._invalidations.share = ground.share
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
-        if ground.site_numbers is not None:
-            self._labels.is_home = np.append(np.bincount(ground.site_numbers[own[:-1]]) > 0, False)
         if np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
         gained, head = own & ~was_own, self._history.head()
@@ -193,12 +204,12 @@ class Leader:
             # The arbiter passes over the withdrawal of a track that it has not heard of.
             chosen = iter(self._own_sounds([each for each in proposals if each.report_ids])[1].tolist())
             proposals = [each for each in proposals if not each.report_ids or next(chosen)]
-        if self._inherited:
+        if self._inherited or self._disowned:
             self._reconcile(proposals)
         for proposal in proposals:
             if self._now_s is None:
                 self._feed_writer.advance(proposal.decided_s)
-            self._follow(proposal, self._epoch)
+            self._dealer.deal(partial(self._follow, proposal, self._epoch), proposal.track)
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
@@ -246,42 +257,41 @@ class Leader:
 
     def finish(self, now_s: float, heard_s: float) -> Batch | None:
         """Take a step of the backfill, and return the batch if there is anything to commit."""
-        feed_writer = self._feed_writer
-        feed_writer.advance(now_s)
+        self._feed_writer.advance(now_s)
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
-            self._invalidations.work(heard_s)
-            if not self._invalidations.is_reading:
-                self.backfill.work(heard_s)
-            self._unsettled.work()
-            # A correction gives up on an event that is revised meanwhile.
-            if self._misreadings.settled and not self.backfill.busy:
-                self.narrowing.work(heard_s, self._epoch)
-            if self.withdrawals.work():
-                self._checkpoint_s = -math.inf
-        if not (
-            feed_writer.written
-            or self._regions_changed
-            or self._checkpoint_changed
-            or feed_writer.epoch != self._epoch_in_force
-        ):
+            self._num_backfill_steps = min(self._num_backfill_steps + 1, _MOST_BACKFILL_STEPS)
+        if not self._dealer.is_open:
             return None
-        regions = self._regions if self._regions_changed else None
-        checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
-        batch = Batch(
-            feed_writer.epoch,
-            feed_writer.now_s,
-            feed_writer.written,
-            regions,
-            checkpoint,
-            self._ground.part,
-            self._checkpoint.plan_number,
-        )
-        self._unsettled.note(feed_writer.written)
-        self._lone_pairs.note(feed_writer.written)
-        feed_writer.written, self._epoch_in_force = [], feed_writer.epoch
-        self._regions_changed = self._checkpoint_changed = False
+        while self._num_backfill_steps:
+            self._num_backfill_steps -= 1
+            self._work_on_the_past(heard_s)
+        self._dealer.close(batch := self._next_batch())
         return batch
+
+    def _work_on_the_past(self, heard_s: float) -> None:
+        self._invalidations.work(heard_s)
+        if not self._invalidations.is_reading:
+            self.backfill.work(heard_s)
+        self._unsettled.work()
+        # A correction gives up on an event that is revised meanwhile.
+        if self._misreadings.settled and not self.backfill.busy:
+            self.narrowing.work(heard_s, self._epoch)
+        if self.withdrawals.work():
+            self._checkpoint_s = -math.inf
+
+    def _next_batch(self) -> Batch | None:
+        epoch = self._epoch.number
+        is_new_epoch = epoch > max(self._epoch_in_force, self._published.epoch)
+        if not (self._published.draft or self._regions_changed or self._checkpoint_changed or is_new_epoch):
+            return None
+        (lines, deals), regions = self._feed_writer.finish(), self._regions if self._regions_changed else None
+        checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
+        rest = self._ground.part, self._checkpoint.plan_number, deals, self._sent_regions
+        self._sent_regions = self._sent_regions if regions is None else regions
+        self._epoch_in_force, self._checkpoint_was_sent = epoch, self._checkpoint_changed
+        self._regions_changed = self._checkpoint_changed = False
+        return Batch(epoch, self._feed_writer.now_s, lines, regions, checkpoint, *rest)
 
     def _owns(self, arrays: Ints) -> Mask:
         return self._own.take(arrays, mode="clip")
@@ -348,18 +358,18 @@ class Leader:
         for number in [new.track for new in proposals]:
             if number in inherited:
                 self._inherit(inherited.pop(number))
-        for number in reversed(list(islice(reversed(inherited), _TRACKS_A_STEP))):
+        for number in reversed(list(islice(reversed(inherited), _TRACKS_A_STEP * self._dealer.is_open))):
             self._inherit(inherited.pop(number))
             if self._num_refits >= most_refits:
                 break
         while self._disowned and not inherited:
-            self._live_arbiter.disown(self._disowned.pop())
+            self._dealer.deal(partial(self._live_arbiter.disown, self._disowned.pop()))
 
     def _inherit(self, track: Track) -> None:
         if track.withdrawn:
             self._disowned.append(track.proposal)
         else:
-            self._follow(track.proposal, track.solved)
+            self._dealer.deal(partial(self._follow, track.proposal, track.solved), track.proposal.track)
 
     def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         if (

@@ -221,6 +221,7 @@ class Site:
     def lead(self) -> None:
         """Continue the part's feed from where history says it ends."""
         self.receive(_NO_REPORTS)
+        self._published.abandon_draft()
         self._follow_leader()
         self._resume(_REPLAY_S)
         self._locate(self._take_unread())
@@ -238,7 +239,7 @@ class Site:
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
         self._leader = self._deafness = self._checkpoint = None
-        self._published = Published(self._history)
+        self._published.abandon_draft()
 
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
@@ -276,7 +277,7 @@ class Site:
 
     def _name_arrays(self) -> None:
         names, known = self._site_roster.arrays.names, len(self._roster.arrays)
-        numbers = self._labels.site_numbers = self.ground.site_numbers
+        numbers, self._labels.ground = self.ground.site_numbers, self.ground
         for number in range(known, len(names)) if numbers is None else numbers[known:].tolist():
             self._roster.arrays.add(names[number])
 

@@ -49,6 +49,7 @@ def warm_up() -> None:
     warm_up_reading()
     incidents = grouping.Incidents()
     incidents.awaits_engine("", 0.0, 0.0, 0.0)
+    incidents.settle(0, [0])
     incidents.sweep()
     spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
     time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)

@@ -354,6 +354,17 @@ class Archive(Database):
             left = left[count:]
         return PackedLines.join(parts).take(wanted.searchsorted(cursors))
 
+    def chunks_of(self, cursors: list[int]) -> Iterator[tuple[int, PackedLines]]:
+        """Yield each of some rising cursors, which must have been stored, with all the lines of its chunk."""
+        for start in range(0, len(cursors), _CHUNKS_AT_ONCE):
+            chunks = np.array(some := cursors[start : start + _CHUNKS_AT_ONCE]) // CHUNK_LINES
+            self._read_lines((chunks[:, None] * CHUNK_LINES + np.arange(CHUNK_LINES)).ravel())
+            for cursor in some:
+                if self._lines_from(cursor) is None:
+                    raise ArchiveDamaged(f"line {cursor} is missing")
+                blocks = self._lines[cursor // CHUNK_LINES]
+                yield cursor, PackedLines.join([blocks[first] for first in sorted(blocks)])
+
     def array_names(self) -> Sequence[str]:
         """Return the roster's names of arrays, by which lines are written out. Only new ones are read."""
         sql = "SELECT rowid, block FROM names NOT INDEXED WHERE rowid > ? ORDER BY rowid"

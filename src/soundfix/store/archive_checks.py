@@ -81,6 +81,7 @@ def read_newest(archive: Archive) -> None:
     archive.reports_by_id(max(0, state.next_report_id - CHUNK_REPORTS), state.next_report_id)
     list(archive.blocks.segments(Series.REPORTS, lambda each: each.between(first_id, state.next_report_id)))
     archive.lines_before(state.cursor + 1)
+    archive.lines(np.arange(state.least_seen, state.cursor) + 1)
     archive.districts.site_epoch(state.stored_epoch)
     archive.districts.versions(state.stored_epoch, [0])
     list(

@@ -29,12 +29,13 @@ from soundfix.store.event_index import (
 )
 from soundfix.store.feed.stretch import Stretch, unpack
 from soundfix.store.queries import Line, StoredIncident
+from soundfix.store.segments.directory import END
 from soundfix.store.segments.lines import LINE, kind_code, to_microseconds
 
 
 def as_revisions(lines: PackedLines) -> list[Revision]:
     """Return stored lines as the core keeps them, without the names of their reports."""
-    return list(map(Revision, lines.locations(), lines.report_id_lists()))
+    return list(map(Revision, lines.locations(), lines.report_id_lists(), lines.labels()))
 
 
 def lines_at(archive: Archive, cursors: Sequence[int]) -> list[Line]:
@@ -59,11 +60,16 @@ def lines_between(archive: Archive, after: int, last: int) -> Stretch:
     return Stretch(lines, lambda _: revisions, archive.array_names())
 
 
-def revisions_between(archive: Archive, since_s: float, until_s: float) -> list[Revision]:
-    """Return the newest revision of each event in the range, retracted too, in the feed's order."""
+def revisions_between(archive: Archive, since_s: float, until_s: float, cursor: int = END) -> list[Revision]:
+    """Return each event in the range as it stood at a cursor, retracted too, in the feed's order."""
     with archive.snapshot():
-        rows = join(list(TimeWalk(archive, to_microseconds(since_s), to_microseconds(until_s))), LINE)
-        return as_revisions(archive.lines(np.sort(standing(archive, rows)["cursor"])))
+        rows = standing(archive, rows_between(archive, since_s, until_s), cursor)
+        return as_revisions(archive.lines(np.sort(rows["cursor"])))
+
+
+def rows_between(archive: Archive, since_s: float, until_s: float) -> Table:
+    """Return the `LINE` rows of a span of sound time. The caller holds a snapshot."""
+    return join(list(TimeWalk(archive, to_microseconds(since_s), to_microseconds(until_s))), LINE)
 
 
 def restate(archive: Archive, line: Line) -> Line:

@@ -34,6 +34,6 @@ def _add_epoch(state: State, changes: Changes, draft: Draft) -> bool:
     if (taken := state.districts.with_epoch(draft, state.stored_epoch)) is None:
         return False
     state.districts, cut = taken
-    state.stored_epoch += 1
+    state.add_epoch(draft.frames)
     changes.calibrations.append((state.stored_epoch, draft.base is None, pack_cut(cut)))
     return True

@@ -9,14 +9,16 @@ Whether a record counts is decided here and nowhere else. Invariants:
 """
 
 import copy
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Table
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
+from soundfix.site.storage.history import Verdict
 from soundfix.store.archive import Archive
 from soundfix.store.district_ledger import add_district_part
 from soundfix.store.feed.ledger import FeedLedger
@@ -63,8 +65,7 @@ class Outcome(ReportsOutcome):
     taken: bool = True
     """False if it was void."""
     lines: PackedLines = NO_LINES
-    cursors: list[Ints] | None = None
-    """As `Added.cursors`."""
+    verdicts: Sequence[Verdict] = ()
     regions: list[RegionState] | None = None
     replaced: Setting | None = None
 
@@ -226,13 +227,13 @@ class Ledger:
             self.state.set_seats(LEADER, piece.parts)
 
     def _add_steps(self, feed: Feed) -> Outcome:
-        added = self.feed.add(feed.steps, feed.seat)
-        return Outcome(added.in_order, lines=added.lines, regions=added.regions, cursors=added.cursors)
+        added = self.feed.add(feed.steps, feed.seat, self.setting(PARTS_PLAN_KEY).version)
+        return Outcome(added.in_order, lines=added.lines, regions=added.regions, verdicts=added.verdicts)
 
     def _add_part(self, part: CalibrationPart) -> None:
         state = self.state
         if (block := state.seats[part.seat].gather(part.data, part.last)) is not None:
-            state.stored_epoch += 1
+            state.add_epoch(part.frames)
             self._changes.calibrations.append((state.stored_epoch, part.key_frame, block))
 
     def _put(self, put: Put) -> Outcome:

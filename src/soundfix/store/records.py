@@ -235,6 +235,8 @@ class Fenced(_Sequenced, kw_only=True):
 
 class _OfCalibrator(Fenced, kw_only=True):
     seat: SeatName = CALIBRATOR
+    frames: list[str] = []
+    """With the last piece of an epoch: the names of its frames."""
 
 
 class Feed(Fenced, tag=5):

@@ -25,6 +25,10 @@ from soundfix.store.records import (
 )
 
 NOBODY = 0
+MOST_EPOCHS_BEHIND = 32
+"""The lines of a writer that is further behind are void. A cut site makes so many in two minutes."""
+MOST_UNSEEN_LINES = 2**16
+"""A batch that has missed more lines is void. The largest site publishes so many in 3 s."""
 PAGE_PREFIX = "value/told/"
 """Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 
@@ -103,6 +107,12 @@ class State(msgspec.Struct, dict=True):
     received_s: float = 0.0
     revision_floor: int = 0
     next_report_id: int = 0
+    moments: tuple[tuple[int, float], ...] = ()
+    """`cursor` and `published_s` at two recent moments. A batch that had not seen the first is void."""
+    frames: list[str] = []
+    """The names of those of `stored_epoch`."""
+    ended_frames: dict[int, list[str]] = {}
+    """By recent epoch: those that the epoch before it had, and that it has not."""
     checks: tuple[tuple[int, float], ...] = ()
     """`next_report_id` and `received_s` at two recent moments. A record checked before the first is void."""
     site_regions: list[RegionState] = msgspec.field(default_factory=list, name="regions")
@@ -111,6 +121,8 @@ class State(msgspec.Struct, dict=True):
     part_regions: dict[int, list[RegionState]] = {}
     checkpoints: dict[int, bytes] = {}
     """By part. That of a former part stays until `forget_part`."""
+    checkpoint_plans: dict[int, int] = {}
+    """By part: the `Batch.plan` of its checkpoint."""
     seats: dict[SeatName, Seat] = msgspec.field(default_factory=lambda: {LEADER: Seat(), CALIBRATOR: Seat()})
     closed_term: int = 0
     """The highest of any seat that has closed. New seats begin there, so a name may be used again."""
@@ -146,6 +158,14 @@ class State(msgspec.Struct, dict=True):
         """Replace a part's checkpoint."""
         self.checkpoints = self.checkpoints | {part: checkpoint}
 
+    def add_epoch(self, frames: list[str]) -> None:
+        """Count an epoch that has been stored, given the names of its frames."""
+        self.stored_epoch += 1
+        ended = self.ended_frames | {self.stored_epoch: sorted(set(self.frames).difference(frames))}
+        oldest = self.epoch - MOST_EPOCHS_BEHIND
+        self.ended_frames = {epoch: names for epoch, names in ended.items() if names and epoch > oldest}
+        self.frames = frames
+
     def forget_part(self, part: int) -> None:
         """Drop the checkpoint and the regions of a former part, whose ground others have taken over."""
         self.checkpoints = {each: kept for each, kept in self.checkpoints.items() if each != part}
@@ -174,6 +194,13 @@ class State(msgspec.Struct, dict=True):
     def least_checked_id(self) -> int:
         """Applying a record needs no report below this id."""
         return self.checks[0][0] if self.checks else self.next_report_id
+
+    @property
+    def least_seen(self) -> int:
+        """Judging a batch needs no line up to this cursor."""
+        first = self.moments[0][0] if self.moments else self.cursor
+        oldest = max(first, self.cursor - MOST_UNSEEN_LINES, self.cursor_base, *(b for _, b in self.holes))
+        return min(oldest, self.cursor)
 
     @property
     def holes(self) -> list[tuple[int, int]]:

@@ -99,7 +99,7 @@ class CalibratorRole:
                 await tenure.commit_pieces(
                     result.block or b"",
                     lambda last, data: CalibrationPart(
-                        tenure.term, tenure.sequence, result.key_frame, last, data
+                        tenure.term, tenure.sequence, result.key_frame, last, data, frames=result.frames
                     ),
                 )
 

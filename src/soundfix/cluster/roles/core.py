@@ -37,6 +37,7 @@ from soundfix.model.arrays import Mask
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.tables import rows_of
 from soundfix.site.feed.withdrawals import before_awaited, names_of
+from soundfix.store.feed.following import Follower
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Feed, SeatName, seat_number
@@ -54,7 +55,7 @@ _LATE_S = 1.5
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
-# Records on their way at once, so that a line does not wait for the commit of the one before.
+# Records on their way at once, so that lines do not wait for the commit of a checkpoint before them.
 _IN_FLIGHT = 3
 # After this many crashes in a row the cause is taken to be a stored report, and after so many, the backfill.
 _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
@@ -102,6 +103,8 @@ class Core:
         self._changed = asyncio.Event()
         self._exclude, self._planned = node.exclusions(), self._newest_plan()
         self._read = _mask_of(self._planned.assignment())
+        self._follower = Follower(self._ledger.feed)
+        self._follower.follow(self._read)
         roster, status, stop_id = self._ledger.roster, self._status(), self._ledger.state.next_report_id
         self._sent_id = self.read_id = status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
@@ -190,6 +193,8 @@ class Core:
 
     def hear(self, record: Feed, outcome: Outcome) -> None:
         """Take a record of its part's."""
+        if record.term == self._term:
+            self._follower.hear(outcome.verdicts)
         # The core can work on the entry's reports while the node writes its lines to the clients.
         self.offer_news()
 
@@ -205,6 +210,8 @@ class Core:
         if (planned := self._newest_plan()).number != self._planned.number:
             self._send_news()
             self._planned, self._read = planned, _mask_of(planned.assignment())
+            self._follower.follow(self._read)
+            self._worker.send(Heard(b"", self._sent_id, -math.inf, [], [], self._feed_news()))
             self._worker.send(planned)
 
     def send_ties(self) -> None:
@@ -260,7 +267,7 @@ class Core:
 
     def _send_news(self, *, waits: bool = True) -> None:
         stop_id, census = self._ledger.state.next_report_id, self._node.census
-        if stop_id <= self._sent_id:
+        if not (feed := self._feed_news()) and stop_id <= self._sent_id:
             return
         self._node.tail.catch_up()
         rows = self._ledger.reports.by_id(self._sent_id, stop_id)
@@ -269,15 +276,18 @@ class Core:
         if len(rows):
             self._send_spared()
         arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
-        if len(rows) or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
+        if len(rows) or feed or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
             self._unread.append((self._sent_id, self._sent_s))
             heard_s = rows["received_s"].item(-1) if len(rows) else -math.inf
             if self._read is not None:
                 rows = rows_of(rows, np.flatnonzero(self._read.take(rows["array"], mode="clip")))
-            names = arrays[self._num_arrays :], kinds[self._num_kinds :]
-            self._worker.send(Heard(rows.tobytes(), self._sent_id, heard_s, *names))
+            new_arrays, new_kinds = arrays[self._num_arrays :], kinds[self._num_kinds :]
+            self._worker.send(Heard(rows.tobytes(), self._sent_id, heard_s, new_arrays, new_kinds, feed))
             self._num_arrays, self._num_kinds = len(arrays), len(kinds)
+
+    def _feed_news(self) -> bytes | None:
+        return self._follower.take(self._replica.archiver.stored)
 
     def _send_spared(self) -> None:
         withdrawals, told = self._node.census.withdrawals, self._exclude

@@ -123,6 +123,8 @@ class CoreHost:
                 self._history.reports.next_id = message.stop_id
                 self._site_heard_s = max(self._site_heard_s, message.heard_s)
                 self._unheard += message.rows
+                if message.feed:
+                    self._history.inbox.add(message.feed)
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status = message

@@ -22,10 +22,21 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
-from soundfix.site.storage.history import SCAN_REPORTS, Head, Revision, SiteHistory, showing
+from soundfix.site.storage.history import (
+    LAST_CURSOR,
+    SCAN_REPORTS,
+    Batch,
+    Head,
+    News,
+    Page,
+    Revision,
+    SiteHistory,
+    showing,
+)
 from soundfix.store.archive import Archive, around
-from soundfix.store.archive_events import as_revisions, revisions_between
 from soundfix.store.blocks import ArchiveDamaged, join
+from soundfix.store.feed.following import Inbox
+from soundfix.store.feed.ground import GroundLines
 from soundfix.store.tail import SharedReports
 
 _NICENESS = 10  # after live reports, and before calibration
@@ -46,6 +57,7 @@ class ArchiveHistory:
     def __init__(self, path: Path, archive: Archive, first_id: int, masked_id: int, tail: str = "") -> None:
         self.reports = SharedReports(archive, first_id, tail)
         self._path, self._archive = path, archive
+        self.inbox, self._lines = Inbox(), GroundLines(archive)
         self._masked_id = masked_id
         self._epochs: LRUCache[int, Calibration] = LRUCache(_CACHED_EPOCHS)
         self.withdrawals: Sequence[Withdrawn] = ()
@@ -54,8 +66,9 @@ class ArchiveHistory:
         """With SQLite's count of the archive's changes when it was read."""
         self._run = uuid4()
         self._arrays: Ints | None = None
+        self._mask: Mask | None = None
         self._whole: ArchiveHistory | None = None
-        """Of a view: its arrays, and the history whose withdrawals it goes by."""
+        """Of a view: its arrays, the same as in `Following`, and the history whose withdrawals it goes by."""
 
     def head(self) -> Head:
         if (version := self._archive.select("PRAGMA data_version")) != self._head[0]:
@@ -115,18 +128,21 @@ class ArchiveHistory:
     def calibration_at(self, time_s: float) -> Calibration:
         return self._calibration(self._archive.epoch_at(time_s))
 
-    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
-        return revisions_between(self._archive, since_s, until_s)
+    def events_between(
+        self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
+    ) -> list[Revision]:
+        return self._lines.events_between(since_s, until_s, cursor, self._mask if arrays is None else arrays)
 
-    def lines_between(self, after: int, last: int) -> list[Revision]:
-        return as_revisions(self._archive.lines(np.arange(after, last) + 1))
+    def page_before(self, cursor: int) -> Page:
+        return self._lines.page_before(cursor, self._mask)
 
-    def lines_before(self, cursor: int) -> list[Revision]:
-        return as_revisions(self._archive.lines_before(cursor))
+    def news(self, after: int | None, batch: Batch | None) -> News | None:
+        return self.inbox.news(after, batch)
 
     def of(self, arrays: Ints) -> SiteHistory:
         view = copy.copy(self)
         view._arrays, view._whole, view._epochs = arrays, self._whole or self, LRUCache(_CACHED_EPOCHS)
+        view._mask = np.append(np.bincount(arrays) > 0, False)
         return view
 
     def opener(self) -> Callable[[], SiteHistory]:

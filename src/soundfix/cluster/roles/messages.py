@@ -132,6 +132,8 @@ class Heard(_Message):
     """The receipt of the last of those."""
     arrays: list[str]
     kinds: list[str]
+    feed: bytes | None = None
+    """The next message from its `Follower` to its `Inbox`."""
 
 
 class Lead(_Message):
@@ -203,6 +205,8 @@ class Calibrated(_Message):
     """Whether it holds many names that have come to nothing, which a new calibrator would be without."""
     lacking: bool = False
     """Whether it passed over reports that a new calibrator would read, since their array is back."""
+    frames: list[str] = []
+    """The names of an uncut site's."""
     outgrown: bool = False
     """Whether the site, which is not cut, has more arrays than one calibrator should."""
     cpu_s: float = 0.0

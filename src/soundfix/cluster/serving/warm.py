@@ -8,11 +8,11 @@ import numpy as np
 
 from soundfix.cluster.serving import flood_gate
 from soundfix.model.report import REPORT
-from soundfix.site.feed.packed import outlines
+from soundfix.site.feed.packed import concerns, outlines
 from soundfix.store import copies
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import create_archive
-from soundfix.store.feed import races, recent
+from soundfix.store.feed import races, recent, stamping
 from soundfix.store.ledger import Ledger
 from soundfix.store.reports import index, last_heard, packing, permits, repeats
 
@@ -20,7 +20,8 @@ KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),
     *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
-    *(recent._link, recent._follow_links, outlines._read, races._among),  # A new ledger runs these.
+    *(recent._link, recent._follow_links, outlines._read, concerns.rows_concerning),
+    *(races._add, races._standing, stamping._stamp),  # A new ledger runs these, and those just above.
 )
 
 

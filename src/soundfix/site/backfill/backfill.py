@@ -11,6 +11,7 @@ associated stays owed, and is tried again later, while the sweep goes on without
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -287,11 +288,19 @@ class Backfill:
             for time_s in (receipts_s[sound.report_ids[0]], sound.time_s):
                 for _ in self._arbiter.prepare(time_s):
                     yield True
-            if not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross:
-                self.owe_reports(found.reports)
+            self._arbiter.dealer.deal(partial(self._offer_one, sound, found))
+            if self._is_outdated(found):
                 break
-            self._arbiter.offer(sound, found.epoch)
         yield True
+
+    def _offer_one(self, sound: Proposal, found: _Found) -> None:
+        if self._is_outdated(found):
+            self.owe_reports(found.reports)
+        else:
+            self._arbiter.offer(sound, found.epoch)
+
+    def _is_outdated(self, found: _Found) -> bool:
+        return not self._jobs.keeps(found.epoch) or found.num_gross != self._misreadings.num_gross
 
     def _look(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
         """Find a window's sounds, and add to `shunned` any arrays whose reports make that fail."""

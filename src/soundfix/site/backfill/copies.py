@@ -30,6 +30,7 @@ from soundfix.site.backfill.second_look import Opener
 from soundfix.site.backfill.unreported import were_deaf, were_lost
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.epochs.restating import EpochPlacements
+from soundfix.site.feed.dealer import Bookmark
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
 from soundfix.site.jobs import Jobs, Steps
@@ -61,25 +62,26 @@ class Copies:
 
     def __init__(self, feed_writer: FeedWriter, jobs: Jobs, corrections: Corrections) -> None:
         self._feed_writer, self._jobs, self._corrections = feed_writer, jobs, corrections
-        self._unmerged = deque[tuple[int, float, float, set[int]]]()
+        self._unmerged = deque[tuple[Bookmark, float, float, set[int]]]()
 
     def note(self, since_s: float, until_s: float, report_ids: set[int]) -> None:
         """Say that these reports of a span of time have just had a second look."""
-        self._unmerged.append((self._feed_writer.cursor, since_s, until_s, report_ids))
+        self._unmerged.append((self._feed_writer.dealer.bookmark(), since_s, until_s, report_ids))
 
     def merge(self, *, waiting: bool) -> Steps[None]:
         """Leave one event of each sound that was noted. Unless `waiting`, only as far as history has come."""
-        while self._unmerged and (waiting or self._unmerged[0][0] <= self._jobs.history.head().cursor):
-            cursor, *span = self._unmerged.popleft()
-            yield from self._jobs.await_lines(cursor)
-            found = yield from self._jobs.run(find_copies, *span)
-            for copy, kept in found[0] if found else ():
-                if (yield from self._stands(kept)) and (yield from self._stands(copy)):
-                    self._feed_writer.retract(copy, merged_into=kept.location.event)
+        while self._unmerged and (waiting or self._unmerged[0][0].is_in(self._jobs.history)):
+            bookmark, *span = self._unmerged.popleft()
+            yield from bookmark.until_in(self._jobs.history)
+            if found := (yield from self._jobs.run(find_copies, *span)):
+                yield from self._feed_writer.dealer.until_it_stands(self._retract, found[0])
 
-    def _stands(self, line: Revision) -> Steps[bool]:
-        event = yield from self._corrections.standing(line)
-        return event is not None and event.location.cursor == line.location.cursor
+    def _retract(self, pair: tuple[Revision, Revision]) -> Steps[None]:
+        for line in pair:
+            if not (yield from self._corrections.standing(line)):
+                return
+        if all(map(self._corrections.is_newest, pair)):
+            self._feed_writer.retract(pair[0], merged_into=pair[1].location.event)
 
 
 def find_copies(
@@ -134,7 +136,7 @@ def find_copies(
 
 def _bangs_between(history: History, since_s: float, until_s: float) -> list[Revision]:
     events = history.events_between(since_s, until_s)
-    return [each.outline() for each in events if each.location.status == "located" and not each.location.sort]
+    return [each for each in events if each.location.status == "located" and not each.location.sort]
 
 
 def _near_holders(events: list[Revision], report_ids: set[int]) -> list[Revision]:

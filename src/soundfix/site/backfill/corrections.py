@@ -40,13 +40,24 @@ class Corrections:
             owe,
         )
 
+    def is_newest(self, line: Revision) -> bool:
+        """Return whether a line that `standing` has just given still stands."""
+        return self._published.is_newest(line)
+
     def standing(self, line: Revision) -> Steps[Revision | None]:
-        """Return a line's event as it stands, if that is live, near the line's time, and not expired."""
+        """Return a line's event as it stands, if that is live, near the line's time, and not expired.
+
+        It waits for the verdict on any draft of it, since a caller keeps the event over several steps.
+        """
         assert line.location.time is not None
-        for _ in self._published.prepare(line.location.time):
+        while True:
+            for _ in self._published.prepare(line.location.time):
+                yield True
+            self._published.recall(line.location.time)
+            event = self._published.events.get(line.location.event)
+            if event is None or int(event.location.cursor) <= self._published.cursor:
+                break
             yield True
-        self._published.recall(line.location.time)
-        event = self._published.events.get(line.location.event)
         if not (event and event.report_ids):
             return None
         # Without its reports it could only be retracted, however right it is.
@@ -54,13 +65,16 @@ class Corrections:
         return None if is_deleted(first).any() else event
 
     def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
-        """Revise or retract a standing event, unless something else revises it meanwhile."""
+        """Revise or retract a standing event, unless something else revises it meanwhile.
+
+        These steps must be among those given to `Dealer.until_it_stands`.
+        """
         found = found or self._refit(good_ids, sort_of(event))
         if not found and event.location.status == "located":
             for _ in range(_TRIES):
                 if looked := (yield from self._jobs.run(look_round, event, good_ids, self._jobs.workers)):
                     break
-            if (yield from self.standing(event)) != event:
+            if not ((yield from self.standing(event)) and self.is_newest(event)):
                 return
             if looked and (sound := looked[0]) and self._jobs.keeps(looked[1]):
                 found = sound, looked[1]

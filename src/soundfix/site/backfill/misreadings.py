@@ -7,6 +7,7 @@ into a second event, so sweeps wait whenever the error is too large for the arbi
 
 import math
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
@@ -106,20 +107,19 @@ class Misreadings:
             yield False
         self._checking, self._gross_checking = self._waiting, self._gross_waiting
         self._waiting, self._gross_waiting = {}, False
-        spans, cursor = as_spans(self._checking), self._feed_writer.cursor
-        yield from self._jobs.await_lines(cursor)
+        spans, dealer = as_spans(self._checking), self._feed_writer.dealer
+        cursor = yield from dealer.bookmark().until_in(self._history)
         while cursor:
             if not (done := (yield from self._jobs.run(find_misread, spans, cursor))):
                 self._waiting, self._retry_s = self.suspects, self._now_s + _RETRY_S
                 self._gross_waiting |= self._gross_checking
                 break
             (lines, cursor), _ = done
-            for line in lines:
-                yield from self._put_right(line, spans)
+            yield from dealer.until_it_stands(partial(self._put_right, spans), lines)
         yield from self._copies.merge(waiting=True)
         self._checking, self._gross_checking = {}, False
 
-    def _put_right(self, line: Revision, spans: Table) -> Steps[None]:
+    def _put_right(self, spans: Table, line: Revision) -> Steps[None]:
         if not (event := (yield from self._corrections.standing(line))):
             return
         reports, epoch = read_reports(event.report_ids, self._history), self._jobs.epoch
@@ -150,7 +150,7 @@ def find_misread(
     first_id, last_cursor = int(spans["first_id"].min()), cursor - _LINES_A_JOB
     since_s = history.reports_by_id(first_id, first_id + 1)["received_s"].min(initial=np.inf) - CLOCK_SLACK_S
     while cursor > last_cursor:
-        lines = history.lines_before(cursor + 1)
+        lines, first, published_s = history.page_before(cursor + 1)
         recent = [line for line in lines if line.report_ids and line.report_ids[-1] >= first_id]
         if ids := sorted({each for line in recent for each in line.report_ids}):
             reports = read_reports(ids, history)
@@ -158,10 +158,10 @@ def find_misread(
             for line in reversed(recent):
                 if own_ids := sorted(suspect_ids.intersection(line.report_ids)):
                     own = reports.take(reports["id"].searchsorted(own_ids))
-                    found += [line.outline()] * bool(_misfits(line, own, history, calibration, index).any())
-        if not lines or lines[0].location.published < since_s:
+                    found += [line] * bool(_misfits(line, own, history, calibration, index).any())
+        if published_s < since_s:
             return found, 0
-        cursor = int(lines[0].location.cursor) - 1
+        cursor = first - 1
     return found, cursor
 
 

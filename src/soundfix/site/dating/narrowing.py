@@ -5,11 +5,14 @@ wait for that are kept in memory alone: after a change of leader they stay wide,
 """
 
 import math
+from functools import partial
 
 from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.dating.time_bounds import Bounds, Onsets
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
+from soundfix.site.storage.history import Revision
 
 _NARROWER_SHARE = 0.5  # bounds are worth a revision at this share of their published width
 _LINES_A_STEP = 50  # as many as one step of the backfill
@@ -22,7 +25,8 @@ class Narrowing:
 
     def __init__(self, published: Published, feed_writer: FeedWriter, spans: LiveSpans) -> None:
         self._published, self._feed_writer, self._spans = published, feed_writer, spans
-        self._unchecked: list[str] = []
+        self._unchecked: list[int] = []
+        self._frame_names: set[str] = set()
         self._due_s, self._num_deliveries = -math.inf, 0
 
     @property
@@ -38,20 +42,25 @@ class Narrowing:
 
     def work(self, now_s: float, epoch: Epoch) -> None:
         """Take one small step."""
-        wide = self._feed_writer.wide
+        wide, self._frame_names = self._feed_writer.wide, epoch.frame_names
         if not self._unchecked and not self.settled and now_s >= self._due_s:
             self._unchecked, self._num_deliveries = list(reversed(wide)), self._spans.num_deliveries
             self._due_s = now_s + _LEAST_WAIT_S + _WAIT_S_A_LINE * len(wide)
         for _ in range(min(_LINES_A_STEP, len(self._unchecked))):
-            if (waiting := wide.get(event := self._unchecked.pop())) is None:
+            if (waiting := wide.get(key := self._unchecked.pop())) is None:
                 continue
             (line, onsets), bounds = waiting, waiting[1].bounds(self._spans)
             assert line.location.time_latest is not None and line.location.time_earliest is not None
             width_s = line.location.time_latest - line.location.time_earliest
             if line.location.frame not in epoch.frame_names:
-                del wide[event]
+                del wide[key]
             elif bounds.latest_s - bounds.earliest_s < _NARROWER_SHARE * width_s:
-                self._published.recall(onsets.time_s)
-                self._feed_writer.narrow(line, onsets, bounds)
+                del wide[key]
+                self._feed_writer.dealer.deal(partial(self._narrow, line, onsets, bounds))
             elif not bounds.is_open:
-                del wide[event]
+                del wide[key]
+
+    def _narrow(self, line: Revision, onsets: Onsets, bounds: Bounds) -> None:
+        self._published.recall(onsets.time_s)
+        if self._published.is_newest(line) and line.location.frame in self._frame_names:
+            self._feed_writer.narrow(line, onsets, bounds)

@@ -15,7 +15,7 @@ from soundfix.site.epochs.epoch import Epoch
 _OUTAGE_ARRAYS = 3  # unreachable within a sound's half range; one or two are flat batteries
 # A saw's faint onset is noticed up to 0.3 s late, and a fix from one side can be 130 m short.
 _DOUBT_S = 0.7  # besides the next
-_USUAL_DOUBT_S = 0.04  # anywhere: onsets are noticed late, and site time only guesses the radio's least delay
+USUAL_DOUBT_S = 0.04  # anywhere: onsets are noticed late, and site time only guesses the radio's least delay
 
 
 class Outages:
@@ -26,7 +26,7 @@ class Outages:
 
     def may_precede(self, proposal: Proposal, solved: Epoch, time_s: float) -> bool:
         """Return whether a located sound was made before this time, or may well have been."""
-        early_s = time_s - proposal.time_s + _USUAL_DOUBT_S
+        early_s = time_s - proposal.time_s + USUAL_DOUBT_S
         if proposal.fix is None or not -_DOUBT_S < early_s <= 0 or len(self._unreachable) < _OUTAGE_ARRAYS:
             return early_s > 0
         xy_m = solved.point_on_plane(proposal.fix.x_m, proposal.fix.y_m, proposal.region)

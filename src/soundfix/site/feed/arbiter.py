@@ -1,6 +1,6 @@
 """Decides which event each proposal is about, and who keeps a contested report.
 
-Proposals come from the live locator, from a former leader's twin of it, and from the backfill. None
+Proposals come from the live locator, from a former leader's or a neighbour's, and from the backfill. None
 knows the feed, so the arbiter recognises an event by its reports. Proposing the same sound again is
 therefore harmless, which is what makes a takeover, a restart and a backlog safe.
 
@@ -11,13 +11,15 @@ takes it; a line lists exactly the reports that its position was computed from.
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
+from operator import attrgetter
 
 import msgspec
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
-from soundfix.model.location import Ellipse
+from soundfix.model.location import Ellipse, Location
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.published import Published
 from soundfix.site.storage.history import Revision
 
@@ -33,37 +35,40 @@ _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its cloc
 
 
 class Arbiter:
-    """Turns proposals into lines."""
+    """Turns proposals into lines. Call it only from work that the `dealer` is doing."""
 
     def __init__(self, published: Published, feed_writer: FeedWriter, refit: Refit) -> None:
         self._published = published
         self._feed_writer = feed_writer
         self._refit = refit
-        self._track_events: OrderedDict[int, str] = OrderedDict()
+        self.dealer = feed_writer.dealer
+        self._track_lines: OrderedDict[int, Location] = OrderedDict()
+        """A line of each track's event. It is kept for its id, which the ledger may yet change."""
 
     def follow(self, proposal: Proposal, solved: Epoch) -> None:
         """Publish the next step of one of the live locator's tracks."""
-        self._published.recall(proposal.time_s)
-        own = self._live(self._track_events.get(proposal.track))
+        if not self._recall(proposal):
+            return
+        own = self._event_of(proposal.track)
         if not proposal.report_ids:
             if own:
-                heir = None if proposal.merged_into is None else self._track_events.get(proposal.merged_into)
-                self._feed_writer.retract(own, heir if heir != own.location.event else None)
-            self._track_events.pop(proposal.track, None)
+                heir = None if proposal.merged_into is None else self._event_of(proposal.merged_into)
+                self._feed_writer.retract(own, heir.location.event if heir and heir is not own else None)
             return
         if own is None:
             own = self._same_sound(proposal)
             if own and set(own.report_ids).issuperset(proposal.report_ids) and not _is_news(proposal, own):
                 # Another leader got as far. A track that has seen less must not take the event over.
                 if own.report_ids == proposal.report_ids:
-                    self._track_events[proposal.track] = own.location.event
+                    self._track_lines[proposal.track] = own.location
                 return
-        if event := self._publish(proposal, solved, own):
-            self._track_events[proposal.track] = event
+        if line := self._publish(proposal, solved, own):
+            self._track_lines[proposal.track] = line
 
     def offer(self, proposal: Proposal, solved: Epoch) -> None:
         """Publish a sound found afterwards, unless the feed already has it about as well."""
-        self._published.recall(proposal.time_s)
+        if not self._recall(proposal):
+            return
         twins = self._twins(proposal)
         if twins and proposal.sort != Sort.BANG:
             # The feed has that stretch of the run, though perhaps cut into other events.
@@ -79,8 +84,7 @@ class Arbiter:
 
     def has_event(self, proposal: Proposal) -> bool:
         """Return whether the feed has an event for this live track, or for its sound."""
-        self._published.recall(proposal.time_s)
-        return bool(self._live(self._track_events.get(proposal.track)) or self._same_sound(proposal))
+        return self._recall(proposal) and bool(self._event_of(proposal.track) or self._same_sound(proposal))
 
     def is_divided(self, proposal: Proposal) -> bool:
         """Return whether several events hold its reports."""
@@ -89,7 +93,7 @@ class Arbiter:
     def correct(self, event: Revision, found: tuple[Proposal, Epoch] | None) -> bool:
         """Replace an event's line with what was found, or else retract it. Return whether it still stands."""
         name = event.location.event
-        if found:
+        if found and self._recall(found[0]):
             self._publish(*found, event)
         if self._published.events[name].location.cursor == event.location.cursor:
             self._feed_writer.retract(event)
@@ -105,12 +109,11 @@ class Arbiter:
 
     def disown(self, proposal: Proposal) -> None:
         """Retract the event that a withdrawn track had, unless an open track has since taken it over."""
-        self._published.recall(proposal.time_s)
-        own = self._same_sound(proposal)
+        own = self._same_sound(proposal) if self._recall(proposal) else None
         if (
             own
             and own.report_ids == proposal.report_ids
-            and own.location.event not in self._track_events.values()
+            and own.location.event not in map(attrgetter("event"), self._track_lines.values())
         ):
             self._feed_writer.retract(own)
 
@@ -120,12 +123,24 @@ class Arbiter:
 
     def age(self) -> None:
         """Forget the tracks of the events that have left the cache."""
-        tracks = self._track_events
-        while tracks and next(iter(tracks.values())) not in self._published.events:
+        tracks = self._track_lines
+        while tracks and next(iter(tracks.values())).event not in self._published.events:
             tracks.popitem(last=False)
 
-    def _live(self, event: str | None) -> Revision | None:
-        revision = self._published.events.get(event or "")
+    def _recall(self, proposal: Proposal) -> bool:
+        """Make sure of the events that may hold its reports. That fails unless all arrays are followed."""
+        published, ids = self._published, proposal.report_ids
+        if published.followed.arrays is None and not published.is_partial:
+            published.recall(proposal.time_s)
+            return True
+        from_ids = published.followed.from_ids(self._feed_writer.labels.arrays(ids)).tolist()
+        if NEVER not in from_ids:
+            published.recall(proposal.time_s, thoroughly=any(map(int.__lt__, ids, from_ids)))
+        return NEVER not in from_ids
+
+    def _event_of(self, track: int) -> Revision | None:
+        line = self._track_lines.get(track)
+        revision = self._published.events.get(line.event) if line else None
         return revision if revision and revision.report_ids else None
 
     def _twins(self, proposal: Proposal) -> list[Revision]:
@@ -156,17 +171,16 @@ class Arbiter:
             return swapped
         for twin in twins[1:]:
             taken = sorted(set(twin.report_ids).intersection(proposal.report_ids))
-            arrays = self._feed_writer.arrays_of(taken)
-            if twin.location.status == "located" and arrays <= self._feed_writer.arrays_of(first):
+            arrays, firsts = (set(self._feed_writer.labels.arrays(ids).tolist()) for ids in (taken, first))
+            if twin.location.status == "located" and arrays <= firsts:
                 swapped.update(taken)
         return swapped
 
     def _same_sound(self, proposal: Proposal) -> Revision | None:
         return next(iter(self._twins(proposal)), None)
 
-    def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> str | None:
+    def _publish(self, proposal: Proposal, solved: Epoch, own: Revision | None) -> Location | None:
         """Settle contested reports, then write the line. The stronger event keeps them."""
-        self._published.recall(proposal.time_s)
         event = own.location.event if own else None
         if {None, event}.issuperset(map(self._published.owners.get, proposal.report_ids)):
             return self._feed_writer.write(proposal, solved, own)
@@ -179,8 +193,8 @@ class Arbiter:
             rest = self._refit(
                 [report_id for report_id in proposal.report_ids if report_id not in taken], proposal.sort
             )
-            if rest is None:
-                return event
+            if rest is None or not self._recall(rest[0]):
+                return own.location if own else None
             return self._publish(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1], own)
         for rival, shared in rivals:
             if _is_twin(proposal, rival, shared):

@@ -1,18 +1,17 @@
 """Writes the feed's lines: cursors, event ids, revision numbers, epochs and the `delayed` mark.
 
-Invariants: cursors rise by one; `epoch` and `published` never fall; an event's revisions rise.
+They go into the view's draft, numbered as if no other part wrote meanwhile. The ledger may renumber them.
 Which event a line is for is the arbiter's business.
 """
 
 from collections.abc import Set
+from itertools import islice
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal
-from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
@@ -21,10 +20,12 @@ from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
+from soundfix.site.feed.dealer import Dealer
+from soundfix.site.feed.packed.layout import ANY_ARRAY
 from soundfix.site.feed.published import Published
 from soundfix.site.health.regions import UNPLACED, region_boxes
-from soundfix.site.storage.history import Head, Revision
-from soundfix.site.storage.labels import LABEL_BYTES, Labels
+from soundfix.site.storage.history import LABEL_BYTES, Deals, Head, Revision
+from soundfix.site.storage.labels import Labels
 
 PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
@@ -46,7 +47,7 @@ class Unlocated(NamedTuple):
 
 
 class FeedWriter:
-    """Continues the feed from its head. Lines gather in `written` until they are taken."""
+    """One leader's. Only work that its `dealer` is doing may write."""
 
     def __init__(
         self, head: Head, roster: Roster, labels: Labels, spans: LiveSpans, published: Published
@@ -54,50 +55,50 @@ class FeedWriter:
         self._spans = spans
         self._head = head
         self._kinds = roster.kinds.names
-        self._labels = labels
+        self.labels = labels
         self._published = published
-        self._cursor = head.cursor
+        self.dealer = Dealer(published)
         self.epoch = head.epoch
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
         """The names of the degraded regions."""
         self.outages = Outages(Epoch(0, Calibration()), [])
-        self._written: list[Revision] = []
-        self._wide: dict[str, tuple[Revision, Onsets]] = {}
-        self._undated: list[tuple[Proposal, Location, Epoch]] = []
+        self._wide: dict[int, tuple[Revision, Onsets]] = {}
+        self._undated: list[tuple[Proposal, Revision, Epoch]] = []
         """The newest lines, which lack their bounds on time and their labels. Those are quicker to find for
         many lines at once, and the arbiter needs neither."""
 
     @property
-    def written(self) -> list[Revision]:
-        """The lines that have not been taken."""
-        self._date()
-        return self._written
-
-    @written.setter
-    def written(self, lines: list[Revision]) -> None:
-        self._written = lines
-
-    @property
-    def wide(self) -> dict[str, tuple[Revision, Onsets]]:
-        """By event, oldest first: the standing lines whose bounds on time may yet be narrowed."""
+    def wide(self) -> dict[int, tuple[Revision, Onsets]]:
+        """Oldest first and by first report: lines whose bounds on time may be narrowed, if they stand."""
         self._date()
         return self._wide
 
-    @property
-    def cursor(self) -> int:
-        """That of the last line written."""
-        return self._cursor
+    def finish(self) -> tuple[list[Revision], Deals]:
+        """Complete the draft, and return it as a batch has it."""
+        self._date()
+        lines, deals = self._published.draft, Deals(self.dealer.joined, {}, [])
+        for row, (line, old) in enumerate(zip(lines, self._published.replaced, strict=True)):
+            if old is None:
+                continue
+            if old.location.status != "located":
+                deals.first_fixes.append(row)
+            if freed := set(old.report_ids).difference(line.report_ids):
+                deals.freed[row] = sorted(freed)
+                force_setattr(
+                    line, "freed_arrays", sorted(old.arrays - line.arrays if old.labels else [ANY_ARRAY])
+                )
+        return self._named(lines) if self.labels.are_named and lines else list(lines), deals
 
     def advance(self, now_s: float) -> None:
         """Stamp further lines with this time, unless it is earlier than the last."""
         self.now_s = max(self.now_s, now_s)
 
-    def write(self, proposal: Proposal, solved: Epoch, previous: Revision | None) -> str:
-        """Publish a proposal as a revision of `previous`, or as a new event. Return the event's id."""
-        self._cursor += 1
+    def write(self, proposal: Proposal, solved: Epoch, previous: Revision | None) -> Location:
+        """Publish a proposal as a revision of `previous`, or as a new event. Return the line."""
+        cursor = self._next_cursor()
         old = previous.location if previous else None
-        event = old.event if old else make_id("e", self._cursor)
+        event = old.event if old else make_id("e", cursor)
         frame, region = solved.region_frames[proposal.region], solved.region_names[proposal.region]
         kind, time_s, fix = self._kinds[proposal.kind], round(proposal.time_s, 4), proposal.fix
         x_m = y_m = z_m = lat = lon = ellipse = box_m = box = None
@@ -115,7 +116,7 @@ class FeedWriter:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
         ids = proposal.report_ids
-        is_doubted = fix and frame.is_surveyed and solved.doubts_ties(self._labels.reports(ids)["array"])
+        is_doubted = fix and frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"])
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -141,55 +142,51 @@ class FeedWriter:
             region_bbox_m=box_m,
             region_bbox=box,
             heard_by=len(proposal.report_ids),
-            cursor=str(self._cursor),
+            cursor=str(cursor),
         )
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
-            force_setattr(location, "incident", name or make_id("i", self._cursor))
-        self._published.record(Revision(location, ids))
-        # Older reports are at hand for one line at a time.
-        is_alone = not self._labels.are_recent(ids)
-        if self._undated and (is_alone or solved is not self._undated[0][2]):
+            force_setattr(location, "incident", name or make_id("i", cursor))
+        if self._undated and solved is not self._undated[0][2]:
             self._date()
-        self._undated.append((proposal, location, solved))
-        if is_alone:
-            self._date()
-        return event
+        self._published.record(revision := Revision(location, ids))
+        self._undated.append((proposal, revision, solved))
+        return location
 
     def narrow(self, standing: Revision, onsets: Onsets, bounds: Bounds) -> None:
         """Publish one of the `wide` lines again, with other bounds on its time."""
-        self._cursor += 1
-        location = msgspec.structs.replace(
+        cursor = self._next_cursor()
+        location = replace(
             standing.location,
             revision=self._next_revision(standing.location),
             epoch=self.epoch,
             time_earliest=bounds.earliest_s,
             time_latest=bounds.latest_s,
             published=self.now_s,
-            cursor=str(self._cursor),
+            cursor=str(cursor),
         )
-        self._commit(revision := msgspec.structs.replace(standing, location=location))
+        self._published.record(revision := Revision(location, standing.report_ids, standing.labels))
         if _is_wide(location, bounds):
             self._note_wide(revision, onsets)
 
     def write_unlocated(self, sound: Unlocated, previous: Revision | None, incident: str | None) -> None:
         """Publish a `delayed` line that belongs to no frame. With no `incident`, it begins one."""
         self._date()
-        self._cursor += 1
+        cursor = self._next_cursor()
         old, time_s = previous.location if previous else None, round(sound.time_s, 4)
-        reports = self._labels.reports(sound.report_ids)
+        reports = self.labels.reports(sound.report_ids)
         bounds = Onsets(time_s, sound.time_doubt_s, reports, np.full(len(reports), time_s)).bounds(
             self._spans
         )
         location = Location(
-            event=old.event if old else make_id("e", self._cursor),
+            event=old.event if old else make_id("e", cursor),
             revision=self._next_revision(old),
             epoch=self.epoch,
             status="delayed",
             delayed=True,
             kind=sound.kind,
-            incident=incident or make_id("i", self._cursor),
+            incident=incident or make_id("i", cursor),
             time=time_s,
             time_earliest=bounds.earliest_s,
             time_latest=bounds.latest_s,
@@ -197,19 +194,13 @@ class FeedWriter:
             region=UNPLACED,
             region_bbox=sound.area,
             heard_by=len(sound.report_ids),
-            cursor=str(self._cursor),
+            cursor=str(cursor),
         )
-        self._commit(
-            Revision(self._named(location, reports), sound.report_ids, self._labels.numbered(reports))
-        )
-
-    def arrays_of(self, report_ids: list[int]) -> set[str]:
-        """Return the names of the arrays that made these reports."""
-        return {array for array, _, _ in self._labels.of(self._labels.reports(report_ids))}
+        self._published.record(Revision(location, sound.report_ids, self.labels.numbered(reports)))
 
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
         """Withdraw an event, which frees its reports."""
-        self._cursor += 1
+        cursor = self._next_cursor()
         old = previous.location
         location = Location(
             event=old.event,
@@ -223,9 +214,12 @@ class FeedWriter:
             frame=old.frame,
             region=old.region,
             merged_into=merged_into,
-            cursor=str(self._cursor),
+            cursor=str(cursor),
         )
-        self._commit(Revision(location, []))
+        self._published.record(Revision(location, []))
+
+    def _next_cursor(self) -> int:
+        return self._published.cursor + len(self._published.draft) + 1
 
     def _next_revision(self, old: Location | None) -> int:
         if old is None:
@@ -237,34 +231,35 @@ class FeedWriter:
         """Complete the undated lines. That is done in place, since `Published` has them already."""
         if not (undated := self._undated):
             return
-        self._undated, sounds = [], [(proposal, location.ellipse) for proposal, location, _ in undated]
-        reports = self._labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
-        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), self._labels.numbered(reports)
-        for row, ((proposal, location, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
-            force_setattr(location, "time_earliest", bounds.earliest_s)
-            force_setattr(location, "time_latest", bounds.latest_s)
+        self._undated, sounds = [], [(proposal, line.location.ellipse) for proposal, line, _ in undated]
+        reports = self.labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
+        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), self.labels.numbered(reports)
+        for row, ((_, line, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
+            force_setattr(line.location, "time_earliest", bounds.earliest_s)
+            force_setattr(line.location, "time_latest", bounds.latest_s)
             first, stop = dated.edges[row], dated.edges[row + 1]
-            own_labels = labels[first * LABEL_BYTES : stop * LABEL_BYTES]
-            revision = Revision(self._named(location, reports, first, stop), proposal.report_ids, own_labels)
-            self._written.append(revision)
-            self._wide.pop(location.event, None)
-            if _is_wide(location, bounds):
-                self._note_wide(revision, dated.onsets(row))
+            force_setattr(line, "labels", labels[first * LABEL_BYTES : stop * LABEL_BYTES])
+            if _is_wide(line.location, bounds):
+                self._note_wide(line, dated.onsets(row))
 
-    def _named(self, location: Location, reports: Table, first: int = 0, stop: int | None = None) -> Location:
-        if not self._labels.are_named:
-            return location
-        return msgspec.structs.replace(location, reports=self._labels.of(reports[first:stop]))
+    def _named(self, lines: list[Revision]) -> list[Revision]:
+        """Return copies that have `reports`. The view keeps none, since they are most of a line's memory."""
+        labels = iter(
+            self.labels.of(self.labels.reports([each for line in lines for each in line.report_ids]))
+        )
+        return [
+            replace(
+                line,
+                location=replace(line.location, reports=list(islice(labels, len(line.report_ids))) or None),
+            )
+            for line in lines
+        ]
 
     def _note_wide(self, revision: Revision, onsets: Onsets) -> None:
-        self._wide[revision.location.event] = revision, onsets
+        self._wide.pop(revision.report_ids[0], None)
+        self._wide[revision.report_ids[0]] = revision, onsets
         if len(self._wide) > _MOST_WIDE:
             del self._wide[next(iter(self._wide))]
-
-    def _commit(self, revision: Revision) -> None:
-        self.wide.pop(revision.location.event, None)
-        self._published.record(revision.outline())
-        self.written.append(revision)
 
 
 def _is_wide(line: Location, bounds: Bounds) -> bool:

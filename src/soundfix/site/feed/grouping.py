@@ -35,7 +35,7 @@ from soundfix.site.feed.places import (
     may_share_source,
     misfit,
 )
-from soundfix.site.feed.spots import NO_SPOT, Spots, around, find, learn, num_recent, silence_s
+from soundfix.site.feed.spots import NO_SPOT, Spots, around, find, learn, num_recent, renumber, silence_s
 
 # A saw rests between cuts, whereas shots from one spot half a minute apart are separate news.
 _SAW_GAP_S, _GAP_S = 120.0, 30.0
@@ -78,6 +78,8 @@ class Incidents:
         self._words.update((kind, number) for number, kind in enumerate(KINDS))
         self._unlearnt: list[bytes] = []
         """`PLACE` rows. A call of compiled code costs more than its work, so they go with the next call."""
+        self._drafted: list[bytes] = []
+        """The same for the lines that the ledger has yet to judge."""
 
     def choose(self, line: Location, old: Location | None, kin: Kin) -> str | None:
         """Return the incident of a line that revises `old`, if any, or None if it begins one."""
@@ -96,12 +98,24 @@ class Incidents:
         asked[["frame", "x_m", "y_m", "time_s"]] = self._words[frame], x_m, y_m, time_s
         return _awaits_engine(self._spots, asked)
 
-    def learn(self, line: Location) -> None:
-        """Take note of a published line."""
+    def learn(self, line: Location, *, is_draft: bool = False) -> None:
+        """Take note of a published line, or of one whose ids are provisional."""
         if line.incident is not None and line.ellipse is not None:
-            self._unlearnt.append(self._place_of(line))
+            self._unlearnt.append(place := self._place_of(line))
+            if is_draft:
+                self._drafted.append(place)
             if len(self._unlearnt) == _MOST_UNLEARNT:
                 self._ask([])
+
+    def settle(self, seen: int, cursors: list[int] | None) -> None:
+        """Take `Verdict.cursors` for a draft that followed the cursor `seen`, or None if its numbers hold.
+
+        A void line is like a retracted one: it still shows where and when its incident was heard.
+        """
+        drafted, self._drafted = self._drafted, []
+        if cursors:
+            self._ask([])
+            renumber(*self._spots, np.frombuffer(bytearray().join(drafted), PLACE), seen, np.array(cursors))
 
     def sweep(self) -> None:
         """Forget the incidents that no line has touched since the sweep before this one."""

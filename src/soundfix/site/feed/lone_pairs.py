@@ -8,7 +8,7 @@ import math
 
 from soundfix.site.storage.history import Revision
 
-_ALONE_S = 10.0  # the events are the site's only ones within this
+_ALONE_S = 10.0  # the events are the part's only ones within this
 _MOST_EVENTS = 3  # a third may be an echo, or a third copy
 _APART_M = 300.0  # two copies are no further apart than this
 
@@ -27,7 +27,7 @@ class LonePairs:
         return 1 < self._num_events <= _MOST_EVENTS
 
     def note(self, lines: list[Revision]) -> None:
-        """Take the lines that this leader has written."""
+        """Take newly committed lines."""
         for line in lines:
             at = line.location
             if at.revision == 1 and at.published - (at.time or 0.0) < _ALONE_S:

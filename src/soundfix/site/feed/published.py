@@ -1,29 +1,40 @@
-"""The arbiter's view of the feed: the newest revision of each event, and who owns each report.
+"""A part's view of the feed: the newest revision of each event, and who owns each report.
 
-The feed is far larger than memory, so this is a cache over `History`, in buckets of sound time.
-Invariant: after `recall(t)`, every event that could share a report with a sound at t is here, whether
-this arbiter published it or an earlier one did.
+The view is the committed feed up to `cursor`, and on top of that the *draft*: this core's lines that the
+ledger has yet to judge. Only events with a report of a *followed* array count. The feed is far larger than
+memory, so this is a cache over `History`, in buckets of sound time. It keeps each line that history may lack.
+
+Invariants:
+- After `recall(t)`, every such event that could share a report with a sound at t is here, whoever wrote it.
+- An event that has reports here has no later line up to `cursor`. One that is not followed is given none.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+from msgspec.structs import force_setattr
+
+from soundfix.model.ids import make_id, number_of
+from soundfix.model.location import Location
+from soundfix.site.feed.followed import Followed
 from soundfix.site.feed.grouping import LONGEST_GAP_S, Incidents
-from soundfix.site.storage.history import MOST_LINES_FOLLOWED, History, Revision
+from soundfix.site.storage.history import Batch, Following, History, Revision, Verdict
 
-# Live reports wait while a bucket is loaded or dropped. At the largest site's peak this is 400 events.
+# Live reports wait while a bucket is loaded or dropped. At the largest part's peak this is 400 events.
 _BUCKET_S = 0.5
 # Two events can claim one report only if their times are within the locator's horizon plus the
 # travel time of a sound, which this many buckets cover on either side.
 _REACH_BUCKETS = 40
 # A bucket is dropped after this many calls of `age` without use, by when its stragglers have been swept.
-# Past this many events, of 5 kB each, it goes as soon as its lines are surely committed.
-_IDLE_AGES, _CROWDED_EVENTS, _CROWDED_IDLE_AGES = 50, 60_000, 15
+_IDLE_AGES = 50
+_CROWDED_EVENTS = 60_000  # Each takes 2 kB. Past so many, a bucket goes after the next number of calls.
+_CROWDED_IDLE_AGES = 15
 _EVENTS_A_STEP = 200
 # An incident reaches further than the buckets do. Its events are read in stretches of this length, nearest
-# first, and only so many in one age: the largest site has a hundred thousand within reach.
+# first, and only so many in one age: the largest part has a hundred thousand within reach.
 _STRETCH_S, _STRETCH_EVENTS_AN_AGE = 4.0, 2000
 _STRETCH_STEPS = sorted(
     range(-math.ceil(LONGEST_GAP_S / _STRETCH_S) - 1, math.ceil(LONGEST_GAP_S / _STRETCH_S) + 2), key=abs
@@ -33,10 +44,24 @@ _INCIDENT_AGES = round(1.25 * LONGEST_GAP_S)  # an incident is remembered for at
 
 @dataclass(slots=True)
 class _Bucket:
-    used_age: int
+    is_loaded: bool = False
+    """Otherwise it only holds lines until history has them."""
+    used_age: int = 0
     recalled_age: int = -1
     """When its neighbours were last made sure of."""
+    changed_cursor: int = 0
+    """History has all its lines once it has the line with this cursor."""
     events: dict[str, Revision] = field(default_factory=dict)
+
+
+class Taken(NamedTuple):
+    """What `Published.follow` has learned."""
+
+    lines: list[Revision]
+    """Newly committed ones. Those of any one event are in order."""
+    verdict: Verdict | None
+    ended: list[Revision]
+    """The last live lines of the events that another writer has retracted with no heir."""
 
 
 class Published:
@@ -44,88 +69,165 @@ class Published:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._buckets: dict[int, _Bucket] = {}
-        self._age = 0
-        self._followed_cursor, self._newest_s = history.head().cursor, history.head().published_s
+        self._buckets = defaultdict[int, _Bucket](_Bucket)
+        self._partial: set[int] = set()
+        """The buckets that were loaded before some arrays came to be followed."""
+        self._age = self._stored_cursor = 0
+        self._newest_s = history.head().published_s
         self._stretches: dict[int, int] = {}
         """Those whose lines `incidents` knows, each with the age at which it was read."""
         self._num_stretch_events = 0
+        self.draft: list[Revision] = []
+        """Their cursors, and the ids made from those, are provisional. The verdict corrects them in place."""
+        self.replaced: list[Revision | None] = []
+        """For each line of the draft: its event's line before it."""
+        self.has_begun = False
+        """Whether it has been told where the feed ends. Until then nothing may be written."""
+        self.cursor = self.epoch = 0
+        self.followed = Followed()
         self.events: dict[str, Revision] = {}
         self.owners: dict[int, str] = {}
         """The live event of each report id."""
         self.incidents = Incidents()
+        self.follow()
 
-    def recall(self, time_s: float) -> None:
-        """Make sure of the events around this sound time."""
-        centre = math.floor(time_s / _BUCKET_S)
-        bucket = self._buckets.get(centre)
-        if bucket is None or bucket.recalled_age != self._age:
+    @property
+    def is_partial(self) -> bool:
+        """Whether it may lack events of reports from before their arrays were followed."""
+        return bool(self._partial)
+
+    def recall(self, time_s: float, *, thoroughly: bool = True) -> None:
+        """Make sure of the events around this sound time. Unless `thoroughly`, it may stay partial."""
+        centre, thoroughly = math.floor(time_s / _BUCKET_S), thoroughly and bool(self._partial)
+        if thoroughly or self._buckets[centre].recalled_age != self._age:
             for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-                self._load(number).used_age = self._age
+                self._load(number, thoroughly)
             self._buckets[centre].recalled_age = self._age
             self._recall_incidents(time_s)
 
     def prepare(self, time_s: float) -> Iterator[None]:
         """Load what `recall` will need, pausing now and then."""
-        centre, count = math.floor(time_s / _BUCKET_S), len(self.events)
-        if centre in self._buckets and self._buckets[centre].recalled_age == self._age:
-            return
-        for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-            self._load(number).used_age = self._age
-            if len(self.events) >= count + _EVENTS_A_STEP:
-                yield
-                count = len(self.events)
+        centre, count = math.floor(time_s / _BUCKET_S), 0
+        if self._partial or self._buckets[centre].recalled_age != self._age:
+            for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
+                if (count := count + self._load(number)) >= _EVENTS_A_STEP:
+                    yield
+                    count = 0
 
     def owning(self, report_ids: Iterable[int]) -> list[tuple[Revision, int]]:
         """Return the events that own any of these reports, and how many, most first."""
         counts = Counter(filter(None, map(self.owners.get, report_ids)))
         return [(self.events[event], shared) for event, shared in counts.most_common()]
 
+    def between(self, since_s: float, until_s: float) -> list[Revision]:
+        """Return the live events of this span of sound time, and of up to a second either side."""
+        numbers = range(math.floor(since_s / _BUCKET_S) - 1, math.floor(until_s / _BUCKET_S) + 2)
+        for number in numbers:
+            self._load(number)
+        return [
+            each for number in numbers for each in self._buckets[number].events.values() if each.report_ids
+        ]
+
+    def is_newest(self, line: Revision) -> bool:
+        """Return whether a line is that of a live event as it stands. Its time must have been recalled."""
+        event = self.events.get(line.location.event)
+        return bool(event and event.report_ids and event.location.cursor == line.location.cursor)
+
     def record(self, revision: Revision) -> None:
-        """Take note of a new line. Its reports must be free, or already its event's."""
+        """Add a line to the draft. Its reports must be free, or already its event's."""
         if old := self.events.get(revision.location.event):
             self._drop(old)
         assert self.owners.keys().isdisjoint(revision.report_ids), "a report is in two live events"
+        self.draft.append(revision)
+        self.replaced.append(old)
         self._keep(revision)
+        self.incidents.learn(revision.location, is_draft=True)
 
-    def follow(self) -> None:
-        """Catch up with the lines that another arbiter has committed, so that a standby starts warm.
+    def follow(self, sent: Batch | None = None) -> Taken | None:
+        """Catch up with the committed feed. Any draft has been `sent`, and that waits for its verdict."""
+        assert bool(sent) == bool(self.draft), "the feed must not move under a draft"
+        if (news := self._history.news(self.cursor if self.has_begun else None, sent)) is None:
+            return None
+        if not self.has_begun:
+            self._buckets.clear()
+            self._stretches.clear()
+        lines, ended = self._settle(news.verdict) if news.verdict else [], list[Revision]()
+        self.has_begun, self.cursor, self.epoch = True, news.cursor, news.epoch
+        self._stored_cursor = news.stored_cursor
+        lines += self._take(news.lines, ended)
+        for change in news.changes:
+            self._follow_anew(change)
+            lines += self._take(change.lines, ended)
+        return Taken(lines, news.verdict, ended)
 
-        A bucket that was loaded meanwhile is ahead of some of them. Taking them all in order puts that right.
-        """
-        after, self._followed_cursor = self._followed_cursor, self._history.head().cursor
-        if not self._buckets or self._followed_cursor - after > MOST_LINES_FOLLOWED:
-            self._buckets, self.events, self.owners, self._stretches = {}, {}, {}, {}
-            return
-        lines = self._history.lines_between(after, self._followed_cursor)
-        newest = {revision.location.event: revision for revision in lines}
-        for old in filter(None, map(self.events.get, newest)):
-            self._drop(old)
-        for revision in lines:
-            at = revision.location
-            if revision is newest[at.event] and math.floor((at.time or 0.0) / _BUCKET_S) in self._buckets:
-                self._keep(revision)
-            else:
-                self.incidents.learn(revision.location)
-
-    def between(self, since_s: float, until_s: float) -> list[Revision]:
-        """Return the events of this span of sound time, and of up to a second either side."""
-        numbers = range(math.floor(since_s / _BUCKET_S) - 1, math.floor(until_s / _BUCKET_S) + 2)
-        return [event for number in numbers for event in self._load(number).events.values()]
+    def abandon_draft(self) -> None:
+        """Undo the draft. Whatever the ledger takes of it will come like any other writer's lines."""
+        self._settle(Verdict(0.0, [0] * len(self.draft)))
 
     def age(self) -> None:
         """Drop what has gone unused. Call it at most once a second."""
         self._age += 1
         for number, bucket in list(self._buckets.items()):
             idle_ages = _IDLE_AGES if len(self.events) < _CROWDED_EVENTS else _CROWDED_IDLE_AGES
-            if self._age - bucket.used_age > idle_ages:
+            is_idle = not bucket.is_loaded or self._age - bucket.used_age > idle_ages
+            if is_idle and bucket.changed_cursor <= self._stored_cursor:
                 for revision in list(bucket.events.values()):
                     self._drop(revision)
                 del self._buckets[number]
+                self._partial.discard(number)
         self._stretches = {n: age for n, age in self._stretches.items() if self._age - age < _INCIDENT_AGES}
         self._num_stretch_events = 0
         if self._age % _INCIDENT_AGES == 0:
             self.incidents.sweep()
+
+    def _settle(self, verdict: Verdict) -> list[Revision]:
+        """Undo the draft, and take its standing lines again as they were committed. Return those."""
+        draft, replaced, seen, cursors = self.draft, self.replaced, self.cursor, verdict.cursors
+        self.draft, self.replaced = [], []
+        for row in verdict.marked:
+            force_setattr(draft[row].location, "delayed", True)
+        if cursors == list(range(seen + 1, seen + 1 + len(draft))):
+            self.incidents.settle(seen, None)
+            return draft
+        for line, old in zip(reversed(draft), reversed(replaced), strict=True):
+            self._drop(line)
+            if old:
+                self._keep(old)
+        self.incidents.settle(seen, cursors)
+        for line, cursor in zip(draft, cursors, strict=True):
+            _renumber(line.location, cursor, seen, cursors)
+            if cursor:
+                self._replace(line)
+        return [line for line, cursor in zip(draft, cursors, strict=True) if cursor]
+
+    def _take(self, lines: list[Revision], ended: list[Revision]) -> list[Revision]:
+        """Take committed lines, some of which may be known or superseded. Return those that are news."""
+        lines, taken = self.followed.narrowed(lines), []
+        newest = {line.location.event: line for line in lines}
+        for line in lines:
+            at = line.location
+            if old := self.events.get(at.event):
+                if (int(at.cursor), bool(line.report_ids)) <= (
+                    int(old.location.cursor),
+                    bool(old.report_ids),
+                ):
+                    continue
+                if at.status == "retracted" and not at.merged_into and old.report_ids:
+                    ended.append(old)
+            if line is newest[at.event]:
+                self._replace(line)
+            self.incidents.learn(at)
+            taken.append(line)
+        return taken
+
+    def _follow_anew(self, change: Following) -> None:
+        has_gained, has_lost = self.followed.change(change.arrays, change.from_report_id)
+        for line in self.followed.narrowed(list(self.events.values())) if has_lost else ():
+            if line is not self.events[line.location.event]:
+                self._replace(line)
+        if has_gained:
+            self._partial = {number for number, bucket in self._buckets.items() if bucket.is_loaded}
+            self._stretches = {}
 
     def _recall_incidents(self, time_s: float) -> None:
         """Learn of the incidents that a sound at this time may join, whoever published them."""
@@ -136,33 +238,61 @@ class Published:
                 return
             if number not in self._stretches and number * _STRETCH_S <= self._newest_s:
                 self._stretches[number] = self._age
-                for revision in self._history.events_between(number * _STRETCH_S, (number + 1) * _STRETCH_S):
+                for revision in self._read(number, _STRETCH_S):
                     if revision.location.event not in self.events:
                         self.incidents.learn(revision.location)
                         self._num_stretch_events += 1
 
-    def _load(self, number: int) -> _Bucket:
-        bucket = self._buckets.get(number)
-        if bucket is None:
-            bucket = self._buckets[number] = _Bucket(self._age)
-            for revision in self._history.events_between(number * _BUCKET_S, (number + 1) * _BUCKET_S):
-                if revision.location.event not in self.events:
-                    self._keep(revision)
-        return bucket
+    def _read(self, number: int, span_s: float) -> list[Revision]:
+        since_s, until_s = number * span_s, (number + 1) * span_s
+        return self._history.events_between(since_s, until_s, self.cursor, self.followed.mask)
 
-    def _bucket_of(self, revision: Revision) -> _Bucket:
-        assert revision.location.time is not None
-        return self._load(math.floor(revision.location.time / _BUCKET_S))
+    def _load(self, number: int, thoroughly: bool = True) -> int:
+        """Make sure of a bucket, and return how many events were read for that."""
+        bucket = self._buckets[number]
+        bucket.used_age = self._age
+        if bucket.is_loaded and not (thoroughly and number in self._partial):
+            return 0
+        lines, bucket.is_loaded = self._read(number, _BUCKET_S), True
+        if number in self._partial:
+            self._partial.remove(number)
+            # A line that does not number its arrays goes to every core, but the next of its event may not.
+            for line in list(bucket.events.values()):
+                if not line.labels and int(line.location.cursor) <= self._stored_cursor:
+                    self._drop(line)
+        self._take(lines, [])
+        return len(lines)
+
+    def _replace(self, revision: Revision) -> None:
+        if old := self.events.get(revision.location.event):
+            self._drop(old)
+        self._keep(revision)
 
     def _keep(self, revision: Revision) -> None:
-        event = revision.location.event
-        self.events[event] = self._bucket_of(revision).events[event] = revision
-        self.owners.update(dict.fromkeys(revision.report_ids, event))
-        self.incidents.learn(revision.location)
+        at = revision.location
+        bucket = self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)]
+        self.events[at.event] = bucket.events[at.event] = revision
+        bucket.changed_cursor = max(bucket.changed_cursor, int(at.cursor))
+        self.owners.update(dict.fromkeys(revision.report_ids, at.event))
 
     def _drop(self, revision: Revision) -> None:
-        event = revision.location.event
-        del self.events[event], self._bucket_of(revision).events[event]
+        at, owners = revision.location, self.owners
+        event = at.event
+        del self.events[event], self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)].events[event]
         for report_id in revision.report_ids:
-            if self.owners.get(report_id) == event:
-                del self.owners[report_id]
+            if owners.get(report_id) == event:
+                del owners[report_id]
+
+
+def _renumber(line: Location, cursor: int, seen: int, cursors: list[int]) -> None:
+    """Give a draft's line its cursor and ids, in place, so that all who hold it have them.
+
+    A void line's cursor is 0, and so is that in the id of an event that it began. No event has such an id.
+    """
+    force_setattr(line, "cursor", str(cursor))
+    if (row := number_of(line.event) - seen - 1) >= 0:
+        force_setattr(line, "event", make_id("e", cursors[row]))
+    if line.incident and (row := number_of(line.incident) - seen - 1) >= 0:
+        force_setattr(line, "incident", make_id("i", cursors[row]))
+    if line.merged_into and (row := number_of(line.merged_into) - seen - 1) >= 0:
+        force_setattr(line, "merged_into", make_id("e", cursors[row]))

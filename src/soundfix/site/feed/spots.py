@@ -10,7 +10,7 @@ import numpy as np
 
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import brief, compiled
 from soundfix.model.tables import rows_of, widened
 from soundfix.site.feed.places import PLACE, is_apart, is_engine
 
@@ -32,6 +32,7 @@ _SPOT = np.dtype(
     align=True,
 )
 NO_SPOT = -1
+_NO_FRAME = -1  # No search finds a spot with this frame.
 _BY_INCIDENT = 0
 _BY_CELL = 1
 _SCATTER = 92_821  # This prime mixes a key's numbers, so that neighbours fall in different chains.
@@ -173,3 +174,36 @@ def learn(spots: Spots, place: Record) -> None:
         spot["recent"][spot["num_engine_lines"] % _RECENT_LINES] = place
         spot["num_engine_lines"] += 1
     spot["last_s"], spot["touched"] = max(spot["last_s"], place["time_s"]), True
+
+
+@brief
+def renumber(rows: Table, chains: Ints, size: Ints, places: Table, seen: int, cursors: Ints) -> None:
+    """Replace the ids above `seen` in the spots of these places. An incident that a void line began ends."""
+    spots, changed = Spots(rows, chains, size), {NO_SPOT}
+    for place in places:
+        changed.add(find(spots, place["incident"], place["frame"]))
+    changed.remove(NO_SPOT)
+    for at in changed:
+        spot, known = rows[at], rows[at]["place"]
+        _relink(spots, _BY_INCIDENT, known, at, spot["next"][_BY_INCIDENT])
+        _renumber(known, seen, cursors)
+        _renumber(spot["first"], seen, cursors)
+        for each in range(num_recent(spot)):
+            _renumber(spot["recent"][each], seen, cursors)
+        if not known["incident"]:
+            _relink(spots, _BY_CELL, known, at, spot["next"][_BY_CELL])
+            known["frame"], spot["touched"] = _NO_FRAME, False
+            _enter(spots, _BY_CELL, at)
+        _enter(spots, _BY_INCIDENT, at)
+
+
+@kernel
+def _renumber(place: Record, seen: int, cursors: Ints) -> None:
+    place["event"] = final_id(place["event"], seen, cursors)
+    place["incident"] = final_id(place["incident"], seen, cursors)
+
+
+@kernel
+def final_id(number: int, seen: int, cursors: Ints) -> int:
+    """Return an id's number, once the lines that were written to follow `seen` have these cursors."""
+    return int(cursors[number - seen - 1]) if seen < number <= seen + len(cursors) else number

@@ -5,6 +5,7 @@ an incident, and so brings an alert. It has a rough area if any of the hearers h
 """
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
 from soundfix.site.feed.bursts import LONGEST_WAY_S, Burst, Bursts
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
+from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawals
@@ -47,13 +49,16 @@ class Unplaced:
         if bursts.is_due:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
-                self._tell(burst, places.lat_lon)
+                if self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
+                    self._feed_writer.dealer.deal(partial(self._tell, burst, places.lat_lon))
 
     def _tell(self, burst: Burst, lat_lon: Floats) -> None:
         time_s, kind = burst.heard_s - _FLIGHT_S, self._kinds[burst.kind]
         self._published.recall(time_s)
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
         if kind not in ALERT_KINDS or not all(map(is_unplaced, holders)):
+            return
+        if NEVER in self._published.followed.from_ids(self._feed_writer.labels.arrays(burst.report_ids)):
             return
         if self._withdrawals.kept(burst.report_ids) != burst.report_ids:
             return

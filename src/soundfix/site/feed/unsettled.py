@@ -1,13 +1,13 @@
 """The events that are still only `delayed`, each of which is owed a position or a retraction.
 
-The feed says which they are. The checkpoint holds only a cursor before which there is none, and a new
-leader reads the feed back to there.
+The feed says which they are, and each is the business of the part that is home to its first report. The
+checkpoint holds only a cursor before which there is none, and a new owner reads the feed back to there.
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple
 
-from soundfix.model.location import Location
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.health.regions import UNPLACED
@@ -32,25 +32,20 @@ class _Open(NamedTuple):
 class Unsettled:
     """One leader's view. Times are on the clock of `received_s`."""
 
-    def __init__(
-        self, history: History, published: Published, feed_writer: FeedWriter, settled_cursor: int
-    ) -> None:
+    def __init__(self, history: History, published: Published, feed_writer: FeedWriter) -> None:
         self._history, self._published, self._feed_writer = history, published, feed_writer
         self._open: dict[str, _Open] = {}
-        self._inherited_cursor = settled_cursor
-        self._reading: Iterator[bool] | None = self._read_back(feed_writer.cursor)
+        self._inherited_cursor = 0
+        self._reading: Iterator[bool] | None = None
         self._degraded_s: dict[str | None, float] = {}
         self._due: dict[str, int] = {}
         """By event whose wait is over: the next report id at that moment."""
 
     @property
     def settled_cursor(self) -> int:
-        """No event whose newest line is at or before this cursor is still `delayed`."""
-        if self._reading:
-            return self._inherited_cursor
-        cursors = [line.cursor for line in self._open.values()]
-        cursors += [int(line.location.cursor) for line in self._feed_writer.written[:1]]
-        return min(cursors, default=self._feed_writer.cursor + 1) - 1
+        """No event of this part's whose newest line is at or before this cursor is still `delayed`."""
+        cursor = min((line.cursor - 1 for line in self._open.values()), default=self._published.cursor)
+        return min(cursor, self._inherited_cursor) if self._reading else cursor
 
     @property
     def pending(self) -> bool:
@@ -59,21 +54,23 @@ class Unsettled:
         return any(line.region not in waiting for line in self._open.values())
 
     def inherit(self, settled_cursor: int) -> None:
-        """Read the feed back to a former owner's `settled_cursor`."""
-        self._inherited_cursor = min(self.settled_cursor, settled_cursor)
-        self._reading = self._read_back(self._feed_writer.cursor)
+        """Take over ground whose former owner had got so far."""
+        self._inherited_cursor = (
+            min(settled_cursor, self._inherited_cursor) if self._reading else settled_cursor
+        )
+        self._reading = self._read_back()
 
     def note(self, lines: list[Revision]) -> None:
-        """Take the lines that this leader has written."""
+        """Take newly committed lines, whoever wrote them."""
         for line in lines:
-            if line.location.status == "delayed":
-                self._keep(line.location)
-            elif self._open:
+            if self._open:
                 self._open.pop(line.location.event, None)
+            if line.location.status == "delayed":
+                self._keep(line)
 
     def work(self) -> None:
         """Take one small step of reading the feed."""
-        if self._reading and not next(self._reading, False):
+        if self._reading and next(self._reading, None) is None:
             self._reading = None
 
     def retract(self, now_s: float, next_report_id: int, swept_id: Callable[[], int]) -> None:
@@ -91,29 +88,41 @@ class Unsettled:
         for time_s, event in ready[:_RETRACTIONS_A_SECOND]:
             if time_s > ready[0][0] + _RETRACT_SPAN_S:
                 break
-            self._published.between(time_s, time_s)
-            if (newest := self._published.events.get(event)) and newest.location.status == "delayed":
-                self._feed_writer.retract(newest)
-            del self._open[event]
+            self._feed_writer.dealer.deal(partial(self._retract, event, time_s))
+
+    def _retract(self, event: str, time_s: float) -> None:
+        """It stays open until its retraction has been committed."""
+        self._published.between(time_s, time_s)
+        if (newest := self._published.events.get(event)) and self._is_own(newest):
+            self._feed_writer.retract(newest)
+        else:
+            self._open.pop(event, None)
 
     def _has_waited(self, line: _Open, now_s: float) -> bool:
         if line.region == UNPLACED:
-            is_buried = self._feed_writer.cursor > line.cursor + _UNPLACED_WAIT_LINES
+            is_buried = self._published.cursor > line.cursor + _UNPLACED_WAIT_LINES
             return now_s > line.time_s + _UNPLACED_WAIT_S or (
                 is_buried and now_s > line.seen_s + _BACKLOG_WAIT_S
             )
         return now_s - max(line.seen_s, self._degraded_s.get(line.region, line.seen_s)) > _BACKLOG_WAIT_S
 
-    def _keep(self, line: Location) -> None:
-        assert line.time is not None
-        self._open[line.event] = _Open(int(line.cursor), line.time, line.region, self._feed_writer.now_s)
+    def _is_own(self, line: Revision) -> bool:
+        is_delayed = line.location.status == "delayed" and bool(line.report_ids)
+        return is_delayed and self._feed_writer.labels.is_home(line)
 
-    def _read_back(self, cursor: int) -> Iterator[bool]:
-        revised: set[str] = set()
-        while cursor > self._inherited_cursor and (lines := self._history.lines_before(cursor + 1)):
-            for line in (each.location for each in reversed(lines)):
-                if line.status == "delayed" and line.event not in revised and line.event not in self._open:
+    def _keep(self, line: Revision) -> None:
+        if self._is_own(line):
+            at = line.location
+            self._open[at.event] = _Open(int(at.cursor), at.time or 0.0, at.region, self._feed_writer.now_s)
+
+    def _read_back(self) -> Iterator[bool]:
+        revised, cursor = set[str](), self._published.cursor + 1
+        while self._history.head().cursor + 1 < cursor:
+            yield False
+        while cursor > self._inherited_cursor + 1:
+            lines, cursor, _ = self._history.page_before(cursor)
+            for line in reversed(lines):
+                if (at := line.location).event not in revised and at.event not in self._open:
                     self._keep(line)
-                (revised.add if line.revision > 1 else revised.discard)(line.event)
-            cursor = int(lines[0].location.cursor) - 1
+                (revised.add if at.revision > 1 else revised.discard)(at.event)
             yield True

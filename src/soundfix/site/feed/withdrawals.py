@@ -2,8 +2,12 @@
 
 The feed is read backwards from its end, so what rangers are acting on now is put right first. The checkpoint
 says how far each reading has got. Reading a stretch again changes nothing, so a takeover is safe.
+
+Each part reads the lines that concern it. An event is best put right by the part that is home to its first
+report. But that part may have finished before a neighbour wrote it, so the others see to any that are left.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -14,6 +18,7 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter, Refit
+from soundfix.site.feed.dealer import Bookmark
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import read_reports
@@ -25,6 +30,8 @@ DONE = 0
 
 # Copies seldom come for a report that has this many spared ids after it: a minute of a large site.
 _UNSETTLED_IDS = 2**15
+_HOME_S = 5.0  # Each part has this long to put its own events right, before its neighbours try.
+_MOST_LEFT = 2000  # So many lines, of 1 kB each, may wait for that.
 
 Screen = Callable[[Proposal, Epoch], tuple[Proposal, Epoch]]
 
@@ -163,7 +170,8 @@ class Withdrawals:
         undone = [each for each in withdrawals if self.progress.get(each.name) != DONE]
         cancelled = [each for each in undone if each.cancelled and each.name not in self._readings]
         self._readings = {
-            each.name: self._readings.get(each.name) or self._read_back(each, self._feed_writer.cursor)
+            each.name: self._readings.get(each.name)
+            or self._read_back(each, self._feed_writer.dealer.bookmark())
             for each in undone
         }
         for each in self._all if names_of(earlier) != names_of(self._all) else ():
@@ -224,18 +232,29 @@ class Withdrawals:
         kept: list[int] = reports["id"][~is_withdrawn(reports, self._all)].tolist()
         return kept
 
-    def _read_back(self, withdrawn: Withdrawn, end_cursor: int) -> Steps[None]:
-        """Lines after `end_cursor` have been screened. The earlier ones may not be in history yet."""
-        while self._history.head().cursor < end_cursor:
-            yield False
-        cursor = self.progress.get(withdrawn.name, end_cursor + 1)
-        while lines := self._history.lines_before(cursor):
+    def _read_back(self, withdrawn: Withdrawn, end: Bookmark) -> Steps[None]:
+        """This part's lines after the `end` have been screened."""
+        writer, others, published_s = self._feed_writer, list[Revision](), math.inf
+        cursor = self.progress.get(withdrawn.name, (yield from end.until_in(self._history)) + 1)
+        while cursor and published_s >= withdrawn.since_s - CLOCK_SLACK_S:
+            (lines, cursor, published_s), own = self._history.page_before(cursor), list[Revision]()
             for line in self._resting_on(withdrawn, lines):
-                yield from self._put_right(line)
-            cursor = self.progress[withdrawn.name] = int(lines[0].location.cursor)
-            if lines[0].location.published < withdrawn.since_s - CLOCK_SLACK_S:
-                return
+                (own if writer.labels.is_home(line) else others).append(line)
+            yield from writer.dealer.until_it_stands(self._put_right, own)
+            if len(others) >= _MOST_LEFT:
+                yield from self._see_to(others)
+            if not others:
+                self.progress[withdrawn.name] = cursor
             yield True
+        yield from self._see_to(others)
+
+    def _see_to(self, others: list[Revision]) -> Steps[None]:
+        """Put right whatever their own parts leave of some events, and empty the list."""
+        due_s = self._feed_writer.now_s + _HOME_S
+        while others and self._feed_writer.now_s < due_s:
+            yield False
+        yield from self._feed_writer.dealer.until_it_stands(self._put_right, others)
+        others.clear()
 
     def _resting_on(self, withdrawn: Withdrawn, lines: list[Revision]) -> list[Revision]:
         """Return the lines that hold a withdrawn report, newest first."""

@@ -88,6 +88,13 @@ class Ground:
         numbers = self._numbering.of(arrays)
         return np.where(numbers == UNNUMBERED, numbers + arrays, numbers)
 
+    def in_site(self, arrays: Ints) -> Ints:
+        """Return the site's numbers for some that `local` gave."""
+        if (numbers := self.site_numbers) is None:
+            return arrays
+        others = arrays - UNNUMBERED
+        return np.where(others < 0, numbers.take(arrays, mode="clip"), others) if len(numbers) else others
+
     def mask(self, by_array: Mask) -> Mask:
         """Return a mask by local number, given one by the site's. Either may stop short."""
         return by_array if self.is_whole else self._numbering.mask(by_array, False)

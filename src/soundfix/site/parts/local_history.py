@@ -5,10 +5,10 @@ from functools import partial
 
 from cachetools import LRUCache
 
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.site.parts.ground import Ground
-from soundfix.site.storage.history import Head, History, Revision, SiteHistory
+from soundfix.site.storage.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision, SiteHistory
 
 _CACHED_EPOCHS = 4  # One look at the past consults three.
 
@@ -53,14 +53,16 @@ class LocalHistory:
     def calibration_at(self, time_s: float) -> Calibration:
         return self._narrow(self._near.calibration_at(time_s))
 
-    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
-        return self._near.events_between(since_s, until_s)
+    def events_between(
+        self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
+    ) -> list[Revision]:
+        return self._near.events_between(since_s, until_s, cursor, arrays)
 
-    def lines_between(self, after: int, last: int) -> list[Revision]:
-        return self._near.lines_between(after, last)
+    def page_before(self, cursor: int) -> Page:
+        return self._near.page_before(cursor)
 
-    def lines_before(self, cursor: int) -> list[Revision]:
-        return self._near.lines_before(cursor)
+    def news(self, after: int | None, batch: Batch | None) -> News | None:
+        return self._site.news(after, batch)
 
     def opener(self) -> Callable[[], History]:
         return partial(_reopen, self._near.opener(), self._ground)

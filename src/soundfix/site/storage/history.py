@@ -3,8 +3,8 @@
 The archive answers for a running node, and memory answers in a replay. Both hold only what is committed.
 """
 
-from collections.abc import Callable, Iterator, Mapping
-from typing import Protocol
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -13,15 +13,16 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import Location, RegionState
 
-MOST_LINES_FOLLOWED = 20_000
-"""A standby that is further behind the feed than this does better to read the present afresh."""
+LABEL_BYTES = 24
+LAST_CURSOR = 2**62
+"""It is beyond any line's."""
 SCAN_REPORTS = 10_000
 """This is about a megabyte."""
 CLOCK_SLACK_S = 5.0
 """A line is stamped by the leader's clock and a report by its node's, and they agree far better than this."""
 
 
-class Revision(msgspec.Struct, frozen=True, gc=False):
+class Revision(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A line of the feed. `report_ids` matches `location.reports` one for one, where that is kept.
 
     Every line has `time`, `kind`, `frame` and `region`, a retraction too. An event's id is "e" and
@@ -31,20 +32,32 @@ class Revision(msgspec.Struct, frozen=True, gc=False):
     location: Location
     report_ids: list[int]
     labels: bytes = b""
-    """A newly written line has its reports' labels here: array, boot and seq, each of 8 bytes."""
+    """Each report's array, by the site's number, boot and seq, in 8 bytes each. A line may lack them."""
+    freed_arrays: Sequence[int] = ()
+    """For a new line: the arrays that its event's last line listed, and that this one does not."""
 
     @property
     def arrays(self) -> set[int]:
         """The arrays among its `labels`."""
         return set(np.frombuffer(self.labels, np.int64)[::3].tolist())
 
-    def outline(self) -> "Revision":
-        """Return it without the names of its reports, which are most of its memory. The core goes by ids."""
-        return Revision(msgspec.structs.replace(self.location, reports=None), self.report_ids)
+
+class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What the ledger must know of a batch besides its lines. Most deals are one line that frees nothing."""
+
+    joined: list[int] = []
+    """The rows that belong to the deal of the row before them."""
+    freed: dict[int, list[int]] = {}
+    """By row: the reports that its event had, and that this line does not list."""
+    first_fixes: list[int] = []
+    """The rows that revise an event which had no position."""
 
 
 class Batch(msgspec.Struct, frozen=True):
-    """One step of the feed, committed whole or not at all. Cursors rise by one from line to line."""
+    """One step of a part's leader. Its lines are numbered on from the last that the leader knew of.
+
+    The ledger may renumber them, or void some. So no batch follows one with lines until its `Verdict`.
+    """
 
     epoch: int
     """A stored calibration comes into force with the first batch that names it."""
@@ -57,6 +70,60 @@ class Batch(msgspec.Struct, frozen=True):
     part: int = 0
     plan: int = 0
     """The number of the last plan whose ground the checkpoint accounts for in full."""
+    deals: Deals = Deals()
+    earlier_regions: list[RegionState] | None = None
+    """The part's last `regions`, if they are known to have been committed."""
+
+
+class Verdict(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What the ledger has made of a batch's lines. Its checkpoint counts only if none is void."""
+
+    written_s: float
+    """The batch's `published_s`."""
+    cursors: list[int]
+    """By row: the line's cursor, or 0 if it is void."""
+    marked: list[int] = []
+    """The rows that have been given the `delayed` mark."""
+    least_epoch: int = 0
+    """Such lines are void until their writer has entered this epoch."""
+
+    def is_for(self, batch: Batch) -> bool:
+        """Return whether it is for this batch, and not one of an earlier term."""
+        return (self.written_s, len(self.cursors)) == (batch.published_s, len(batch.revisions))
+
+
+class Following(NamedTuple):
+    """A change of the arrays whose lines a core is told of."""
+
+    arrays: Mask | None
+    """By the site's numbers. The last entry stands for all further arrays, and None for every one."""
+    from_report_id: int
+    """The core is told of every line that lists one of their reports from this one on."""
+    lines: list[Revision]
+    """Those that concern the new arrays, from the first that history may lack."""
+
+
+class News(NamedTuple):
+    """What has been committed since a core last asked. History's other answers may lag behind it."""
+
+    cursor: int
+    epoch: int
+    stored_cursor: int
+    """Those answers have the lines up to here."""
+    lines: list[Revision]
+    """Those that concern the core, in order and until the first change, but for the verdict's."""
+    verdict: Verdict | None
+    changes: list[Following]
+
+
+class Page(NamedTuple):
+    """A short stretch of the feed."""
+
+    lines: list[Revision]
+    """At least those that concern the reader, in order."""
+    cursor: int
+    published_s: float
+    """These two are of its first line. They are 0 and minus infinity if the feed has none so early."""
 
 
 class Head(msgspec.Struct, frozen=True):
@@ -110,14 +177,23 @@ class History(Protocol):
     def calibration_at(self, time_s: float) -> Calibration:
         """Return the epoch that was in force at this time. The caller must not change it."""
 
-    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
-        """Return the newest revision of each event whose `time` is in [since_s, until_s), retracted too."""
+    def events_between(
+        self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
+    ) -> list[Revision]:
+        """Return the live events whose `time` is in [since_s, until_s), as they stood at a cursor.
 
-    def lines_between(self, after: int, last: int) -> list[Revision]:
-        """Return the lines with after < cursor <= last, which are among the newest MOST_LINES_FOLLOWED."""
+        It may leave out those that do not concern `arrays`, which is as in `Following`, or else the reader.
+        """
 
-    def lines_before(self, cursor: int) -> list[Revision]:
-        """Return a few of the last lines before a cursor, in order; none only if history has none."""
+    def page_before(self, cursor: int) -> Page:
+        """Return the stretch of the feed that ends just before a cursor."""
+
+    def news(self, after: int | None, batch: Batch | None) -> News | None:
+        """Return what has been committed since the last news, whose cursor is `after`; or None to wait.
+
+        A new reader gives None, and gets all that the other answers may lack. One that has sent a `batch`
+        with lines waits for its verdict.
+        """
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""

@@ -1,81 +1,101 @@
-"""From a report's id to its row, and to the array, boot and seq by which the feed names it."""
+"""From a report's id to its row, and to the array, boot and seq by which the feed names it.
+
+Rows have the core's local numbers for arrays. Labels have the site's, since other cores read them.
+"""
 
 from collections import deque
 
 import numpy as np
 
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import joined, rows_of
-from soundfix.site.feed.refit import read_reports
-from soundfix.site.storage.history import History
+from soundfix.model.tables import rows_of
+from soundfix.site.parts.ground import Ground
+from soundfix.site.storage.history import History, Revision
 
 Label = tuple[str, int, int]
-LABEL_BYTES = 24
 
 _KEEP_S = 30.0  # longer than any track stays open; older reports are read from history
 _FIRST_ROOM = 1024
+_KEPT_RECALLS = 4  # One batch has the sounds of no more steps of the backfill than this.
 
 
 class Labels:
-    """Holds the recent reports, whose ids rise. A standby makes no tuples."""
+    """Holds the recent reports in a ring. A standby makes no tuples."""
 
     def __init__(self, roster: Roster, history: History, *, are_named: bool = True) -> None:
         self.are_named = are_named
         """Whether new lines get `reports`. The log needs only `Revision.labels`, which cost far less."""
-        self.site_numbers: Ints | None = None
-        """By the core's number for an array, the site's; None if they are the same."""
-        self.is_home: Mask | None = None
-        """By the site's number: whether the array is this part's. The last entry stands for all further."""
+        self.ground = Ground()
+        """The core's present one."""
         self._roster = roster
         self._history = history
         self._ring = np.zeros(_FIRST_ROOM, REPORT)
-        self._ids = np.zeros(_FIRST_ROOM, np.int64)
-        self._first_id = self._next_id = self._count = 0
+        self._ids = np.zeros(2 * _FIRST_ROOM, np.int64)
+        """The ring's ids twice over, so that those in use are one slice."""
+        self._first = self._next = 0
+        """The reports are counted as they come, and the ring has those from the first up to the next."""
         self._marks: deque[tuple[float, int]] = deque()
-        self._recalled = self._ring[:0]
-        self._recalled_rows: dict[int, int] = {}
+        self._recalled = deque[Table](maxlen=_KEPT_RECALLS)
 
     def extend(self, reports: Table) -> None:
-        """Take the next reports."""
-        if self._count + len(reports) > len(self._ring):
-            kept = self._ring[self._ids[: self._count].searchsorted(self._first_id) : self._count]
-            self._ring, self._count = joined(kept, np.zeros(len(kept) + 2 * len(reports), REPORT)), len(kept)
-            self._ids = self._ring["id"].copy()
-        rows = slice(self._count, self._count + len(reports))
-        self._ring[rows], self._ids[rows] = reports, reports["id"]
-        self._count, self._next_id = rows.stop, int(reports["id"][-1]) + 1
+        """Take the next reports, whose ids rise."""
+        if (size := self._next + len(reports) - self._first) > len(self._ring):
+            kept = rows_of(self._ring, np.arange(self._first, self._next) % len(self._ring))
+            self._ring, self._next = np.zeros(size + size // 4, REPORT), self._first
+            self._ids = np.zeros(2 * len(self._ring), np.int64)
+            self.extend(kept)
+        # NumPy copies records field by field, and bytes all at once.
+        room, new = self._ring.view(np.uint8).data, reports.tobytes()
+        start = self._next % len(self._ring) * REPORT.itemsize
+        count = min(len(new), len(room) - start)
+        room[start : start + count], room[: len(new) - count] = new[:count], new[count:]
+        places = np.arange(self._next, self._next + len(reports)) % len(self._ring)
+        self._ids.reshape(2, -1)[:, places] = reports["id"]
+        self._next += len(reports)
 
     def trim(self, now_s: float) -> None:
         """Forget old reports. Call it about once a second."""
-        self._marks.append((now_s, self._next_id))
+        self._marks.append((now_s, self._next))
         while self._marks[0][0] < now_s - _KEEP_S:
-            self._first_id = max(self._first_id, self._marks.popleft()[1])
+            self._first = self._marks.popleft()[1]
 
     def recall(self, reports: Table) -> None:
-        """Have these older reports at hand, in place of the last ones recalled."""
-        self._recalled = reports
-        self._recalled_rows = {each: row for row, each in enumerate(reports["id"].tolist())}
-
-    def are_recent(self, report_ids: list[int]) -> bool:
-        """Return whether the ring has the reports with these ids, which rise."""
-        rows = self._ids[: self._count].searchsorted(report_ids)
-        return max(report_ids) < self._next_id and self._ids[rows].tolist() == report_ids
+        """Have these older reports at hand for a while. Their ids rise."""
+        if len(reports):
+            self._recalled.appendleft(reports)
 
     def reports(self, report_ids: list[int]) -> Table:
-        """Return the `REPORT` rows of these ids, which rise unless all are recent."""
-        if self.are_recent(report_ids):
-            return rows_of(self._ring, self._ids[: self._count].searchsorted(report_ids))
-        if all(map(self._recalled_rows.__contains__, report_ids)):
-            return self._recalled.take([self._recalled_rows[each] for each in report_ids])
-        return read_reports(report_ids, self._history)
+        """Return the `REPORT` rows of these ids, which may be in any order."""
+        ids, start = np.array(report_ids, np.int64), self._first % len(self._ring)
+        places = self._ids[start : start + self._next - self._first].searchsorted(ids)
+        reports = rows_of(self._ring, (places + start) % len(self._ring))
+        lacking = np.flatnonzero((reports["id"] != ids) | (places == self._next - self._first))
+        for older in self._recalled if len(lacking) else ():
+            found = rows_of(older, older["id"].searchsorted(ids[lacking]) % len(older))
+            reports[lacking], lacking = found, lacking[found["id"] != ids[lacking]]
+            if not len(lacking):
+                break
+        if len(lacking):
+            wanted, rows = np.unique(ids[lacking], return_inverse=True)
+            reports[lacking] = rows_of(self._history.reports_with_ids(wanted), rows)
+        return reports
+
+    def arrays(self, report_ids: list[int]) -> Ints:
+        """Return the site's number for the array of each of these reports."""
+        return self.ground.in_site(self.reports(report_ids)["array"])
+
+    def is_home(self, line: Revision) -> bool:
+        """Return whether this part is home to the first report of a live line."""
+        first = np.frombuffer(line.labels, np.int64, 1) if line.labels else self.arrays(line.report_ids[:1])
+        return bool(self.ground.owns(self.ground.local(first))[0])
 
     def of(self, reports: Table) -> list[Label]:
-        """Return the labels of some `REPORT` rows."""
+        """Return the labels of some `REPORT` rows, with their arrays' names."""
         names = map(self._roster.arrays.names.__getitem__, reports["array"].tolist())
         return list(zip(names, reports["boot"].tolist(), reports["seq"].tolist(), strict=True))
 
     def numbered(self, reports: Table) -> bytes:
-        """Return the labels of some `REPORT` rows as `Revision.labels` has them, each in LABEL_BYTES."""
-        arrays = reports["array"] if self.site_numbers is None else self.site_numbers[reports["array"]]
-        return np.array([arrays, reports["boot"], reports["seq"]], np.int64).T.tobytes()
+        """Return the labels of some `REPORT` rows as `Revision.labels` has them."""
+        columns = self.ground.in_site(reports["array"]), reports["boot"], reports["seq"]
+        return np.array(columns, np.int64).T.tobytes()

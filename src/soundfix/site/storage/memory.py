@@ -2,16 +2,29 @@
 
 import bisect
 import math
+from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
-from soundfix.site.storage.history import SCAN_REPORTS, Batch, Head, Revision, SiteHistory, showing
+from soundfix.model.ids import number_of
+from soundfix.site.storage.history import (
+    LAST_CURSOR,
+    SCAN_REPORTS,
+    Batch,
+    Head,
+    News,
+    Page,
+    Revision,
+    SiteHistory,
+    Verdict,
+    showing,
+)
 
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.
@@ -47,9 +60,12 @@ class MemoryHistory:
         self._num_indexed = 0
         self._next_report_id = 0
         self._head = Head()
-        self._events: defaultdict[int, dict[str, Any]] = defaultdict(dict)
-        """By bucket of time and event: the shelf's ticket for its newest line."""
-        self._buckets: dict[str, int] = {}
+        self._buckets = defaultdict[int, "array[int]"](lambda: array("q"))
+        """By bucket of time: the cursors of its lines, but for retractions."""
+        self._newest: dict[int, int] = {}
+        """By the number of each event that has been revised: the cursor of its newest line."""
+        self._stood_until = array("q")
+        """For every line: the last cursor at which it was its event's newest."""
         self._lines: list[Any] = []
         """The shelf's ticket for every line."""
         self._epochs: list[tuple[float, int, Calibration]] = [(-math.inf, 0, Calibration())]
@@ -69,19 +85,26 @@ class MemoryHistory:
             del epochs[2 + int((times_s[2:] - times_s[:-2]).argmin())]
 
     def commit(self, batch: Batch) -> None:
-        """Store the next batch of the feed."""
-        for revision in batch.revisions:
-            event, time_s = revision.location.event, revision.location.time
-            assert time_s is not None
-            bucket = math.floor(time_s / _BUCKET_S)
-            self._events[self._buckets.get(event, bucket)].pop(event, None)
-            self._buckets[event] = bucket
-            self._lines.append(ticket := self._shelf.put(_encode(revision.outline())))
-            self._events[bucket][event] = ticket
+        """Store the next batch of the feed. It is for writers that take turns, and voids nothing."""
+        for cursor, revision in enumerate(batch.revisions, self._head.cursor + 1):
+            at, event = (
+                msgspec.structs.replace(revision.location, reports=None),
+                number_of(revision.location.event),
+            )
+            assert at.cursor == str(cursor), "the batch does not follow the feed's end"
+            self._lines.append(self._shelf.put(_encode(Revision(at, revision.report_ids))))
+            self._stood_until.append(LAST_CURSOR)
+            if event < cursor:
+                self._stood_until[self._newest.get(event, event) - 1], self._newest[event] = (
+                    cursor - 1,
+                    cursor,
+                )
+            if revision.report_ids:
+                self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)].append(cursor)
         head = self._head
         self._head = Head(
             cursor=head.cursor + len(batch.revisions),
-            epoch=batch.epoch,
+            epoch=max(head.epoch, batch.epoch),
             published_s=batch.published_s,
             regions=head.regions if batch.regions is None else head.regions | {batch.part: batch.regions},
             checkpoints=head.checkpoints | ({batch.part: batch.checkpoint} if batch.checkpoint else {}),
@@ -126,24 +149,44 @@ class MemoryHistory:
     def calibration_at(self, time_s: float) -> Calibration:
         return self._epochs[bisect.bisect_right(self._epochs, time_s, key=lambda each: each[0]) - 1][2]
 
-    def events_between(self, since_s: float, until_s: float) -> list[Revision]:
+    def events_between(
+        self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
+    ) -> list[Revision]:
         buckets = range(math.floor(since_s / _BUCKET_S), math.ceil(until_s / _BUCKET_S))
-        tickets = (ticket for bucket in buckets for ticket in self._events.get(bucket, {}).values())
-        revisions = [_decode(self._shelf.get(ticket)) for ticket in tickets]
+        cursors = (each for bucket in buckets for each in self._buckets.get(bucket, ()))
+        revisions = self._read(
+            self._lines[each - 1] for each in cursors if each <= cursor <= self._stood_until[each - 1]
+        )
         return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
 
-    def lines_between(self, after: int, last: int) -> list[Revision]:
-        return [_decode(self._shelf.get(ticket)) for ticket in self._lines[after:last]]
-
-    def lines_before(self, cursor: int) -> list[Revision]:
+    def page_before(self, cursor: int) -> Page:
         last = min(cursor - 1, self._head.cursor)
-        return self.lines_between(max(last - _LINES_AT_ONCE, 0), last)
+        lines = self._read(self._lines[max(last - _LINES_AT_ONCE, 0) : last])
+        return (
+            Page(lines, last + 1 - len(lines), lines[0].location.published)
+            if lines
+            else Page([], 0, -math.inf)
+        )
+
+    def news(self, after: int | None, batch: Batch | None) -> News | None:
+        head, verdict = self._head, None
+        after = head.cursor if after is None else after
+        if batch:
+            if head.cursor == after:
+                return None
+            verdict = Verdict(
+                batch.published_s, list(range(after + 1, (after := after + len(batch.revisions)) + 1))
+            )
+        return News(head.cursor, head.epoch, head.cursor, self._read(self._lines[after:]), verdict, [])
 
     def of(self, arrays: Ints) -> SiteHistory:
         return self
 
     def opener(self) -> Callable[[], SiteHistory]:
         return lambda: self
+
+    def _read(self, tickets: Iterable[Any]) -> list[Revision]:
+        return [_decode(self._shelf.get(ticket)) for ticket in tickets]
 
     def _index_far_reports(self) -> None:
         new, self._num_indexed = self._reports[self._num_indexed : self._next_report_id], self._next_report_id

@@ -1,4 +1,4 @@
-"""Judges the lines of a writer that others may have overtaken, and gives those that stand their numbers.
+"""Judges the lines of a writer that others may have overtaken.
 
 A writer marks its batch with the cursor that it had *seen*, and numbers its lines from the next. So an id
 above that cursor names a new event or incident by its row in the batch. A *deal* is the lines that one
@@ -13,96 +13,116 @@ Every deal that stands was therefore made with the truth about all that it touch
 complete, a report is then in at most one live event, and an event's revisions rise by one.
 """
 
-import itertools
-import math
-
-import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.jit import brief
-from soundfix.site.feed.packed.layout import IDS
+from soundfix.site.feed.packed.integers import Bytes
 from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.site.feed.packed.rendering import read_report_ids
+from soundfix.site.storage.history import Deals
 
-MOST_UNSEEN_LINES = 2**17
-"""A batch that has missed more lines than this is void. The largest site publishes so many in 6 s.
+MOST_UNSEEN_TOUCHES = 2**19
+"""A batch is void if the lines that it has missed touch more things than this. A usual line touches ten.
 
 All nodes must give the same verdicts, so changing it needs a new format of the log."""
-_LOW_BITS = 2**16 - 1  # A table of so many flags stays in the processor's cache.
+
+# The columns of the ring of touches. A key is an event's number, or ~id of a report.
+_KEY = 0
+_CURSOR = 1
+_EARLIER = 2  # This is the number of the touch before it in its chain. Touches are numbered from 1.
 
 
-class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """What the ledger must know of a batch besides its lines. Most deals are one line that frees nothing."""
+class Touches:
+    """What the newest committed lines have touched. Keys with the same low bits share a chain."""
 
-    joined: list[int] = []
-    """The rows that belong to the deal of the row before them."""
-    freed: dict[int, list[int]] = {}
-    """By row: the reports that its event had, and that this line does not list."""
+    def __init__(self) -> None:
+        self._ring = np.zeros((MOST_UNSEEN_TOUCHES + 1, 3), np.int64)
+        self._chains = np.zeros(2 * MOST_UNSEEN_TOUCHES, np.int64)
+        """The number of each chain's newest touch."""
+        self._count = 0
 
+    def add(self, lines: PackedLines) -> None:
+        """Take the feed's next lines."""
+        self._count = _add(self._ring, self._chains, self._count, lines.heads, lines.bodies)
 
-def standing(lines: PackedLines, deals: Deals, seen: int, unseen: PackedLines) -> Mask:
-    """Return which of a batch's lines stand, given the committed lines after the cursor that it had seen."""
-    (rows, keys), others = (
-        _touched(lines.heads, *lines.report_ids()),
-        _touched(unseen.heads, *unseen.report_ids())[1],
-    )
-    is_raced = np.zeros(len(lines), np.bool_)
-    # An unseen event's id may equal one that this batch gave to a new event, but they are not the same.
-    is_raced[rows[_among(keys, others) & (keys <= seen)]] = True
-    return _spread(lines, deals, is_raced) if is_raced.any() else ~is_raced
-
-
-def renumbered(lines: PackedLines, stands: Mask, seen: int, after: int, published_s: float) -> PackedLines:
-    """Return the lines that stand, numbered to follow a cursor, with `published` raised to this time."""
-    heads = (kept := PackedLines.join([lines.take(np.flatnonzero(stands))])).heads
-    cursors = after + np.cumsum(stands)
-    for field in ("cursor", *IDS):
-        is_new = heads[field] > seen
-        heads[field][is_new] = cursors[heads[field][is_new] - (seen + 1)]
-    heads["restamped_s"] = math.floor(published_s) - np.floor(heads["published_s"])
-    heads["published_s"] = published_s
-    return kept
+    def standing(self, lines: PackedLines, deals: Deals, seen: int) -> Mask:
+        """Return which of a batch's lines stand. It must have been given every line after `seen`."""
+        freed = [
+            number for row, ids in sorted(deals.freed.items()) for each in ids for number in (row, ~each)
+        ]
+        rows = np.array(deals.joined, np.int64), np.array(freed, np.int64)
+        return _standing(self._ring, self._chains, self._count, lines.heads, lines.bodies, seen, *rows)
 
 
 @brief
-def _touched(heads: Table, edges: Ints, report_ids: Ints) -> tuple[Ints, Ints]:
-    """Return a row and a key for each thing that a line touches: an event's number, or ~id of a report."""
-    size = 2 * len(heads) + len(report_ids)
-    rows, keys = np.empty(size, np.int64), np.empty(size, np.int64)
+def _keys(heads: Table, bodies: Bytes) -> tuple[Ints, Ints]:
+    """Return where each line's keys begin, with one edge more for the end, and the keys."""
+    edges, ids = read_report_ids(heads, bodies)
+    starts, keys = np.zeros(len(heads) + 1, np.int64), np.empty(2 * len(heads) + edges[-1], np.int64)
     for row in range(len(heads)):
-        head, at = heads[row], 2 * row + edges[row]
-        keys[at], keys[at + 1] = head["event"], head["merged_into"] or head["event"]
+        at = starts[row]
+        for event in (heads[row]["event"], heads[row]["merged_into"]):
+            keys[at], at = event, at + (event != 0)
         for report in range(edges[row], edges[row + 1]):
-            keys[2 * row + 2 + report] = ~report_ids[report]
-        rows[at : 2 * row + 2 + edges[row + 1]] = row
-    return rows, keys
+            keys[at], at = ~ids[report], at + 1
+        starts[row + 1] = at
+    return starts, keys
 
 
 @brief
-def _among(keys: Ints, others: Ints) -> Mask:
-    """Return `np.isin` of a few keys and many others. Most of those are ruled out by their low bits alone."""
-    found, has_low_bits = np.zeros(len(keys), np.bool_), np.zeros(_LOW_BITS + 1, np.bool_)
-    for key in keys:
-        has_low_bits[key & _LOW_BITS] = True
-    suspects = {0}  # This is no key. It tells the compiler the set's type.
-    for other in others:
-        if has_low_bits[other & _LOW_BITS]:
-            suspects.add(other)
-    for place in range(len(keys)):
-        found[place] = keys[place] in suspects
-    return found
+def _add(ring: Ints, chains: Ints, count: int, heads: Table, bodies: Bytes) -> int:
+    starts, keys = _keys(heads, bodies)
+    for row in range(len(heads)):
+        for key in keys[starts[row] : starts[row + 1]]:
+            count += 1
+            at, chain = count % len(ring), key & len(chains) - 1
+            ring[at, _KEY], ring[at, _CURSOR], ring[at, _EARLIER] = key, heads[row]["cursor"], chains[chain]
+            chains[chain] = count
+    return count
 
 
-def _spread(lines: PackedLines, deals: Deals, is_raced: Mask) -> Mask:
-    """Return which lines are in neither a deal with a raced line, nor one that rests on such a deal."""
-    heads, report_ids = lines.heads[["cursor", *IDS]].tolist(), lines.report_id_lists()
-    stands, void_keys, void_cursors = np.ones(len(lines), np.bool_), set[int](), set[int]()
-    starts, raced = sorted(set(range(len(lines) + 1)).difference(deals.joined)), is_raced.tolist()
-    for start, stop in itertools.pairwise(starts):
-        cursors, events, incidents, heirs = zip(*heads[start:stop], strict=True)
-        keys = {*events, *filter(None, heirs), *(~each for ids in report_ids[start:stop] for each in ids)}
-        if any(raced[start:stop]) or not (void_keys.isdisjoint(keys) and void_cursors.isdisjoint(incidents)):
-            stands[start:stop] = False
-            void_keys.update(keys, (~each for row in range(start, stop) for each in deals.freed.get(row, ())))
-            void_cursors.update(cursors)
+@brief
+def _standing(
+    ring: Ints, chains: Ints, count: int, heads: Table, bodies: Bytes, seen: int, joined: Ints, freed: Ints
+) -> Mask:
+    """`freed` has a row and then a key, for each report that a line frees."""
+    if ring[(count + 1) % len(ring), _CURSOR] > seen:
+        return np.zeros(len(heads), np.bool_)
+    (starts, keys), stands = _keys(heads, bodies), np.ones(len(heads), np.bool_)
+    for row in range(len(heads)):
+        for key in keys[starts[row] : starts[row + 1]]:
+            # An unseen event's id may equal one that this batch gave to a new event, but they differ.
+            touch = chains[key & len(chains) - 1] if key <= seen else 0
+            while touch > max(count - len(ring), 0) and ring[touch % len(ring), _CURSOR] > seen:
+                stands[row] &= ring[touch % len(ring), _KEY] != key
+                touch = ring[touch % len(ring), _EARLIER]
+    if not stands.all():
+        _spread(heads, starts, keys, seen, joined, freed, stands)
     return stands
+
+
+@brief
+def _spread(
+    heads: Table, starts: Ints, keys: Ints, seen: int, joined: Ints, freed: Ints, stands: Mask
+) -> None:
+    """Void each deal that has a void line, or that rests on a void deal."""
+    is_joined, first, next_freed = np.zeros(len(heads) + 1, np.bool_), 0, 0
+    for row in joined:
+        is_joined[row] = True
+    void_keys = {0}  # This is no key. It tells the compiler the set's type.
+    for stop in range(1, len(heads) + 1):
+        if is_joined[stop]:
+            continue
+        is_void = False
+        for row in range(first, stop):
+            founder = heads[row]["incident"] - seen - 1
+            is_void |= not stands[row] or (0 <= founder < first and not stands[founder])
+        for key in keys[starts[first] : starts[stop]]:
+            is_void |= key in void_keys
+        for key in keys[starts[first] : starts[stop if is_void else first]]:
+            void_keys.add(key)
+        while next_freed < len(freed) and freed[next_freed] < stop:
+            void_keys.add(freed[next_freed + 1] if is_void else 0)
+            next_freed += 2
+        stands[first:stop], first = not is_void, stop

@@ -1,4 +1,8 @@
-"""The steps of a `Feed` record, and how a core's batch becomes some."""
+"""The steps of a `Feed` record, and how a core's batch becomes some.
+
+A step is one byte that says whether its batch goes on, and then a piece of a `PackedBatch`. In formats 1
+and 2 it was an `OldStep`, whose first byte is neither of those.
+"""
 
 import math
 from collections.abc import Iterator
@@ -7,101 +11,95 @@ import msgspec
 
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
-from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
-from soundfix.site.feed.packed.packing import JsonLine, keep_json, pack
-from soundfix.site.storage.history import Batch
-from soundfix.store.feed.races import Deals
+from soundfix.site.feed.packed.lines import PackedLines
+from soundfix.site.feed.packed.packing import JsonLine, pack
+from soundfix.site.storage.history import Batch, Deals
 from soundfix.store.records import PART_BYTES
 
-
-class NewLines(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Lines as `PackedLines.encode` gives them."""
-
-    seen: int
-    """Their writer knew the feed up to this cursor, and numbered them from the next."""
-    heads: bytes
-    bodies: bytes
-    deals: Deals | None = None
-    """They are given by a writer that others may overtake. Without them, `seen` must be the feed's end."""
+GOES_ON = 0
+ENDS = 1
 
 
-class Step(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A `Batch` of the core's, or a piece of a large one."""
+class RegionChanges(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """How a part's regions differ from those of its last batch that had any."""
+
+    changed: list[RegionState]
+    gone: list[str] | None
+    """None stands for all that have not `changed`."""
+
+
+class PackedBatch(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A `Batch` as the log holds it."""
 
     epoch: int
     published_s: float
-    json_lines: list[JsonLine] = []
-    """Its lines, in formats 1 and 2."""
+    seen: int = 0
+    """Its writer knew the feed up to this cursor, and numbered its lines from the next."""
+    heads: bytes = b""
+    bodies: bytes = b""
+    """These two are as `PackedLines.encode` gives them."""
+    deals: Deals = Deals()
+    frames: list[str] = []
+    """Those of its lines, but for the retractions."""
+    regions: RegionChanges | None = None
+    checkpoint: bytes | None = None
+    plan: int = 0
+
+    def lines(self) -> PackedLines:
+        """Return its lines with their writer's own numbers."""
+        return PackedLines.decode(self.heads, self.bodies, self.seen + 1, self.epoch, self.published_s)
+
+    def steps(self) -> Iterator[bytes]:
+        """Yield it in steps of PART_BYTES. It takes effect with the last."""
+        decode_batch(whole := _encode(self))
+        for start in range(0, len(whole), PART_BYTES):
+            mark = GOES_ON if start + PART_BYTES < len(whole) else ENDS
+            yield bytes([mark]) + whole[start : start + PART_BYTES]
+
+
+class OldStep(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A batch of formats 1 and 2, or a piece of a large one. Its sole writer numbered the lines itself."""
+
+    epoch: int
+    published_s: float
+    lines: list[JsonLine] = []
     regions: list[RegionState] | None = None
     checkpoint: bytes | None = None
     checkpoint_continues: bool = False
     """Whether the next step has more of it."""
-    lines: NewLines | None = None
-
-    def lines_after(self, cursor: int) -> PackedLines | None:
-        """Return its lines, unless they were written to follow another cursor."""
-        if self.json_lines:
-            lines = keep_json(self.json_lines)
-            follow = lines.heads["cursor"].tolist() == list(range(cursor + 1, cursor + 1 + len(lines)))
-            return lines if follow else None
-        if self.lines is None:
-            return NO_LINES
-        return self.as_written(self.lines) if self.lines.seen == cursor else None
-
-    def as_written(self, lines: NewLines) -> PackedLines:
-        """Return its `lines` with their writer's own numbers."""
-        return PackedLines.decode(lines.heads, lines.bodies, lines.seen + 1, self.epoch, self.published_s)
 
 
 _encode = msgspec.msgpack.Encoder().encode
-decode_step = msgspec.msgpack.Decoder(Step).decode
+decode_batch = msgspec.msgpack.Decoder(PackedBatch).decode
+decode_old_step = msgspec.msgpack.Decoder(OldStep).decode
 
 
 def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
-    """Yield a batch in steps of about PART_BYTES. Regions and checkpoint take effect with the last.
-
-    The `roster` is needed if any line has `labels`.
+    """Yield a batch's steps, which may go into several records. The `roster` is needed for any `labels`.
 
     Raises `msgspec.ValidationError` for what no node could read back, such as NaN in a line. In the log,
     that would stop every node for good.
     """
-    for step in _split(batch, _packed(batch, roster)):
-        decode_step(encoded := _encode(step))
-        yield encoded
-
-
-def encode_deals(batch: Batch, deals: Deals, roster: Roster) -> bytes:
-    """Return the lines of a writer that others may overtake, as one step. See `races.py`.
-
-    They must be numbered from the cursor after the last committed line that the writer has read. So it learns
-    what became of one such batch before it writes the next, and it keeps each small enough for a record.
-    """
-    assert batch.regions is None and batch.checkpoint is None, "these would count even if lines were void"
-    lines = _packed(batch, roster)
-    new = NewLines(int(lines.heads["cursor"][0]) - 1, *lines.encode(), deals)
-    return _encode(Step(batch.epoch, batch.published_s, lines=new))
-
-
-def _packed(batch: Batch, roster: Roster | None) -> PackedLines:
     assert math.isfinite(batch.published_s), "a batch has no time"
-    return pack(batch.revisions, roster.arrays.names if roster else (), batch.epoch, batch.published_s)
+    revisions, names = batch.revisions, roster.arrays.names if roster else ()
+    seen = int(revisions[0].location.cursor) - 1 if revisions else 0
+    assert not revisions or int(revisions[-1].location.cursor) == seen + len(revisions), "a cursor is skipped"
+    heads, bodies = pack(revisions, names, batch.epoch, batch.published_s).encode()
+    frames = {each.location.frame or "" for each in revisions if each.report_ids}
+    rest = batch.deals, sorted(frames), _region_changes(batch), batch.checkpoint, batch.plan
+    return PackedBatch(batch.epoch, batch.published_s, seen, heads, bodies, *rest).steps()
 
 
-def _split(batch: Batch, lines: PackedLines) -> Iterator[Step]:
-    cursors, start, size = lines.heads["cursor"].tolist(), 0, 0
-
-    def new_lines(stop: int) -> NewLines | None:
-        return NewLines(cursors[start] - 1, *lines[start:stop].encode()) if start < stop else None
-
-    for row, line_size in enumerate(lines.heads["size"].tolist()):
-        assert cursors[row] == cursors[0] + row, "a batch's cursors must rise by one"
-        if size >= PART_BYTES:
-            yield Step(batch.epoch, batch.published_s, lines=new_lines(row))
-            start, size = row, 0
-        size += line_size
-    checkpoint, rest = batch.checkpoint, new_lines(len(lines))
-    while checkpoint and size + len(checkpoint) > PART_BYTES:
-        room = max(PART_BYTES - size, 0)
-        yield Step(batch.epoch, batch.published_s, [], None, checkpoint[:room], True, rest)
-        rest, size, checkpoint = None, 0, checkpoint[room:]
-    yield Step(batch.epoch, batch.published_s, [], batch.regions, checkpoint, False, rest)
+def _region_changes(batch: Batch) -> RegionChanges | None:
+    if batch.regions is None:
+        return None
+    if batch.earlier_regions is None:
+        return RegionChanges(batch.regions, None)
+    earlier = {each.region: each for each in batch.earlier_regions}
+    changed = [
+        each
+        for each in batch.regions
+        if (old := earlier.pop(each.region, None)) is None
+        or msgspec.structs.replace(old, published=each.published) != each
+    ]
+    return RegionChanges(changed, list(earlier))

@@ -128,7 +128,8 @@ class Rounds:
         self._unsent = False
         lacking = work.absentees.are_missed(absent, work.newest, self._first_id)
         block, key_frame = self._pack() if is_new else (None, False)
-        return Calibrated(block, key_frame, pause_s, lacking=lacking)
+        frames = [frame.name for frame in work.newest.frames]
+        return Calibrated(block, key_frame, pause_s, lacking=lacking, frames=frames)
 
     def _read_fixes(self, request: Calibrate) -> None:
         """Give the calibrator the ties and the test sounds, if they have changed."""

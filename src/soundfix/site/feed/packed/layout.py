@@ -7,6 +7,7 @@ line: its cursor, the ids, the epoch and `published`. The body is a string of by
 2. The number of its reports, the first one's id, and the steps from each id to the next.
 3. In version `PIECED`, a mask of the `PIECES` that the line has, and then their values. In version `SPELT`,
    the JSON itself. That holds whatever the pieces cannot give back byte for byte.
+4. In version `PIECED`, the arrays of the reports that the line frees. Its JSON does not show them.
 
 A published line must never change. So never edit or remove a piece, and never use its bit again. To give
 `Location` a field, add a piece at that field's place with the next free bit. Any other change to the JSON
@@ -32,7 +33,8 @@ HEAD = np.dtype(
         ("restamped_s", "i4"),  # The ledger raised the whole seconds of `published_s` by so many.
     ]
 )
-IDS = ("event", "incident", "merged_into")
+ANY_ARRAY = -1
+"""Among the arrays that a line frees, this stands for those of a line that did not number its own."""
 
 SPELT = 0
 PIECED = 1
@@ -140,5 +142,7 @@ DECIMALS = np.array([piece.decimals for piece in PIECES])
 SCALES = 10**DECIMALS
 NUM_PIECES = len(PIECES)
 LABELS_PIECE = piece_of("")
+END_PIECE = piece_of(',"cursor":"')
+"""A body has no value for this piece, so readers note under it where the values end."""
 MOST_GROWTH_BYTES = len(FIXED_TEXT) + 32 * NUM_PIECES
 """A line's JSON, without labels, is at most this much longer than its body. No number takes 32 characters."""

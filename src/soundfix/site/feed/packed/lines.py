@@ -7,9 +7,10 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
+from soundfix.site.feed.packed.concerns import rows_concerning
 from soundfix.site.feed.packed.integers import (
     MOST_VARINT_BYTES,
     Bytes,
@@ -21,7 +22,7 @@ from soundfix.site.feed.packed.integers import (
 )
 from soundfix.site.feed.packed.layout import HEAD, LABELS, STATUS_BITS
 from soundfix.site.feed.packed.outlines import Outlines, read_outlines
-from soundfix.site.feed.packed.rendering import read_reports, render
+from soundfix.site.feed.packed.rendering import read_labels, read_report_ids, render
 
 REPORTS_FIELD = b',"reports":'
 LABELS_MARK = bytes([LABELS])
@@ -60,6 +61,12 @@ class PackedLines:
             at, row = copy_lines(part.heads, part.bodies, heads[row:], bodies, at), row + len(part)
         return cls(heads, bodies)
 
+    def concerning(self, arrays: Mask | None) -> "PackedLines":
+        """Return a copy of those that list or free a report of these arrays. See `Following.arrays`."""
+        if arrays is None:
+            return PackedLines.join([self])
+        return PackedLines.join([self.take(rows_concerning(self.heads, self.bodies, arrays))])
+
     def encode(self) -> tuple[bytes, bytes]:
         """Return the sizes and ids of consecutive lines, and their bodies. The rest of a head is left out."""
         heads, bodies = _encode(self.heads, self.bodies)
@@ -86,6 +93,10 @@ class PackedLines:
                 outlines.fill(row, line)
         return outlines
 
+    def times_s(self) -> Floats:
+        """Return each line's `time`."""
+        return self.outlines().rows["time"].copy()
+
     def viewer_json(self) -> list[bytes]:
         """Return each line as published, but for its `reports`."""
         return render(self.heads, self.bodies, False).tobytes().split(b"\n")[:-1]
@@ -93,10 +104,10 @@ class PackedLines:
     def json(self, array_names: Sequence[str]) -> list[bytes]:
         """Return each line as published, given the names in the site's roster."""
         text, *rests = render(self.heads, self.bodies, True).tobytes().split(LABELS_MARK)
-        edges, columns = read_reports(self.heads, self.bodies, True)
-        arrays, boots, seqs = columns[:, : edges[-1]].tolist()
+        edges, rows = read_labels(self.heads, self.bodies)
+        arrays, boots, seqs = rows.T.tolist()
         labels, parts = list(zip(map(array_names.__getitem__, arrays), boots, seqs, strict=True)), [text]
-        for (first, stop), rest in zip(itertools.pairwise(edges.tolist()), rests, strict=True):
+        for (first, stop), rest in zip(itertools.pairwise(dict.fromkeys(edges.tolist())), rests, strict=True):
             parts += REPORTS_FIELD, _encode_json(labels[first:stop]), rest
         return b"".join(parts).split(b"\n")[:-1]
 
@@ -106,13 +117,18 @@ class PackedLines:
 
     def report_ids(self) -> tuple[Ints, Ints]:
         """Return where each line's reports begin among all, with one edge more for the end, and their ids."""
-        edges, columns = read_reports(self.heads, self.bodies, False)
-        return edges, columns[0]
+        return read_report_ids(self.heads, self.bodies)
 
     def report_id_lists(self) -> list[list[int]]:
         """Return the ids of each line's reports."""
         edges, ids = (each.tolist() for each in self.report_ids())
         return [ids[first:stop] for first, stop in itertools.pairwise(edges)]
+
+    def labels(self) -> list[bytes]:
+        """Return each line's `Revision.labels`, which are empty if it is `SPELT`."""
+        edges, labels = read_labels(self.heads, self.bodies)
+        data, places = labels.tobytes(), (edges * labels.strides[0]).tolist()
+        return [data[first:stop] for first, stop in itertools.pairwise(places)]
 
 
 NO_LINES = PackedLines(np.zeros(0, HEAD), np.zeros(0, np.uint8))
@@ -123,6 +139,7 @@ def warm_up_reading() -> None:
     lines = PackedLines.join([PackedLines.decode(*NO_LINES.encode(), 0)])
     lines.outlines()
     lines.json([])
+    lines.concerning(np.zeros(1, np.bool_)).report_ids()
 
 
 @brief

@@ -38,15 +38,14 @@ from soundfix.site.feed.packed.layout import (
 )
 from soundfix.site.feed.packed.lines import LABELS_MARK, REPORTS_FIELD, PackedLines
 from soundfix.site.feed.packed.rendering import LETTER_A, LINE_END, MINUS, POINT, ZERO, put_pieces, written_s
-from soundfix.site.storage.history import Revision
-from soundfix.site.storage.labels import LABEL_BYTES
+from soundfix.site.storage.history import LABEL_BYTES, Revision
 
 _EXACT_BELOW = 10**15  # A float holds any number of so many digits exactly.
 _LARGEST_ID = 2**56  # One more digit of base 36 then still fits 62 bits.
 _EARLIEST_S = 2.0**29  # A time before this, in 1987, may have more decimals than are written from a head.
 _BACKSLASH = ord("\\")
 _STATUS_NUMBERS = {status: number for number, status in enumerate(STATUSES)}
-_SHAPE = np.dtype([("version", "i8"), ("status", "i8"), ("num_reports", "i8"), ("has_labels", "i8")])
+_SHAPE = np.dtype([(name, "i8") for name in ("version", "status", "num_reports", "has_labels", "num_freed")])
 
 _json = msgspec.json.Encoder()
 decode_location = msgspec.json.Decoder(Location).decode
@@ -67,24 +66,29 @@ def pack(
     A line that has `reports` but no `labels` is `SPELT`. Raises `msgspec.ValidationError` for one that
     could not be read back, such as one with NaN.
     """
-    ids, labels, texts, rows = list[int](), [], [], list[int]()
+    ids, labels, texts, rows, freed = list[int](), [], [], list[int](), list[int]()
     for each in revisions:
         line, count = each.location, len(each.report_ids)
         ids += each.report_ids
         labels.append(each.labels or bytes(LABEL_BYTES * count))
-        texts.append(_json.encode(each.outline().location if each.labels and line.reports else line))
-        rows += layout.PIECED, _STATUS_NUMBERS[line.status], count, len(each.labels)
-    reports = np.empty((4, len(ids)), np.int64)
+        texts.append(
+            _json.encode(
+                msgspec.structs.replace(line, reports=None) if each.labels and line.reports else line
+            )
+        )
+        rows += layout.PIECED, _STATUS_NUMBERS[line.status], count, len(each.labels), len(each.freed_arrays)
+        freed += each.freed_arrays
+    reports, freed_arrays = np.empty((4, len(ids)), np.int64), np.array(freed, np.int64)
     reports[0], reports[1:] = ids, np.frombuffer(b"".join(labels), np.int64).reshape(-1, 3).T
     heads, shapes = np.zeros(len(revisions), HEAD), np.array(rows, np.int64).view(_SHAPE)
     heads["epoch"], heads["published_s"] = epoch, published_s
-    bodies, unfit = _pack(_end_to_end(texts), shapes, reports, heads)
+    bodies, unfit = _pack(_end_to_end(texts), shapes, reports, freed_arrays, heads)
     if len(unfit):
         for row in unfit.tolist():
             decode_location(_json.encode(line := _with_names(revisions[row], array_names)))
             texts[row], shapes["version"][row] = _spell(line, epoch, published_s), layout.SPELT
             heads[row] = _head_of(line, epoch, published_s)
-        bodies, _ = _pack(_end_to_end(texts), shapes, reports, heads)
+        bodies, _ = _pack(_end_to_end(texts), shapes, reports, freed_arrays, heads)
     return PackedLines(heads, bodies)
 
 
@@ -103,7 +107,7 @@ def keep_json(stored: Sequence[JsonLine]) -> PackedLines:
     shapes = np.zeros(len(lines), _SHAPE)
     shapes["version"], shapes["status"] = layout.SPELT, [_STATUS_NUMBERS[line.status] for line in lines]
     shapes["num_reports"] = list(map(len, report_ids))
-    bodies, _ = _pack(_end_to_end(texts), shapes, ids, heads)
+    bodies, _ = _pack(_end_to_end(texts), shapes, ids, ids[0, :0], heads)
     return PackedLines(heads, bodies.copy())
 
 
@@ -247,12 +251,13 @@ def _put_ids(bodies: Bytes, at: int, ids: Ints, steps: Ints) -> int:
 
 
 @brief
-def _pack(text: Bytes, shapes: Table, reports: Ints, heads: Table) -> tuple[Bytes, Ints]:
+def _pack(text: Bytes, shapes: Table, reports: Ints, freed: Ints, heads: Table) -> tuple[Bytes, Ints]:
     """Return the bodies of some lines of text, and the rows that cannot be `PIECED`. It completes the heads.
 
     `reports` is (4, n): all their reports' ids, arrays, boots and seqs. If none has labels, the ids will do.
+    `freed` has all their `freed_arrays`.
     """
-    room = len(text) + 8 * reports.size + MOST_GROWTH_BYTES * (len(heads) + 1)
+    room = len(text) + 8 * (reports.size + len(freed)) + MOST_GROWTH_BYTES * (len(heads) + 1)
     bodies, scratch = np.empty(room, np.uint8), np.empty(room, np.uint8)
     values, steps = np.empty(NUM_PIECES, np.int64), np.empty(reports.shape[1], np.int64)
     unfit, num_unfit, start, at, first = np.empty(len(heads), np.int64), 0, 0, 0, 0
@@ -269,8 +274,11 @@ def _pack(text: Bytes, shapes: Table, reports: Ints, heads: Table) -> tuple[Byte
             labelled = stop if shape["has_labels"] else first
             mask, size = _parse(text[start : end + 1], head, reports, first, labelled, scratch)
             at = put_bytes(bodies, put_varint(bodies, at, mask ^ USUAL_MASK), scratch, 0, size)
+            for array in freed[: shape["num_freed"]]:
+                at = put_signed(bodies, at, array)
             size = put_pieces(scratch, 0, head, bodies, values, False)
             fits = size == end - start and has_bytes(scratch, 0, text, start, end)
             unfit[num_unfit], num_unfit = row, num_unfit + (not fits)
         head["size"], start, first = at - head["start"], end + 1, stop
+        freed = freed[shape["num_freed"] :]
     return bodies[:at], unfit[:num_unfit]

@@ -72,6 +72,7 @@ def read_pieces(head: Record, bodies: Bytes, values: Ints) -> int:
             values[piece] = at
             size, at = get_varint(bodies, at)
             at += size
+    values[layout.END_PIECE] = at
     return mask
 
 
@@ -175,32 +176,40 @@ def render(heads: Table, bodies: Bytes, whole: bool) -> Bytes:
     return text[:at]
 
 
-@brief
-def read_reports(heads: Table, bodies: Bytes, labels: bool) -> tuple[Ints, Ints]:
-    """Return where each line's reports begin among all, with one edge more for the end, and columns of them.
-
-    The one column is their ids. With `labels` the three are arrays, boots and seqs, and only the lines
-    that have that piece are counted.
-    """
+@kernel
+def _num_reports(heads: Table, bodies: Bytes) -> int:
     total = 0
-    for head in heads:
-        total += skip_ids(head, bodies)[0]
-    edges, columns = np.empty(len(heads) + 1, np.int64), np.empty((3 if labels else 1, total), np.int64)
-    values, edges[0], row = np.empty(NUM_PIECES, np.int64), 0, 0
-    for head in heads:
-        count, at = get_varint(bodies, head["start"] + 1)
+    for row in range(len(heads)):
+        total += skip_ids(heads[row], bodies)[0]
+    return total
+
+
+@brief
+def read_report_ids(heads: Table, bodies: Bytes) -> tuple[Ints, Ints]:
+    """Return where each line's reports begin among all, with one edge more for the end, and their ids."""
+    edges, ids = np.zeros(len(heads) + 1, np.int64), np.empty(_num_reports(heads, bodies), np.int64)
+    for row in range(len(heads)):
+        count, at = get_varint(bodies, heads[row]["start"] + 1)
         first, stop = edges[row], edges[row] + count
-        if labels:
-            if is_spelt(head, bodies) or not read_pieces(head, bodies, values) & MASKS[LABELS_PIECE]:
-                continue
-            at = get_varint(bodies, values[LABELS_PIECE])[1]
-            for column in range(3):
-                at = get_column(bodies, at, columns[column, first:stop])
-        elif count:
-            columns[0, first], at = get_signed(bodies, at)
-            get_column(bodies, at, columns[0, first + 1 : stop])
+        if count:
+            ids[first], at = get_signed(bodies, at)
+            get_column(bodies, at, ids[first + 1 : stop])
             for place in range(first + 1, stop):
-                columns[0, place] += columns[0, place - 1]
-        row += 1
-        edges[row] = stop
-    return edges[: row + 1], columns
+                ids[place] += ids[place - 1]
+        edges[row + 1] = stop
+    return edges, ids
+
+
+@brief
+def read_labels(heads: Table, bodies: Bytes) -> tuple[Ints, Ints]:
+    """Return the same with (n, 3) arrays, boots and seqs. A line that lacks that piece has none."""
+    edges, labels = np.zeros(len(heads) + 1, np.int64), np.empty((_num_reports(heads, bodies), 3), np.int64)
+    values = np.empty(NUM_PIECES, np.int64)
+    for row in range(len(heads)):
+        head, first, stop = heads[row], edges[row], edges[row]
+        if not is_spelt(head, bodies) and read_pieces(head, bodies, values) & MASKS[LABELS_PIECE]:
+            at, stop = get_varint(bodies, values[LABELS_PIECE])[1], first + skip_ids(head, bodies)[0]
+            for column in range(3):
+                at = get_column(bodies, at, labels[first:stop, column])
+        edges[row + 1] = stop
+    return edges, labels[: edges[-1]]

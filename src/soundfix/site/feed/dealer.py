@@ -1,0 +1,147 @@
+"""Sees one writer's deals through the ledger, which voids those that race with another part's.
+
+A *deal* is the lines that one piece of work writes, such as the arbitration of a proposal. The writer has one
+batch of deals on its way at a time. Meanwhile it writes nothing, and work waits here. After the verdict the
+view is the committed feed, and the work of each void deal is done again on that, before any newer work.
+"""
+
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from typing import TypeVar
+
+from soundfix.site.feed.published import Published, Taken
+from soundfix.site.jobs import Steps
+from soundfix.site.storage.history import Batch, History, Verdict
+
+_Item = TypeVar("_Item")
+Work = Callable[[], object]
+"""It reads the view afresh each time, so doing it again is harmless."""
+
+
+@dataclass(slots=True)
+class Bookmark:
+    """The place in the feed by which all the work that was asked for before it has been committed."""
+
+    cursor: int | None = None
+    """None until that is known."""
+
+    def is_in(self, history: History) -> bool:
+        """Return whether a history, and so any job, has the feed up to here."""
+        return self.cursor is not None and self.cursor <= history.head().cursor
+
+    def until_in(self, history: History) -> Steps[int]:
+        """Wait until it `is_in` a history, and return its cursor."""
+        while self.cursor is None or not self.is_in(history):
+            yield False
+        return self.cursor
+
+
+class Dealer:
+    """One leader's. Each step calls `resume`, then any number of `deal`, and then `close`."""
+
+    def __init__(self, published: Published) -> None:
+        self._published = published
+        self._waiting: list[tuple[Work, Hashable]] = []
+        self._made: list[tuple[Work, Hashable, int]] = []
+        """For each deal of the draft: what to do if it is void, its subject, and the row at which it ends."""
+        self._sent: Batch | None = None
+        self._bookmarks, self._sent_bookmarks = list[Bookmark](), list[Bookmark]()
+        self._least_epoch = 0
+        self.is_open = False
+        """Whether lines may be written now."""
+        self.num_void = 0
+        """Counts the deals that the ledger has voided."""
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether all that it was given has been committed."""
+        return self._published.has_begun and not (self._waiting or self._published.draft)
+
+    @property
+    def joined(self) -> list[int]:
+        """`Deals.joined` for the draft."""
+        starts = {0, *(stop for _, _, stop in self._made)}
+        assert len(self._published.draft) in starts, "a line was written outside any deal"
+        return [row for row in range(len(self._published.draft)) if row not in starts]
+
+    def follow(self) -> Taken | None:
+        """Catch up with the committed feed, unless a verdict is still awaited."""
+        taken = self._published.follow(self._sent)
+        if taken and taken.verdict:
+            self._take(taken.verdict)
+        return taken
+
+    def resume(self, epoch: int) -> None:
+        """Do the work that has waited, if lines may be written by the epoch with this number."""
+        self.is_open = self._published.has_begun and self._sent is None and epoch >= self._least_epoch
+        if self.is_open:
+            waiting, self._waiting = self._waiting, []
+            for work, subject in waiting:
+                self.deal(work, subject)
+
+    def deal(self, work: Work, subject: Hashable = None) -> None:
+        """Do some work as soon as lines may be written, and again until it stands.
+
+        A later deal with the same `subject`, such as a track, supersedes it.
+        """
+        if self.is_open:
+            work()
+            self._made.append((work, subject, len(self._published.draft)))
+        else:
+            self._waiting.append((work, subject))
+
+    def until_it_stands(self, correct: Callable[[_Item], Iterable[bool]], items: list[_Item]) -> Steps[None]:
+        """Take the steps that correct each of some items, and again for those that wrote a void line.
+
+        Each step is one deal, so this must be advanced only while lines may be written.
+        """
+        while items:
+            again, bookmark = dict[int, _Item](), Bookmark(0)
+            for place, item in enumerate(items):
+                for busy in chain(correct(item), [None]):
+                    if (stop := len(self._published.draft)) > (self._made[-1][2] if self._made else 0):
+                        self._made.append((partial(again.setdefault, place, item), None, stop))
+                        bookmark = self.bookmark()
+                    if busy is not None:
+                        yield busy
+            while bookmark.cursor is None:
+                yield False
+            items = list(again.values())
+
+    def bookmark(self) -> Bookmark:
+        """Return one for the present moment."""
+        if self.is_idle:
+            return Bookmark(self._published.cursor)
+        self._bookmarks.append(Bookmark())
+        return self._bookmarks[-1]
+
+    def close(self, batch: Batch | None) -> None:
+        """End a step in which lines could be written. Any draft has gone into this batch."""
+        if self._published.draft:
+            self._sent, self._sent_bookmarks, self.is_open = batch, self._bookmarks, False
+        else:
+            self._made = []
+            self._place(self._bookmarks)
+        self._bookmarks = []
+
+    def _take(self, verdict: Verdict) -> None:
+        made, self._made, self._sent, self._least_epoch = self._made, [], None, verdict.least_epoch
+        if all(cursors := verdict.cursors):
+            self._place(self._sent_bookmarks)
+            return
+        again, start, first_void = list[tuple[Work, Hashable]](), 0, cursors.index(0)
+        for work, subject, stop in made:
+            if start < stop and cursors[start]:
+                again = [each for each in again if subject is None or each[1] != subject]
+            elif stop > first_void:
+                # Work that wrote nothing may have found a void line that made it needless.
+                again.append((work, subject))
+                self.num_void += start < stop
+            start = stop
+        self._waiting[:0], self._bookmarks[:0] = again, self._sent_bookmarks
+
+    def _place(self, bookmarks: list[Bookmark]) -> None:
+        for bookmark in bookmarks:
+            bookmark.cursor = self._published.cursor

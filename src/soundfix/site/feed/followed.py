@@ -1,0 +1,47 @@
+"""The arrays whose lines a core is told of. It may write of no other array's reports."""
+
+import numpy as np
+
+from soundfix.model.arrays import Ints, Mask
+from soundfix.site.storage.history import LABEL_BYTES, Revision
+
+NEVER = np.iinfo(np.int64).max
+
+
+class Followed:
+    """Arrays have the site's numbers. In each table by array, the last entry stands for all further ones."""
+
+    def __init__(self) -> None:
+        self.arrays: Mask | None = None
+        """None stands for all."""
+        self.mask = np.ones(1, np.bool_)
+        """The same, but never None."""
+        self._from_ids = np.zeros(1, np.int64)
+
+    def change(self, arrays: Mask | None, from_report_id: int) -> tuple[bool, bool]:
+        """Take a `Following`. Return whether any array has been gained, and whether any has been lost."""
+        self.arrays = arrays
+        self.mask = mask = np.ones(1, np.bool_) if arrays is None else arrays
+        numbers = np.arange(max(len(mask), len(self._from_ids)))
+        from_ids, mask = self.from_ids(numbers), mask.take(numbers, mode="clip")
+        gained, lost = mask & (from_ids == NEVER), ~mask & (from_ids != NEVER)
+        from_ids[gained], from_ids[lost] = from_report_id, NEVER
+        self._from_ids = from_ids
+        return bool(gained.any()), bool(lost.any())
+
+    def from_ids(self, arrays: Ints) -> Ints:
+        """Return, for each array, the id from which the core has been told of all its reports' lines."""
+        return self._from_ids.take(arrays, mode="clip")
+
+    def narrowed(self, lines: list[Revision]) -> list[Revision]:
+        """Return some lines, with no reports left in those that list only other arrays'."""
+        if self.arrays is None or not lines:
+            return lines
+        labels = [line.labels for line in lines]
+        arrays = np.frombuffer(b"".join(labels), np.int64)[:: LABEL_BYTES // 8]
+        flags, kept, start = self.arrays.take(arrays, mode="clip").tobytes(), [], 0
+        for line in lines:
+            stop = start + len(line.labels) // LABEL_BYTES
+            kept.append(line if start == stop or 1 in flags[start:stop] else Revision(line.location, []))
+            start = stop
+        return kept
