@@ -55,7 +55,10 @@ class Script:
         self.start_s, self.calibration = world.header.start, true_calibration(world)
         self.xy_m = self.calibration.placements["position_m"][self.calibration.arrays["placement"], :2]
         # A gateway is down for 15 s, and then delivers its backlog.
-        received_s, away_m = world.reports["received_s"].copy(), np.hypot(*(self.xy_m - draw.choice(self.xy_m)).T)
+        received_s, away_m = (
+            world.reports["received_s"].copy(),
+            np.hypot(*(self.xy_m - draw.choice(self.xy_m)).T),
+        )
         down_s, is_cut = self.start_s + draw.uniform(5, 30), away_m < np.quantile(away_m, 0.25)
         held = is_cut[world.reports["array"]] & (down_s < received_s) & (received_s < down_s + 15)
         received_s[held] = down_s + 15 + (received_s[held] - down_s) / 10
@@ -93,7 +96,9 @@ class NodeHistory(MemoryHistory):
         return msgspec.structs.replace(self.run.stored.head(), next_report_id=self._next_report_id)
 
     def events_between(self, since_s, until_s, cursor=LAST_CURSOR, arrays=None):
-        return self.archived.events_between(since_s, until_s, cursor, self.arrays if arrays is None else arrays)
+        return self.archived.events_between(
+            since_s, until_s, cursor, self.arrays if arrays is None else arrays
+        )
 
     def page_before(self, cursor):
         return self.archived.page_before(cursor, self.arrays)
@@ -179,7 +184,11 @@ class Run:
 
     def __init__(self, script, store, num_parts):
         self.script, self.store, self.num_parts = script, store, num_parts
-        self.draw, self.origins, self.order = np.random.default_rng([script.seed, 1]), itertools.count(2), itertools.count()
+        self.draw, self.origins, self.order = (
+            np.random.default_rng([script.seed, 1]),
+            itertools.count(2),
+            itertools.count(),
+        )
         self.now_s, self.agenda, self.feed, self.counts = 0.0, [], [], Counter()
         self.cores, self.epochs, self.withdrawals, self.landing_s = [], [], [], {}
         self.plan, self.plan_number = WHOLE_SITE, 0
@@ -235,7 +244,9 @@ class Run:
 
     def _archive(self):
         self.store.flush()
-        next_id = int(self.script.reports["received_s"].searchsorted(self.script.start_s + self.now_s, "right"))
+        next_id = int(
+            self.script.reports["received_s"].searchsorted(self.script.start_s + self.now_s, "right")
+        )
         self.stored = msgspec.structs.replace(self.store.archive.state(), next_report_id=next_id)
         self.store.ledger.feed.lines.forget(self.stored.cursor)
 
@@ -312,7 +323,9 @@ class Run:
                 assert at.frame in {frame.name for frame in self.epochs[at.epoch - 1][0].frames}
             if at.status == "located" and not at.delayed:
                 is_first = not old or old.status != "located"
-                assert at.published - at.time <= 1.9601 if is_first else not old.delayed, "a late line is unmarked"
+                assert at.published - at.time <= 1.9601 if is_first else not old.delayed, (
+                    "a late line is unmarked"
+                )
             known[at.event] = at
         assert not any(self.script.is_withdrawn[line.report_ids].any() for line in newest.values())
         assert all(at.status != "delayed" or at.region == "unplaced" for at in known.values())

@@ -2,6 +2,7 @@
 
 import itertools
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -328,7 +329,8 @@ def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():
     leader = stage.site._leader
     sound, solved = leader._refit(ones, Sort.BANG)
     for ids in (ones[5:] + others[:6], ones[:5] + others[6:11]):
-        leader.backfill._arbiter.offer(msgspec.structs.replace(sound, report_ids=sorted(ids)), solved)
+        mixed = msgspec.structs.replace(sound, report_ids=sorted(ids))
+        leader._dealer.deal(partial(leader.backfill._arbiter.offer, mixed, solved))
     stage.until(150)
     assert stage.times_s() == [20, 20.3, 20.5]
 

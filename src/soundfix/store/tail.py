@@ -71,7 +71,11 @@ class SharedReports(AllReports):
         self.first_id = max(self.first_id, min(stop_id, self.next_id))
 
     def by_id(self, first_id: int, stop_id: int) -> Table:
-        stop_id, recent = min(stop_id, self.next_id), np.zeros(0, REPORT)
+        return self.stored(first_id, min(stop_id, self.next_id))
+
+    def stored(self, first_id: int, stop_id: int) -> Table:
+        """Return reports that the node has applied. Another part's line may list some beyond `next_id`."""
+        recent = np.zeros(0, REPORT)
         if (start := max(first_id, self.first_id)) < stop_id:
             with Path(self.tail).open("rb", buffering=0) as file:
                 recent = np.fromfile(file, REPORT, stop_id - start, offset=_offset(start))

@@ -87,7 +87,7 @@ class ArchiveHistory:
         parts = []
         for run in np.split(ids, np.flatnonzero(np.diff(ids) > _RUN_GAP_REPORTS) + 1):
             if len(rows := self._archived_with_ids(run)) < len(run):
-                rows = self.reports.by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]]
+                rows = self.reports.stored(int(run[0]), int(run[-1]) + 1)[run - run[0]]
             parts.append(rows)
         return self._without_withdrawn(join(parts, REPORT))
 
