@@ -2,7 +2,8 @@
 
     python -m bench.racing_parts --seeds 1000 1200
 
-The simulation is that of `tests/site/test_racing_parts.py`. Each row gives one part's figure, and then the parts'.
+The simulation is that of `tests/site/test_racing_parts.py`.
+Each row gives one part's figure, and then the parts'.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Many small parts write one feed in virtual time, with the real cores, ledger, followers and archive.
 
-A seed draws a world, a backlog, withdrawals, epochs, plans and faults. `trial` plays that to several parts, and
-again to one part that nothing disturbs. Times are seconds from the world's start.
+A seed draws a world, a backlog, withdrawals, epochs, plans and faults. `trial` plays that to several parts,
+and again to one part that nothing disturbs. Times are seconds from the world's start.
 """
 
 import contextlib
@@ -74,7 +74,7 @@ class Script:
         return self.calibration if time_s < RENAMED_AT_S else replace(self.calibration, frames=frames)
 
     def plan_of(self, centres_m, earlier=None):
-        """Each part has the arrays nearest to its centre. An `earlier` plan keeps its homes, and reads both."""
+        """Each part has the arrays nearest to its centre. With an `earlier` plan, it only reads them."""
         home, margins = KDTree(centres_m).query(self.xy_m)[1], {}
         reach_m = 2 * max(self.calibration.noise.half_range_m)
         homes = [home] if earlier is None else [home, earlier.home]
@@ -204,9 +204,7 @@ class Run:
         self._staff()
 
     def play(self):
-        for tick in itertools.count():
-            if self.now_s > SOUND_S + CALM_S:
-                return self
+        for tick in itertools.takewhile(lambda _: self.now_s <= SOUND_S + CALM_S, itertools.count()):
             self.now_s += 0.05 if self.now_s < SOUND_S + 40 else 0.25
             while self.agenda and self.agenda[0][0] <= self.now_s:
                 heapq.heappop(self.agenda)[-1]()
@@ -357,7 +355,8 @@ class Run:
 def play(script, num_parts):
     """Return the figures of a run, having checked it."""
     with tempfile.TemporaryDirectory() as folder, contextlib.closing(Store(Path(folder, "archive"))) as store:
-        run = Run(script, store, num_parts).play()
+        run = Run(script, store, num_parts)
+        run.play()
         run.check()
         return run.figures()
 

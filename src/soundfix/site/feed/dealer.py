@@ -120,11 +120,11 @@ class Dealer:
     def close(self, batch: Batch | None) -> None:
         """End a step in which lines could be written. Any draft has gone into this batch."""
         if self._published.draft:
-            self._sent, self._sent_bookmarks, self.is_open = batch, self._bookmarks, False
+            self._sent, self._sent_bookmarks = batch, self._bookmarks
         else:
             self._made = []
             self._place(self._bookmarks)
-        self._bookmarks = []
+        self._bookmarks, self.is_open = [], False
 
     def _take(self, verdict: Verdict) -> None:
         made, self._made, self._sent, self._least_epoch = self._made, [], None, verdict.least_epoch
