@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from soundfix.cluster.roles import core
-from soundfix.cluster.roles.core import CoreRole
+from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Heard
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.store.ledger import Ledger, Outcome
@@ -66,8 +66,9 @@ class Guesser:
     def tell_core(self):
         for _, rows in self.flying:
             if len(rows) and rows["id"][0] == self.role._sent_id and self.role._worker:
-                self.role._worker.send(Heard(rows.tobytes(), [], []))
                 self.role._sent_id += len(rows)
+                heard_s = float(rows["received_s"][-1])
+                self.role._worker.send(Heard(rows.tobytes(), self.role._sent_id, heard_s, [], []))
 
     def applied(self, record, outcome):
         if not isinstance(record, PackedReports):
@@ -95,7 +96,7 @@ class Guesser:
 
 def install():
     core._IN_FLIGHT = 1
-    begin, commit, add_steps, guessers = CoreRole.__init__, Tenure.commit, Ledger._add_steps, []
+    begin, commit, add_steps, guessers = Core.__init__, Tenure.commit, Ledger._add_steps, []
 
     def begin_guessing(role, *arguments):
         begin(role, *arguments)
@@ -121,4 +122,4 @@ def install():
             return Outcome(taken=False)
         return add_steps(ledger, feed)
 
-    CoreRole.__init__, Tenure.commit, Ledger._add_steps = begin_guessing, commit_guarded, add_guarded_steps
+    Core.__init__, Tenure.commit, Ledger._add_steps = begin_guessing, commit_guarded, add_guarded_steps

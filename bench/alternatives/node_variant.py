@@ -5,8 +5,7 @@ own-MS    No relay: each node appends its own reports, at once if idle and else 
 fixed-MS  The same on a timer: a record is cut every MS milliseconds, whenever its first report came.
 pool-A-B  The relay with fixed gaps: A milliseconds between a node's records, and B between entries.
 patient   Lines wait for the whole gap between entries, as reports do.
-cold      No hot standby: a core starts only once its node has won the leader's seat.
-warm      A standby's process is up and compiled, but reads no reports until it has won.
+warm      No hot standbys: a spare process is up and compiled, and replays the last seconds once it has won.
 away      A node talks to etcd's leader, and not to its own member.
 serial    The leader commits one record of lines at a time.
 stay      etcd's lead is put on n1, and left there.
@@ -21,7 +20,6 @@ Several may be joined by `+`.
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import math
 import sys
@@ -32,8 +30,7 @@ from soundfix.cli.main import main
 from soundfix.cluster import node, service
 from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
-from soundfix.cluster.roles.core import CoreRole
-from soundfix.cluster.roles.worker import start_process
+from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import bundler, historian, intake, lanes
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.records import Feed
@@ -61,23 +58,11 @@ def set_gaps(record_gap_s, entry_gap_s):
     service.GAP_BOUNDS_S = (entry_gap_s, entry_gap_s)
 
 
-def hold_back_until_leading(step):
-    """Make the named step of `CoreRole` wait until the node has won the seat."""
-    won, held, lead = asyncio.Event(), getattr(CoreRole, step), CoreRole.lead
-
-    async def when_won(role, *arguments, **options):
-        role.has_run = True
-        await won.wait()
-        await held(role, *arguments, **options)
-
-    async def lead_once_started(role, tenure):
-        won.set()
-        while role._worker is None:
-            await asyncio.sleep(0.005)
-        await lead(role, tenure)
-
-    setattr(CoreRole, step, when_won)
-    CoreRole.lead, CoreRole.able = lead_once_started, lambda role: role.has_run
+def stand_by_for_nothing():
+    """A node runs a core only for the parts that it holds. Its spare process takes any other."""
+    wanted = CoreRole._wanted
+    CoreRole._wanted = lambda role: [seat for seat in wanted(role) if seat in role._presence.holds]
+    CoreRole._keeps_spare = CoreRole._is_relieved = lambda *_: True
 
 
 def choose(variant):
@@ -88,11 +73,8 @@ def choose(variant):
             append_alone(float(gap_ms) / 1000)
         case ["pool", *gaps_ms]:
             set_gaps(*(float(gap_ms) / 1000 for gap_ms in gaps_ms))
-        case ["cold"]:
-            node.head_start = lambda: contextlib.nullcontext(start_process)
-            hold_back_until_leading("run")
         case ["warm"]:
-            hold_back_until_leading("_attend")
+            stand_by_for_nothing()
         case ["away"]:
             backing.Replicated._fit_home = lambda _: None
         case ["serial"]:

@@ -9,7 +9,7 @@ import contextlib
 import itertools
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.serving.seats import SeatKeeper, SeatLost, Tenure
+from soundfix.cluster.serving.seats import SeatLost, Seats, Tenure
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.records import LEADER, Beat
 from soundfix.store.state import Seat
@@ -23,21 +23,26 @@ async def race(keeper):
 
     def show_who_wins():
         presence.holds.pop(LEADER, None)
-        if keeper._seat.origin == replica.origin:
-            presence.holds[LEADER] = keeper._seat.term
+        if replica.ledger.state.seats[LEADER].origin == replica.origin:
+            presence.holds[LEADER] = replica.ledger.state.seats[LEADER].term
 
     replica.after_entry.append(show_who_wins)
     for run in itertools.count():
-        if not (presence.name in RIVALS and presence.current and presence.able[LEADER]()):
+        if not (presence.name in RIVALS and presence.current and keeper._roles[LEADER].able(LEADER)):
             await asyncio.sleep(0.025)
             continue
         keeper._metrics.terms.labels(LEADER).inc()
         with contextlib.suppress(SeatLost, Unavailable):
-            await keeper._work(Tenure(replica, replica.ledger.state.cursor * RUNS + run % RUNS))
+            await keeper._roles[LEADER].work(Tenure(replica, replica.ledger.state.cursor * RUNS + run % RUNS))
+
+
+async def run_together(*work):
+    await asyncio.gather(*work)
 
 
 def install():
-    compete, add_steps, apply, names = SeatKeeper.run, Ledger._add_steps, Ledger.apply, {}
+    compete, may_claim = Seats.run, Seats._may_claim
+    add_steps, apply, names = Ledger._add_steps, Ledger.apply, {}
 
     def apply_noting_names(ledger, position, record):
         if isinstance(record, Beat):
@@ -51,5 +56,6 @@ def install():
             ledger.state.seats[LEADER] = Seat(feed.term, names.get(feed.origin, ""), feed.origin)
         return add_steps(ledger, feed)
 
-    SeatKeeper.run = lambda keeper: race(keeper) if keeper._name == LEADER else compete(keeper)
+    Seats.run = lambda keeper: run_together(race(keeper), compete(keeper))
+    Seats._may_claim = lambda keeper, seat: seat != LEADER and may_claim(keeper, seat)
     Ledger._add_steps, Ledger.apply = add_first_come, apply_noting_names

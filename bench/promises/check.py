@@ -38,7 +38,7 @@ def _print_costs(costs: list[Cost], start_s: float) -> None:
         )
     num_aimed = sum(bool({"etcd", "leader"} & {*cost.roles}) for cost in costs)
     print(f"{num_aimed} of {len(costs)} faults hit etcd's leader or the leader's seat")
-    print(f"{sum('crew' in cost.roles for cost in costs)} hit a node that held one of several parts\n")
+    print(f"{sum('part' in cost.roles for cost in costs)} hit a node that held one of several parts\n")
 
 
 def _print_usage(record: Record, timing: Timing) -> None:

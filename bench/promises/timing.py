@@ -94,7 +94,7 @@ class Timing:
         since_s = fault.start_s - _EARLY_S
         *_, held = Holders(0, {}), *(each for each in self._record.holders if each.time_s < since_s + 1)
         roles = sorted(role for role, node in held.by_role.items() if node in fault.nodes)
-        roles += ["crew"] * any(held.parts.get(node) for node in fault.nodes)
+        roles += ["part"] * any(held.parts.get(node) for node in fault.nodes)
         stalls_s = [_longest_gap_s(got["seen_s"], since_s, until_s) for got in self._watchers]
         waits_s = self._wait_s[(self._third_s >= since_s) & (self._third_s < until_s)]
         ready_s = max(

@@ -146,6 +146,9 @@ class CoreRole:
         listed = sorted(state.seats_of(name, LEADER), key=lambda seat: state.placing[seat].index(name))
         return list(dict.fromkeys([*held, *listed, *([] if state.placing.get(LEADER) else [LEADER])]))
 
+    def _keeps_spare(self) -> bool:
+        return LEADER in self._state.placing
+
     def _all_run(self) -> bool:
         return all(seat in self.cores and self.cores[seat].works for seat in self._wanted())
 
@@ -163,7 +166,7 @@ class CoreRole:
                 [each for each in wanted if each not in self.cores], self._idle(), strict=False
             ):
                 self._begin(seat, process)
-            num_lacking = len(set(wanted).difference(self.cores)) + (LEADER in self._state.placing)
+            num_lacking = len(set(wanted).difference(self.cores)) + self._keeps_spare()
             while len(self._free) > num_lacking:
                 self._free.pop().task.cancel()
             self.has_run |= bool(self._idle())
