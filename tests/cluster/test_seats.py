@@ -53,6 +53,7 @@ def terms(cluster):
 
 def test_a_node_runs_a_core_only_for_the_parts_that_it_is_listed_for_and_one_spare(cluster):
     assert [len(node.cores) for node in cluster.nodes] == [2, 3, 2, 1, 0]
+    assert [node.gauge("seat", seat="part/1") for node in cluster.nodes] == [None, 1, 0, None, None]
     assert all(len(node.service._core._free) == 1 and node.service.ready for node in cluster.nodes)
 
 

@@ -440,6 +440,12 @@ class Service(SendersDesk):
         gauge("faults", "Parts of this node that do not work", lambda: len(self.faults()))
         gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
         gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)
+        metrics.gauges(
+            "seat",
+            "1 for each seat that this node holds, and 0 for each that it stands by for",
+            lambda: {(seat,): seat in presence.holds for seat in (*presence.holds, *self._core.cores)},
+            "seat",
+        )
         relay = self._options.relay
         gauge(
             "gathering",

@@ -75,6 +75,12 @@ class CoreRole:
             "Parts that this node locates, as their holder or a hot standby",
             lambda: sum(not core.pulse.is_cold for core in self.cores.values()),
         )
+        node.metrics.gauges(
+            "core_lag_seconds",
+            "How far each of this node's cores is behind the log",
+            lambda: {(seat,): core.lag_s for seat, core in self.cores.items()},
+            "seat",
+        )
         node.census.on_change.append(self._send_exclusions)
         node.replica.observers.append(self._observe)
         node.replica.after_entry.append(self._offer_news)

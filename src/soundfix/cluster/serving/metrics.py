@@ -1,10 +1,31 @@
 """What a node measures of itself. The histograms are the service's parts of a ranger's wait, in order."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
 
 _BUCKETS_S = (0.001, 0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
+
+
+Series = Mapping[tuple[str, ...], float]
+"""Values by their labels."""
+
+
+@dataclass(eq=False)
+class _Family(Collector):
+    name: str
+    meaning: str
+    labels: tuple[str, ...]
+    read: Callable[[], Series]
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        family = GaugeMetricFamily(self.name, self.meaning, labels=self.labels)
+        for labels, value in self.read().items():
+            family.add_metric(labels, value)
+        yield family
 
 
 class Metrics:
@@ -15,7 +36,7 @@ class Metrics:
         ProcessCollector(registry=self.registry)
         self.batching = self._wait("batching", "A request's wait for its turn in the log")
         self.ack = self._wait("ack", "From a request's reports being read to their being durable")
-        self.locate = self._wait("locate", "From reports reaching the leader's core to the lines they cause")
+        self.locate = self._wait("locate", "From reports reaching a holder's core to the lines they cause")
         self.commit = self._wait("commit", "From the core's lines to their being durable")
         self.delivery = self._wait("delivery", "From a line's `published` to this node's streams")
         self.archive = self._wait("archive", "One write to the archive, which no ranger waits for")
@@ -39,6 +60,10 @@ class Metrics:
     def gauge(self, name: str, meaning: str, read: Callable[[], float]) -> None:
         """Add a value that is read when the metrics are."""
         Gauge(f"soundfix_{name}", meaning, registry=self.registry).set_function(read)
+
+    def gauges(self, name: str, meaning: str, read: Callable[[], Series], *labels: str) -> None:
+        """Like `gauge`, for series that come and go."""
+        self.registry.register(_Family(f"soundfix_{name}", meaning, labels, read))
 
     def _wait(self, name: str, meaning: str) -> Histogram:
         return Histogram(f"soundfix_{name}_seconds", meaning, buckets=_BUCKETS_S, registry=self.registry)

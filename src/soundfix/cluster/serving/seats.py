@@ -315,20 +315,19 @@ class Seats:
     def _head_start_s(self, name: SeatName) -> float:
         kind, own, listed = seat_kind(name), self._presence.name, self._state.placing.get(name, [])
         is_ready, former = self._roles[kind].ready(name), self._state.seats[name].node
+        beats = self._presence.peers.beats(time.monotonic())
+        rivals = [beat for beat in beats if kind in beat.able and beat.node not in (own, former)]
         if name == kind and not listed:
             deference_s = _MANNERS[name].deference_s if self._is_better_elsewhere(name) else 0.0
-            return max(deference_s, 0.0 if is_ready else _UNREADY_WAIT_S)
+            is_outdone = not is_ready and any(name in beat.ready for beat in rivals)
+            return max(deference_s, _UNREADY_WAIT_S * is_outdone)
 
         def rank(node: str, is_ready: bool) -> tuple[bool, int, bytes]:
             # The hash spreads the seats that no node is meant for.
             place = listed.index(node) if node in listed else len(listed)
             return bool(former) and not is_ready, place, hashlib.sha256(f"{node} {name}".encode()).digest()
 
-        own_rank, beats = (
-            rank(own, is_ready),
-            self._presence.peers.beats(time.monotonic()),
-        )
-        rivals = [beat for beat in beats if kind in beat.able and beat.node not in (own, former)]
+        own_rank = rank(own, is_ready)
         turn = sum(rank(beat.node, name in beat.ready) < own_rank for beat in rivals)
         return turn * _TURN_S if former else (turn + (not listed)) * _FIRST_TURN_S
 
