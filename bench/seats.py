@@ -2,7 +2,7 @@
 
     python -m bench.seats DIR --nodes 5 --arrays 9000 --part-hz 2500 pause:etcd kill:holder stop:leader
 
-A fault is KIND:AIM. The kinds are kill, pause (which the others cannot tell from a cut) and stop, a clean one.
+A fault is KIND:AIM. The kinds are kill, pause (which looks like a cut to the others) and stop, a clean one.
 It is aimed at the node that leads etcd, at the leader's, or at a holder of a part that does neither.
 A stall is the longest time in which no node applied a line of a part. `--variant` is as in
 `bench/alternatives/node_variant.py`: `warm` has no hot standbys. The run ends with its score and its cost.

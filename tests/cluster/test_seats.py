@@ -27,15 +27,19 @@ def world():
 def cluster(monkeypatch, tmp_path, world):
     """Five nodes, of which the last has no part."""
     with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=5) as cluster:
-        restless = Restless(cluster, 4, every_s=1.0)
-        restless.next_parts, restless.next_nodes = lambda: list(NODES), NODES.get
-        cluster.start()
-        enrol(cluster, world)
-        cluster.until(lambda: restless.sizes)
-        restless.every_s = np.inf
-        cluster.until(lambda: holders(cluster) == HOLDERS and num_standing_by(cluster) == len(NODES))
-        cluster.run(1.0)
+        cut_into_parts(cluster, world)
         yield cluster
+
+
+def cut_into_parts(cluster, world):
+    restless = Restless(cluster, 4, every_s=1.0)
+    restless.next_parts, restless.next_nodes = lambda: list(NODES), NODES.get
+    cluster.start()
+    enrol(cluster, world)
+    cluster.until(lambda: restless.sizes)
+    restless.every_s = np.inf
+    cluster.until(lambda: holders(cluster) == HOLDERS and num_standing_by(cluster) == len(NODES))
+    cluster.run(1.0)
 
 
 def holders(cluster, but=()):

@@ -63,8 +63,8 @@ def enrol(cluster, world):
 class Radio:
     """Sends each report when it is due, to any node, until it is acknowledged; and a few again after that."""
 
-    def __init__(self, cluster, world):
-        self._cluster = cluster
+    def __init__(self, cluster, world, nodes=None):
+        self._cluster, self._nodes = cluster, nodes or cluster.nodes
         self._due = list(zip(world.reports["received_s"].tolist(), as_reports(world), strict=True))[::-1]
         self._sent = []
         self.acknowledged = set()
@@ -86,7 +86,7 @@ class Radio:
             else:
                 waiting.append((task, reports, sent_s))
         if batch:
-            node = cluster.random.choice([node for node in cluster.nodes if node.service])
+            node = cluster.random.choice([node for node in self._nodes if node.service])
             task = node.loop.create_task(node.service.submit(batch))
             task.add_done_callback(expect_refusal)
             waiting.append((task, batch, cluster.now_s))
