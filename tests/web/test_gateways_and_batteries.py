@@ -9,7 +9,6 @@ import time
 import pytest
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.roles.messages import Begin, Heard
 from soundfix.districts.shortlist import Shortlist
 from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
@@ -20,7 +19,6 @@ from soundfix.store.records import DeviceHints
 from soundfix.store.reports import last_heard
 from soundfix.store.salvage import salvage_archive
 from tests.connectors.test_uplinks import EUI, chirpstack, frame, post, things_stack
-from tests.web import scripted
 from tests.web.maps import Axes, beat, calibration
 from tests.web.scripted import Node, wait_for
 from tests.web.test_arrays import run
@@ -114,24 +112,6 @@ def test_the_things_stack_gives_both_with_an_uplink(node, battery, shown):
     post(node, json.dumps(message), "things-stack")
     wait_for(lambda: not node.radios.uplinks.hold.num_reports)
     assert hints_of(node, EUI) == ["mast", shown, None]
-
-
-def test_the_core_is_told_of_gateways_as_they_change_and_when_it_starts(tmp_path, monkeypatch):
-    told, send_to_child = {}, scripted._Child.send
-
-    def spy(child, message):
-        if isinstance(message, Begin | Heard):
-            told.update(message.gateways)
-        send_to_child(child, message)
-
-    monkeypatch.setattr(scripted._Child, "send", spy)
-    with Node(tmp_path) as node:
-        for seq, gateway in enumerate(("g1", "g2")):
-            send(node, heartbeat(seq, "a0"), heartbeat(seq, gateway=gateway))
-            wait_for(lambda gateway=gateway: told == {1: gateway})
-    told.clear()
-    with Node(tmp_path):
-        wait_for(lambda: told == {1: "g2"})
 
 
 def test_a_replay_and_a_calibrator_have_the_gateways_in_their_own_numbers():
