@@ -41,6 +41,8 @@ class Restless:
         cluster.prepare = self._join
 
     def _join(self, service):
+        for work in service._balancing:
+            service._leader_work.remove(work)
         service._leader_work.append(lambda tenure: self._lead(service, tenure))
 
     def next_parts(self):

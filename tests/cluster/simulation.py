@@ -18,6 +18,7 @@ from soundfix.cluster.roles.core_process import CoreHost
 from soundfix.cluster.roles.messages import Begin, Calibrate, Calibrated, Warm
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.replay import Inline
 from soundfix.store.archive_files import export_state, import_archive
 from soundfix.store.epochs import pack_calibration
@@ -187,6 +188,7 @@ class Node:
             num_replicas=len(cluster.nodes),
             wall_clock=lambda: cluster.wall_s + self.skew_s,
             start_worker=self._start_worker,
+            parts=cluster.parts,
         )
         self.service = Service(self.name, self.log, self.archive, options)
         cluster.prepare(self.service)
@@ -246,6 +248,7 @@ class Cluster:
         self.folder, self.calibration, self.random = folder, calibration, random.Random(seed)
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
+        self.parts = PartOptions()
         self.prepare = lambda service: None
         self._landing, self._order = [], itertools.count()
         monkeypatch.setattr(time, "monotonic", lambda: 1000 + self.now_s)

@@ -8,8 +8,8 @@ from soundfix.districts.cutting.bisection import across_shortest_cut, bisected
 from soundfix.districts.cutting.places import around
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame
-from soundfix.site.balancing.loads import PartSize
-from soundfix.site.balancing.planning import Survey, first_step, wanted_plan, will_do
+from soundfix.site.balancing.loads import PartOptions
+from soundfix.site.balancing.planning import Survey, steps_to, wanted_plan
 
 MARGIN_M = 1300.0
 PEAK_HZ = 0.75
@@ -20,11 +20,11 @@ class Ground:
     """Its arrays are numbered in no order of place, and it is twice as wide as it is high."""
 
     def __init__(self, count, seed=0, is_cut=True, num_cores=1000):
-        self.draw, self.count, self.num_cores, self.size = (
+        self.draw, self.count, self.num_cores, self.options = (
             np.random.default_rng(seed),
             count,
             num_cores,
-            PartSize(),
+            PartOptions(),
         )
         self.points_m = self.draw.uniform(0, 1, (count, 3)) * [2, 1, 0] * np.sqrt(count / _ARRAYS_A_M2 / 2)
         self.region, self.is_placed = np.zeros(count, np.int64), np.ones(count, bool)
@@ -64,18 +64,15 @@ class Ground:
         )
         survey = Survey(
             parts=self.plan,
-            districts=self.districts,
             loads_hz=counted_hz,
             present=self.present,
-            size=self.size,
+            options=self.options,
             num_cores=self.num_cores,
             may_merge=may_merge,
             may_recut=may_recut,
         )
-        wanted = wanted_plan(survey, self.calibration_of)
-        if not will_do(self.plan, wanted):
-            for plan in dict.fromkeys([first_step(self.plan, wanted), wanted]):
-                self._enter(plan)
+        for plan in steps_to(self.plan, wanted_plan(survey, self.districts, self.calibration_of)):
+            self._enter(plan)
 
     def settle(self):
         """Look until the plan stays as it is, and return how many looks changed it."""

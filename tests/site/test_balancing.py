@@ -6,10 +6,10 @@ import pytest
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.site.balancing.blocks import Block, Blocks
 from soundfix.site.balancing.grouping import OVERFULL
-from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartSize
+from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions
 from tests.site.ground import PEAK_HZ, Ground
 
-MOST_HZ, MOST_ARRAYS = OVERFULL * PartSize().load_hz, OVERFULL * PartSize().arrays
+MOST_HZ, MOST_ARRAYS = OVERFULL * PartOptions().load_hz, OVERFULL * PartOptions().arrays
 
 
 def divided_districts(ground):
@@ -121,14 +121,14 @@ def test_fullness_is_that_of_the_union_of_what_the_blocks_read():
 
 
 def test_a_cores_extra_time_is_put_down_to_its_busiest_arrays():
-    loads, counts = Loads(), np.repeat([10, 50, 10], 100)
+    loads, counts = Loads(300.0), np.repeat([10, 50, 10], 100)
     plan = Plan(np.repeat([0, 0, 1], 100), {0: np.zeros(0, int), 1: np.zeros(0, int)})
     loads.add(counts, 10.0, plan, {0: IDLE_CORES + 3200 * REPORT_COST_S, 1: IDLE_CORES})
     assert loads.means_hz[::100, 0] == pytest.approx([2, 30, 1])
 
 
 def test_the_lasting_load_outlasts_a_lull():
-    loads = Loads()
+    loads = Loads(300.0)
     for count in [10] * 60 + [0] * 6:
         loads.add(np.array([count]), 10.0, WHOLE_SITE, {})
     recent_hz, lasting_hz = loads.means_hz[0]

@@ -1,5 +1,6 @@
 """With this folder on a node's PYTHONPATH, Fernmoor is cut into parts as if it were forty times as busy."""
 
-from soundfix.site.parts import layouts
+from soundfix.cluster.files.settings import PartsSettings
+from soundfix.site.balancing.loads import PartOptions
 
-layouts.PART_LOAD_HZ /= 40
+PartsSettings.options = lambda given: PartOptions(load_hz=given.load_hz / 40, settle_s=20.0)

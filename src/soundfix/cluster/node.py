@@ -30,6 +30,7 @@ from soundfix.cluster.quorum.backing import Backing, open_backing
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
@@ -83,6 +84,8 @@ async def run_node(
                 calibrator_processes=settings.calibration.processes,
                 districts=settings.calibration.districts(),
                 start_worker=start_worker,
+                parts=settings.parts.options(),
+                hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),
             )
             folder = NodeFolder(node.dir, has_peers=not settings.embedded)
             folder.check_log(node.name, alone=settings.embedded)

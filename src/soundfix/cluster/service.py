@@ -21,6 +21,8 @@ from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Prepare
+from soundfix.cluster.roles.parts_planner import PartsPlanner
+from soundfix.cluster.roles.placer import Placer
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
@@ -39,6 +41,7 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
 from soundfix.cluster.serving.seats import Seats, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
+from soundfix.cluster.serving.usage import Hardware, Usages
 from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
@@ -48,6 +51,7 @@ from soundfix.model.arrays import Floats, Table
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
+from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import Incident
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.checkpoint import site_verdicts
@@ -91,6 +95,8 @@ class ServiceOptions:
     calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
     calibrator_processes: int | None = None
     districts: DistrictOptions = field(default_factory=DistrictOptions)
+    parts: PartOptions = field(default_factory=PartOptions)
+    hardware: Hardware | None = None
     rest: Rest = field(default_factory=Rest)
     relay: Relay | None = None
     wall_clock: Callable[[], float] = time.time
@@ -155,6 +161,11 @@ class Service(SendersDesk):
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)
         presence.faults, presence.core_lag = self.faults, self._core.site_lag
+        usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
+        planner = PartsPlanner(replica, presence, census, usages, options.parts)
+        self._balancing = [planner.work, Placer(replica, presence, usages, planner).work]
+        self._leader_work += self._balancing
+        presence.usage = usages.if_due
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
         self._add_gauges(metrics)
 

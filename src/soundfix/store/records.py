@@ -70,6 +70,17 @@ class PlainBeat(_Record, tag=1):
     """The base that it proposes for a new site."""
 
 
+class Usage(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What a machine has for seats, after its node and any replica of the log, and what they take."""
+
+    cores: float
+    speed: float
+    """Of one core, against a usual one."""
+    memory_bytes: float
+    busy_cores: dict[SeatName, float] = {}
+    """The recent CPU time of each seat's work there, over the time that passed."""
+
+
 class Beat(PlainBeat, tag=10, kw_only=True):
     """A node's heartbeat, with what it tells the other nodes."""
 
@@ -85,6 +96,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """Whether this beat wakes the site, because something about the node has changed."""
     ready: list[SeatName] = []
     """The seats that it does not hold, and could take over with no stall."""
+    usage: Usage | None = None
+    """Only some beats have it."""
 
 
 class _ReportsFields(_Record):

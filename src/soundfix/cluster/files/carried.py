@@ -112,6 +112,7 @@ def collect(site_dir: Path) -> Carried:
         "http": carry("http", basemap),
         "site": carry("site", written.get("site", {})),
         "calibration": written.get("calibration", {}),
+        "parts": written.get("parts", {}),
     }
     for connector in _CONNECTORS:
         carried.table[connector] = [

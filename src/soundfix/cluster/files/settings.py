@@ -16,6 +16,7 @@ from msgspec import Meta, field
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
+from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
 
@@ -128,6 +129,15 @@ class CalibrationSettings(Section, frozen=True):
         )
 
 
+class PartsSettings(Section, frozen=True):
+    load_hz: Annotated[float, Meta(ge=1, le=1e9)] = PartOptions().load_hz
+    arrays: Annotated[int, Meta(ge=100)] = PartOptions().arrays
+    settle_s: Annotated[float, Meta(ge=10, le=86_400)] = PartOptions().settle_s
+
+    def options(self) -> PartOptions:
+        return PartOptions(**msgspec.structs.asdict(self))
+
+
 class TlsSettings(Section, frozen=True, kw_only=True):
     """A server elsewhere. Without `ca`, the machine's own authorities are trusted."""
 
@@ -217,6 +227,7 @@ class Settings(Section, frozen=True, kw_only=True):
     http: HttpSettings = field(default_factory=HttpSettings)
     log: LogSettings = field(default_factory=LogSettings)
     calibration: CalibrationSettings = field(default_factory=CalibrationSettings)
+    parts: PartsSettings = field(default_factory=PartsSettings)
     site: SiteSettings = field(default_factory=SiteSettings)
     mqtt: tuple[MqttSettings, ...] = ()
     alerts: tuple[AlertSettings, ...] = ()

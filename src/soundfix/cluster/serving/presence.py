@@ -21,7 +21,19 @@ from soundfix.cluster.serving.peers import ALIVE_S, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, Claim, Feed, Fenced, Put, Record, Resign, SeatName, seat_kind
+from soundfix.store.records import (
+    LEADER,
+    Beat,
+    Claim,
+    Feed,
+    Fenced,
+    Put,
+    Record,
+    Resign,
+    SeatName,
+    Usage,
+    seat_kind,
+)
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import VALUE_PREFIX
 
@@ -79,6 +91,7 @@ class Presence:
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
         self.core_lag: Callable[[], int] = int
+        self.usage: Callable[[], Usage | None] = lambda: None
         self.ready = False
         """What the other nodes are told."""
         self.waking_position = 0
@@ -166,7 +179,7 @@ class Presence:
     def _next_beat(self) -> Beat:
         """Return the beat to send now. The node rests from the moment that a beat says so."""
         beat, rest = self._beat(), self._replica.rest
-        beat.wakes = self._is_news(beat)
+        beat.wakes, beat.usage = self._is_news(beat), self.usage()
         if beat.wakes or self._num_late or not self.ready:
             rest.wake()
         elif time.monotonic() - rest.woken_s > _REST_AFTER_S:

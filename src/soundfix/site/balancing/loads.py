@@ -12,7 +12,6 @@ import numpy as np
 
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.errors import InputError
 
 REPORT_COST_S = 45e-6
 """The CPU time in which a holder's core locates and arbitrates an ordinary report, at a speed of 1."""
@@ -21,28 +20,27 @@ IDLE_CORES = 0.15
 
 _FASTEST_HZ = 10.0  # What an array sends above this is a backlog or no sound, and is soon passed over.
 _RECENT_S = 5.0  # This is long enough to tell a crowd from chance.
-_LASTING_S = 300.0  # A lull shorter than this merges no parts.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class PartSize:
+class PartOptions:
     """What a part is meant to read, with its margin. One that outgrows either by a quarter is relieved."""
 
     load_hz: float = 9_000.0
     """This takes a little over half of one core."""
     arrays: int = 16_000
     """This bounds a core's memory, and the time in which it makes an epoch ready."""
-
-    def __post_init__(self) -> None:
-        if not (self.load_hz > 0 and self.arrays > 0):
-            raise InputError("a part's load_hz and arrays must be above 0")
+    settle_s: float = 180.0
+    """A lull must last about this long before parts merge."""
 
 
 class Loads:
     """Running means, by array. They begin with the first count, so a new leader needs no past."""
 
-    def __init__(self) -> None:
-        self.counted_s = 0.0
+    def __init__(self, lasting_s: float) -> None:
+        self._lasting_s, self._counted_s = lasting_s, 0.0
+        self.total_hz = 0.0
+        """The site's load, by the higher of the two means."""
         self.means_hz: Floats = np.zeros((0, 2))
         """(arrays, 2): the recent load, and the lasting one."""
 
@@ -57,10 +55,11 @@ class Loads:
             if excess_hz > 0 and read_hz.any():
                 # The sounds that overlap at an array go by the square of its rate.
                 loads_hz[own] += excess_hz * rates_hz[own] ** 2 / (read_hz @ read_hz)
-        self.counted_s += elapsed_s
+        self._counted_s += elapsed_s
         weights = [
-            math.expm1(-elapsed_s / span_s) / math.expm1(-self.counted_s / span_s)
-            for span_s in (_RECENT_S, _LASTING_S)
+            math.expm1(-elapsed_s / span_s) / math.expm1(-self._counted_s / span_s)
+            for span_s in (_RECENT_S, self._lasting_s)
         ]
         means_hz = np.pad(self.means_hz, [(0, len(counts) - len(self.means_hz)), (0, 0)])
         self.means_hz = means_hz + weights * (loads_hz[:, None] - means_hz)
+        self.total_hz = float(self.means_hz.sum(axis=0).max())

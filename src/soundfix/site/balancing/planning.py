@@ -15,12 +15,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from soundfix.districts.cutting.redrawing import members
-from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import Calibration
 from soundfix.site.balancing.blocks import Block, Blocks, regions_of
 from soundfix.site.balancing.grouping import NO_PART, OVERFULL, ROOMY, regrouped
-from soundfix.site.balancing.loads import PartSize
+from soundfix.site.balancing.loads import PartOptions
 
 _MOST_LOOSE = 2.0  # Part 0 gives the loose arrays up when they are more than so many parts' worth.
 _QUIET_LOOSE = 0.25  # It takes them again only if they have less than this share of a part's load.
@@ -34,15 +34,14 @@ CalibrationOf = Callable[[Ints], Calibration]
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class Survey:
-    """All that the next plan depends on, but for the places in a district that must be divided."""
+    """All that the next plan depends on, but for the calibration."""
 
     parts: Plan
-    districts: Plan
     loads_hz: Floats
     """`Loads.means_hz`, with a row for each array of the roster."""
     present: Mask
     """By array: whether it counts, and is not a name that was retired or came to nothing."""
-    size: PartSize
+    options: PartOptions
     num_cores: int
     """How many parts the site's machines could run at once."""
     may_merge: bool
@@ -51,21 +50,25 @@ class Survey:
     """Whether to try a fresh cut of the whole site, which takes seconds and moves many arrays."""
 
 
-def is_small(num_arrays: int, load_hz: float, size: PartSize) -> bool:
+def is_small(num_arrays: int, load_hz: float, options: PartOptions) -> bool:
     """Return whether a site of one part stays so, which needs no survey."""
-    return max(num_arrays / size.arrays, load_hz / size.load_hz) <= OVERFULL
+    return max(num_arrays / options.arrays, load_hz / options.load_hz) <= OVERFULL
 
 
-def wanted_plan(survey: Survey, calibration_of: CalibrationOf) -> Plan:
+def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) -> Plan:
     """Return the plan that the site should come to."""
-    num_arrays, size = len(survey.loads_hz), survey.size
-    shares = np.column_stack([survey.loads_hz / size.load_hz, survey.present / size.arrays])
+    num_arrays, options = len(survey.loads_hz), survey.options
+    shares = np.column_stack([survey.loads_hz / options.load_hz, survey.present / options.arrays])
     homes = survey.parts.homes(num_arrays)
-    blocks = [
-        block
-        for district, own in members(survey.districts.homes(num_arrays)).items()
-        for block in _blocks_of(survey, district, own, homes, shares, calibration_of)
-    ]
+    blocks, is_uncut = [], districts.default_home != NO_DISTRICT
+    for district, own in members(districts.homes(num_arrays)).items():
+        whole = Block(own, districts.margins[district])
+        if _is_divided(whole, homes, shares) or (is_uncut and homes.any() and not survey.may_merge):
+            regions = regions_of(whole, calibration_of(np.union1d(*whole)))
+            if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
+                blocks += regions
+                continue
+        blocks.append(whole)
     before = np.array([_commonest(homes[block.own]) for block in blocks], np.int64)
     most_parts = max(survey.num_cores, math.ceil(OVERFULL * shares[:, -1].sum()), 1)
     after = regrouped(
@@ -80,7 +83,12 @@ def wanted_plan(survey: Survey, calibration_of: CalibrationOf) -> Plan:
     return _plan(home, reads, default_home) if home.any() else WHOLE_SITE
 
 
-def first_step(plan: Plan, wanted: Plan) -> Plan:
+def steps_to(plan: Plan, wanted: Plan) -> list[Plan]:
+    """Return the plans that lead from one to another: none, one, or two with time to read between them."""
+    return [] if _will_do(plan, wanted) else list(dict.fromkeys([_first_step(plan, wanted), wanted]))
+
+
+def _first_step(plan: Plan, wanted: Plan) -> Plan:
     """Return the plan in which each part reads all that it will, or `wanted` if no array changes parts."""
     num_arrays = max(len(plan.home), len(wanted.home))
     now, then = plan.homes(num_arrays), wanted.homes(num_arrays)
@@ -97,7 +105,7 @@ def first_step(plan: Plan, wanted: Plan) -> Plan:
     return _plan(np.where(moves, now, then), reads, wanted.default_home)
 
 
-def will_do(plan: Plan, wanted: Plan) -> bool:
+def _will_do(plan: Plan, wanted: Plan) -> bool:
     """Return whether a plan has the homes of another, and very nearly its margins."""
     num_arrays = max(len(plan.home), len(wanted.home)) + 1
     return (
@@ -110,18 +118,11 @@ def will_do(plan: Plan, wanted: Plan) -> bool:
     )
 
 
-def _blocks_of(
-    survey: Survey, district: int, own: Ints, homes: Ints, shares: Floats, calibration_of: CalibrationOf
-) -> list[Block]:
-    whole = Block(own, survey.districts.margins[district])
-    read, is_divided = np.union1d(*whole), len(np.setdiff1d(homes[own], NO_PART)) > 1
-    if shares[read].sum(axis=0).max() <= (ROOMY if is_divided else OVERFULL) and (
-        survey.may_merge or not is_divided
-    ):
-        return [whole]
-    regions = regions_of(whole, calibration_of(read))
-    is_mapped = 2 * sum(len(region.own) for region in regions) > len(own)
-    return regions if is_mapped or district == survey.districts.default_home else [whole]
+def _is_divided(district: Block, homes: Ints, shares: Floats) -> bool:
+    """Return whether a district should go by its regions, if it has a map."""
+    fullness = shares[np.concatenate(district)].sum(axis=0).max()
+    is_shared = len(np.setdiff1d(homes[district.own], NO_PART)) > 1
+    return bool(fullness > (ROOMY if is_shared else OVERFULL))
 
 
 def _home_of_loose(shares: Floats, plan: Plan) -> int:

@@ -1,0 +1,164 @@
+"""The leader's duty of keeping the parts' plan in step with the load.
+
+All that it keeps is counted afresh in each term. A leader that finds a move half made takes the plan in
+force as it stands, and makes the same move or another. The event loop only counts reports: sums over the
+site are done on a thread, and plans where history is searched, which on a large site is another process.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from typing import NoReturn
+
+import numpy as np
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.serving.census import Census
+from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.seats import Tenure
+from soundfix.cluster.serving.usage import Usages
+from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.model.tables import widened
+from soundfix.site.balancing.loads import Loads, PartOptions
+from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_plan
+from soundfix.store.archive import Archive
+from soundfix.store.district_epochs import Chain
+from soundfix.store.ledger import Outcome
+from soundfix.store.records import PARTS_PLAN_KEY, Beat, PartsPlan, Record, part_seat
+
+_COUNT_EVERY_S = 2.0
+_RESTING_COUNT_EVERY_S = 60.0
+_SURVEY_EVERY_S = 6.0
+_WAIT_AN_ARRAY_S = 3e-5  # A larger site is surveyed less often, so that surveys take a twentieth of a core.
+# A part reads its future arrays for longer than a track stays open, once its seat is held.
+_READ_AHEAD_S = 6.0
+_LONGEST_WAIT_S = 30.0  # A move is given up if some part finds no holder in this long.
+_LOOK_EVERY_S = 0.25
+_BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
+
+_logger = logging.getLogger(__name__)
+
+
+class PartsPlanner:
+    """One for each node. It does nothing unless the node leads."""
+
+    def __init__(
+        self, replica: Replica, presence: Presence, census: Census, usages: Usages, options: PartOptions
+    ) -> None:
+        self.loads = Loads(options.settle_s)
+        self._replica, self._ledger = replica, replica.ledger
+        self._presence, self._census, self._usages, self._options = presence, census, usages, options
+        self._unpacked = 0, WHOLE_SITE
+        self._counts, self._is_counting = np.zeros(0, np.int64), False
+        self._counted_s = self._surveyed_s = self._moved_s = self._split_s = self._recut_s = -math.inf
+        replica.observers.append(self._observe)
+
+    @property
+    def plan(self) -> Plan:
+        """The one in force."""
+        stored = self._ledger.setting(PARTS_PLAN_KEY)
+        if stored.value and stored.version != self._unpacked[0]:
+            self._unpacked = stored.version, Chain(Plan).unpack(stored.value)
+        return self._unpacked[1]
+
+    async def work(self, tenure: Tenure) -> NoReturn:
+        """Plan for one term as leader."""
+        self.loads, self._counts, self._is_counting = Loads(self._options.settle_s), self._counts[:0], True
+        self._counted_s = self._split_s = self._recut_s = time.monotonic()
+        try:
+            while True:
+                await self._replica.rest.sleep(_COUNT_EVERY_S, _RESTING_COUNT_EVERY_S)
+                await asyncio.sleep(self._counted_s + _COUNT_EVERY_S - time.monotonic())
+                await self._count()
+                if (survey := self._survey()) and (steps := await self._steps(survey)):
+                    await self._take_steps(tenure, steps)
+        finally:
+            self._is_counting = False
+
+    def _observe(self, _: Record, outcome: Outcome) -> None:
+        if self._is_counting and outcome.reports is not None:
+            if len(self._counts) < (num_arrays := len(self._ledger.roster.arrays)):
+                self._counts = widened(self._counts, 2 * num_arrays)
+            np.add.at(self._counts, outcome.reports["array"], 1)
+
+    def _beats(self) -> list[Beat]:
+        return self._presence.peers.beats(time.monotonic())
+
+    async def _count(self) -> None:
+        now_s, num_arrays, seats = time.monotonic(), len(self._ledger.roster.arrays), self._ledger.state.seats
+        counts, self._counts = widened(self._counts[:num_arrays], num_arrays), np.zeros(num_arrays, np.int64)
+        elapsed_s, self._counted_s = now_s - self._counted_s, now_s
+        busy_cores = {
+            part: self._usages.of(seats[part_seat(part)].node).busy_cores.get(part_seat(part), 0.0)
+            for part in self.plan.districts
+            if now_s > self._moved_s + _BUSY_LAG_S and part_seat(part) in seats
+        }
+        await asyncio.to_thread(self.loads.add, counts, elapsed_s, self.plan, busy_cores)
+
+    def _survey(self) -> Survey | None:
+        """Return what the next plan depends on, if it is time to look at that."""
+        now_s, loads_hz, options = time.monotonic(), self.loads.means_hz, self._options
+        is_whole = self.plan.default_home == 0 and len(self.plan.margins) == 1
+        if is_whole and is_small(len(loads_hz), self.loads.total_hz, options):
+            return None
+        if now_s < self._surveyed_s + max(_SURVEY_EVERY_S, _WAIT_AN_ARRAY_S * len(loads_hz)):
+            return None
+        may_merge = now_s > self._split_s + options.settle_s
+        if may_recut := may_merge and now_s > self._recut_s + options.settle_s:
+            self._recut_s = now_s
+        self._surveyed_s = now_s
+        return Survey(
+            parts=self.plan,
+            loads_hz=loads_hz,
+            present=~self._census.absent()[: len(loads_hz)],
+            options=options,
+            num_cores=int(sum(self._usages.of(beat.node).cores for beat in self._beats())),
+            may_merge=may_merge,
+            may_recut=may_recut,
+        )
+
+    async def _steps(self, survey: Survey) -> list[tuple[list[int], bytes]]:
+        try:
+            return await self._replica.archiver.search(_packed_steps, survey)
+        except Unavailable as error:
+            _logger.warning("the parts' plan stays as it is for now: %s", error)
+        except Exception:  # The site can go on with the plan that it has, and could not without a leader.
+            _logger.exception("the parts' plan could not be made")
+        return []
+
+    async def _take_steps(self, tenure: Tenure, steps: list[tuple[list[int], bytes]]) -> None:
+        before, (after, last) = self.plan.districts, steps[-1]
+        if len(steps) > 1:
+            await _commit(tenure, *steps[0])
+            if not await self._until_read(after):
+                _logger.warning("a new part has found no node, so no ground has moved")
+                return
+            self._moved_s = time.monotonic()
+        await _commit(tenure, after, last)
+        if len(after) != len(before):
+            _logger.info("the site has %d parts, and had %d", len(after), len(before))
+        if len(after) > len(before):
+            self._split_s = time.monotonic()
+
+    async def _until_read(self, parts: list[int]) -> bool:
+        """Return whether the parts have all had holders for long enough to know their future ground."""
+        began_s, seats = time.monotonic(), set(map(part_seat, parts))
+        while seats := seats.difference(*(beat.holds for beat in self._beats())):
+            if time.monotonic() > began_s + _LONGEST_WAIT_S:
+                return False
+            await asyncio.sleep(_LOOK_EVERY_S)
+        await asyncio.sleep(_READ_AHEAD_S)
+        return True
+
+
+async def _commit(tenure: Tenure, parts: list[int], block: bytes) -> None:
+    await tenure.commit_pieces(block, lambda *piece: PartsPlan(tenure.term, tenure.sequence, parts, *piece))
+
+
+def _packed_steps(archive: Archive, survey: Survey) -> list[tuple[list[int], bytes]]:
+    """Return the plans that lead to the one that is wanted, each with its parts."""
+    epoch, reader = archive.state().stored_epoch, archive.districts
+    wanted = wanted_plan(survey, reader.plan(), lambda arrays: reader.for_arrays(epoch, arrays))
+    return [(plan.districts, Chain(Plan).pack(plan)) for plan in steps_to(survey.parts, wanted)]

@@ -1,0 +1,127 @@
+"""The leader's duty of saying which nodes should have each seat.
+
+A site with only the two seats that every site has gets no placing. Otherwise vacancies are filled at once,
+and work is moved only now and then. The last placing is in the ledger, so a new leader goes on from it.
+"""
+
+import asyncio
+import math
+import time
+from typing import NoReturn
+
+from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.roles.parts_planner import PartsPlanner
+from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.serving.seats import Tenure
+from soundfix.cluster.serving.usage import Usages
+from soundfix.districts.plan import Plan
+from soundfix.model.arrays import Floats
+from soundfix.site.balancing.demands import CUTTING, Demand, demands_of
+from soundfix.site.balancing.placing import Job, Machine, placed
+from soundfix.store.archive import Archive
+from soundfix.store.records import (
+    CALIBRATOR,
+    LEADER,
+    Beat,
+    Placing,
+    SeatName,
+    district_seat,
+    part_seat,
+    seat_kind,
+)
+from soundfix.store.state import NOBODY
+
+_LOOK_EVERY_S = 0.25
+_MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.
+_ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
+# A district that is making its first map takes all the time that it can get, and soon needs far less. So its
+# measured time counts only up to this many times what is expected.
+_MOST_SURPRISE = 1.5
+
+
+class Placer:
+    """One for each node. It does nothing unless the node leads."""
+
+    def __init__(self, replica: Replica, presence: Presence, usages: Usages, planner: PartsPlanner) -> None:
+        self._replica, self._state = replica, replica.ledger.state
+        self._presence, self._usages, self._planner = presence, usages, planner
+        self._demands: dict[SeatName, Demand] = {}
+        self._able_s: dict[tuple[str, SeatName], float] = {}
+        """By node and kind of seat: when it was last able."""
+
+    async def work(self, tenure: Tenure) -> NoReturn:
+        """Place seats for one term as leader."""
+        state, moved_s, seen = self._state, time.monotonic(), None
+        self._able_s = {
+            (node, seat_kind(seat)): moved_s for seat in state.placing for node in state.placing[seat]
+        }
+        while True:
+            now_s, nodes = time.monotonic(), state.placing
+            if state.seats.keys() == {LEADER, CALIBRATOR}:
+                nodes = {}
+            elif (may_move := now_s > moved_s + _MOVE_EVERY_S) | ((standing := self._standing()) != seen):
+                if may_move or not self._demands.keys() >= state.seats.keys():
+                    await self._reckon_demands()
+                moved_s, seen = now_s if may_move else moved_s, standing
+                nodes = await self._placed(may_move)
+            if nodes != state.placing:
+                await tenure.commit(Placing(tenure.term, tenure.sequence, nodes))
+            await self._replica.rest.sleep(_LOOK_EVERY_S, _MOVE_EVERY_S)
+
+    def _standing(self) -> object:
+        """Return what, if it changes, may leave a seat without a node, or let a node leave one."""
+        now_s = time.monotonic()
+        beats = self._presence.peers.beats(now_s)
+        self._able_s |= {(beat.node, kind): now_s for beat in beats for kind in beat.able}
+        return list(self._state.seats), [(beat.node, beat.able, beat.holds, beat.ready) for beat in beats]
+
+    async def _reckon_demands(self) -> None:
+        archiver, planner = self._replica.archiver, self._planner
+        try:
+            if archiver.stored.districts.plan != self._state.districts.plan:
+                await archiver.flush()
+            self._demands = await archiver.read(_demands, planner.plan, planner.loads.means_hz, slow=True)
+        except Unavailable:
+            return  # Vacancies are filled even so, by the demands that are known.
+
+    async def _placed(self, may_move: bool) -> dict[SeatName, list[str]]:
+        now_s = time.monotonic()
+        beats = self._presence.peers.beats(now_s)
+        usages = {beat.node: self._usages.of(beat.node) for beat in beats}
+        machines = {
+            node: Machine(each.cores * each.speed, each.memory_bytes) for node, each in usages.items()
+        }
+        able = {
+            kind: {
+                node for node in usages if now_s < self._able_s.get((node, kind), -math.inf) + _ABLE_LASTS_S
+            }
+            for kind in (LEADER, CALIBRATOR)
+        }
+        jobs = {seat: self._job(seat, able[seat_kind(seat)], beats) for seat in self._state.seats}
+        return await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move)
+
+    def _job(self, name: SeatName, able: set[str], beats: list[Beat]) -> Job:
+        seat, is_part = self._state.seats[name], seat_kind(name) == LEADER
+        demand, usage = self._demands.get(name, CUTTING), self._usages.of(seat.node)
+        busy_cores = usage.speed * usage.busy_cores.get(name, 0.0)
+        return Job(
+            is_part=is_part,
+            cores=max(
+                demand.cores, busy_cores if is_part else min(busy_cores, _MOST_SURPRISE * demand.cores)
+            ),
+            memory_bytes=demand.memory_bytes,
+            able=able,
+            holder=None if seat.origin == NOBODY else seat.node,
+            ready=[beat.node for beat in beats if name in beat.ready] if is_part else (),
+            stays=name in (LEADER, CALIBRATOR),
+        )
+
+
+def _demands(archive: Archive, parts: Plan, loads_hz: Floats) -> dict[SeatName, Demand]:
+    of_parts, of_districts = demands_of(parts, archive.districts.plan(), loads_hz)
+    return (
+        {CALIBRATOR: CUTTING}
+        | {part_seat(part): demand for part, demand in of_parts.items()}
+        | {district_seat(district): demand for district, demand in of_districts.items()}
+    )

@@ -1,0 +1,47 @@
+"""What each seat is expected to take of a machine, by the arrays that it reads and their load."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.districts.plan import NO_DISTRICT, Plan
+from soundfix.model.arrays import Floats
+from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S
+
+
+class Demand(NamedTuple):
+    """Cores are those of a machine whose speed is 1."""
+
+    cores: float
+    memory_bytes: float
+
+
+class _Prices(NamedTuple):
+    idle: Demand
+    report_s: float
+    array_bytes: float
+
+
+CUTTING = Demand(cores=0.5, memory_bytes=1.5e9)
+"""That of planning and stitching the districts."""
+_PART = _Prices(Demand(IDLE_CORES, 0.6e9), REPORT_COST_S, array_bytes=40e3)  # This includes its backfill.
+_DISTRICT = _Prices(Demand(0.02, 0.1e9), report_s=80e-6, array_bytes=150e3)
+
+
+def demands_of(parts: Plan, districts: Plan, loads_hz: Floats) -> tuple[dict[int, Demand], dict[int, Demand]]:
+    """Return each part's and each district's, given `Loads.means_hz`."""
+    return _demands(parts, loads_hz, _PART), _demands(districts, loads_hz[:, -1:], _DISTRICT)
+
+
+def _demands(plan: Plan, loads_hz: Floats, prices: _Prices) -> dict[int, Demand]:
+    rows, count = plan.homes(len(loads_hz)) - NO_DISTRICT, max(plan.margins, default=0) + 1 - NO_DISTRICT
+    own_hz = np.column_stack([np.bincount(rows, column, count) for column in loads_hz.T])
+    num_own, demands = np.bincount(rows, minlength=count), {}
+    for member, margin in plan.margins.items():
+        read_hz = own_hz[member - NO_DISTRICT] + loads_hz[margin[margin < len(loads_hz)]].sum(axis=0)
+        demands[member] = Demand(
+            prices.idle.cores + prices.report_s * float(read_hz.max()),
+            prices.idle.memory_bytes
+            + prices.array_bytes * float(num_own[member - NO_DISTRICT] + len(margin)),
+        )
+    return demands

@@ -1,0 +1,87 @@
+"""The leader cuts a site into parts and places them by itself, through losses and arrivals of nodes."""
+
+import pytest
+
+from soundfix.cluster.serving import usage
+from soundfix.simulator.truth import make_world
+from soundfix.site.balancing.loads import PartOptions
+from soundfix.store.records import LEADER, PARTS_PLAN_KEY, seat_kind
+from tests.cluster.test_simulated_faults import Radio, Witness, check_promises, enrol, identity, new_cluster
+
+
+class Run:
+    def __init__(self, cluster, world):
+        cluster.start()
+        self.cluster, self.radio, self.witness = cluster, Radio(cluster, world), Witness(cluster)
+        self.radio.acknowledged.update(map(identity, enrol(cluster, world)))
+
+    @property
+    def ledger(self):
+        return next(node for node in self.cluster.nodes if node.service).service._replica.ledger
+
+    def crews(self):
+        return {seat: nodes for seat, nodes in self.ledger.state.placing.items() if seat_kind(seat) == LEADER}
+
+    def is_placed(self):
+        """Return whether each part is held by its first node, and has one standby that runs."""
+        running = {node.name: node for node in self.cluster.nodes if node.service}
+        return len(self.crews()) > 1 and all(
+            len(nodes) == 2
+            and self.ledger.state.seats[seat].node == nodes[0]
+            and all(name in running and seat in running[name].cores for name in nodes)
+            for seat, nodes in self.crews().items()
+        )
+
+    def until(self, condition, limit_s):
+        def playing():
+            self.witness.attend()
+            self.radio.step()
+            return condition()
+
+        self.cluster.until(playing, limit_s)
+
+
+def test_a_site_splits_outlives_its_leader_shares_with_a_newcomer_and_merges_again(monkeypatch, tmp_path):
+    world = make_world("fernmoor", 6, duration_s=50, events_per_array_s=0.008)
+    with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=4) as cluster:
+        cluster.parts = PartOptions(load_hz=65.0, settle_s=10.0)
+        run = Run(cluster, world)
+        run.until(lambda: run.ledger.setting(PARTS_PLAN_KEY).version, 20)
+        # The new parts read their ground, and own none of it yet.
+        (lost := cluster.leader()).kill()
+        run.until(lambda: run.ledger.setting(PARTS_PLAN_KEY).version > 2 and run.is_placed(), 15)
+        run.until(lambda: len(run.ledger.state.checkpoints) == len(run.crews()) >= 2, 3)
+        lost.start()
+        run.until(lambda: lost.name in set().union(*run.crews().values()) and run.is_placed(), 25)
+        run.until(lambda: run.radio.done and not run.ledger.state.placing, 80)
+        assert sum(seat_kind(seat) == LEADER for seat in run.ledger.state.seats) == 1
+        until_s = cluster.now_s + 8
+        run.until(lambda: cluster.now_s > until_s, 10)
+        check_promises(cluster, world, run.radio, run.witness)
+
+
+def test_a_small_site_gets_no_plan_and_no_placing(monkeypatch, tmp_path):
+    world = make_world("grove", 6, duration_s=12)
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        run = Run(cluster, world)
+        run.until(lambda: run.radio.done, 60)
+        assert (run.ledger.setting(PARTS_PLAN_KEY).version, run.ledger.state.placing) == (0, {})
+
+
+def test_a_rate_passes_over_a_process_starting_and_begins_again_with_a_new_process():
+    rates = usage.Rates()
+    found = [rates.look(2.0 * look, {"a": cpu_s}) for look, cpu_s in enumerate([0, 2, 3, 4, 0, 2])]
+    assert found == [{}, {}, {}, {"a": 0.5}, {}, {}]
+
+
+@pytest.mark.parametrize(
+    ("cpu", "memory", "is_limited"), [("50000 100000", "4000000000", True), ("max 100000", "max", False)]
+)
+def test_a_machine_offers_no_more_than_its_container_allows(monkeypatch, tmp_path, cpu, memory, is_limited):
+    monkeypatch.setattr(usage, "_CGROUP", tmp_path)
+    whole = usage.ThisMachine(runs_etcd=False)()
+    (tmp_path / "cpu.max").write_text(cpu)
+    (tmp_path / "memory.max").write_text(memory)
+    worker, replica = (usage.ThisMachine(runs_etcd)() for runs_etcd in (False, True))
+    assert (worker.cores < 0.5 and worker.memory_bytes < 4e9) == is_limited == (worker.cores != whole.cores)
+    assert replica.memory_bytes < worker.memory_bytes
