@@ -9,12 +9,12 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.districts.overview import Overview
 from soundfix.model import earth
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, Frame
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Names, Roster
-from soundfix.model.tie import Tie
-from soundfix.site.epochs.epoch import Epoch
+from soundfix.model.tie import Tie, newest_by_array
 from soundfix.site.health.needs import find_needs
 from soundfix.web.needs import is_news
 from tests.cluster.conftest import site  # noqa: F401
@@ -35,7 +35,7 @@ def tied():
 def needs_of(calibration, ties=(), made=(), count=49, present=None):
     roster = Roster(Names(f"a{n}" for n in range(count)))
     present = np.ones(count, bool) if present is None else present
-    return find_needs(Epoch(1, calibration), roster, present, ties, made)
+    return find_needs(Overview.of(1, calibration), roster, present, newest_by_array(ties), made)
 
 
 def lacks(needs):

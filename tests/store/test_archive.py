@@ -34,6 +34,10 @@ FORMAT_1 = Path(__file__).parent / "format-1.sqlite"
 FIRST_OF_LINES = "(SELECT block FROM open_lines ORDER BY place LIMIT 1)"
 
 
+def exported(archive, count, roster):
+    return export_reports(archive, range(count), None, roster.kinds, roster.senders, ())
+
+
 @pytest.fixture
 def store(tmp_path):
     store = Store(tmp_path / "archive.sqlite")
@@ -60,7 +64,7 @@ def write_small_site(path):
 def test_a_site_stored_in_format_1_is_still_read(tmp_path):
     store = Store(Path(shutil.copy(FORMAT_1, tmp_path)))
     archive = store.archive
-    reports, _, _ = parse_reports(export_reports(archive, 0, 2, archive.roster()).splitlines())
+    reports, _, _ = parse_reports(exported(archive, 2, archive.roster()).splitlines())
     assert reports[0] == report(level_db=71.5, received=START_S) and reports[1].array == "å2"
     assert [line.location.x for line in lines_between(archive, BASE, BASE + 2)] == [0.0, 4.5]
     old, new = archive.calibration(1), archive.calibration(2)
@@ -106,7 +110,7 @@ def test_reports_take_under_32_bytes_each_and_keep_their_times_exactly(store):
         store.flush()
     export_archive(store.path, copy := store.path.with_name("copy"))
     assert copy.stat().st_size / len(sent) <= 32
-    back, _, _ = parse_reports(export_reports(store.archive, 0, len(sent), store.ledger.roster).splitlines())
+    back, _, _ = parse_reports(exported(store.archive, len(sent), store.ledger.roster).splitlines())
     assert [(r.array, r.boot, r.seq, r.time) for r in back] == [
         (r.array, r.boot, r.seq, r.time) for r in sent
     ]

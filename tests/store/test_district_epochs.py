@@ -4,18 +4,34 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec.msgpack import encode
 
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.serving.housekeeping import delete_files
 from soundfix.districts.compose import compose
+from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.overview import briefs_of
 from soundfix.districts.plan import WHOLE_SITE, Plan
-from soundfix.store import district_reader
+from soundfix.store import district_epochs, district_reader
 from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import check_archive
+from soundfix.store.archive_files import export_archive, restore_archive
+from soundfix.store.archive_search import find_events
+from soundfix.store.blocks import OldBlockDamaged
+from soundfix.store.deletion import plan_deletion
 from soundfix.store.district_epochs import EpochChain, VersionChain, pack_plan
 from soundfix.store.epochs import KEY_FRAME_EVERY, TABLES, pack_calibration
-from soundfix.store.records import CALIBRATOR, CalibrationPart
+from soundfix.store.records import CALIBRATOR, CalibrationPart, GuardedPut
+from soundfix.store.retention import DELETED_EPOCHS_PREFIX, DELETED_VERSIONS_PREFIX, HORIZON_KEY
+from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments import versions
-from tests.districts.drawn import DrawnSite
+from soundfix.store.segments.directory import DAY_S
+from soundfix.store.segments.files import folder_of, names_in
+from tests.districts.drawn import NOW_S, DrawnSite
 from tests.store.cut_sites import CutStore
+from tests.store.histories import all_pages
+from tests.store.ledgers import report
+from tests.store.spoiling import spoil_block
 
 
 def drawn():
@@ -164,3 +180,78 @@ def test_an_uncut_epoch_reads_as_district_0_and_none_follows_a_plan(tmp_path):
         900,
     ]
     store.close()
+
+
+def run_on(store, num_epochs, moving=()):
+    """Each epoch is ten minutes after the last, and has a new version of two districts."""
+    for turn in range(num_epochs):
+        store.now_s += 600
+        store.submit([report("0", 0, store.state.epoch, store.now_s)], store.now_s)
+        assert store.add_version(store.retimed(1))
+        assert store.add_version(
+            store.shifted(2, np.arange(0, 900, 9), 3.0) if turn in moving else store.retimed(2)
+        )
+        store.add_epoch()
+        store.writer.seal_all()
+
+
+def test_retention_deletes_the_versions_that_no_kept_epoch_needs(store, monkeypatch):
+    monkeypatch.setattr(district_epochs, "KEY_FRAME_EVERY", 8)
+    store.shoot([5])
+    run_on(store, 36, moving=[11])
+    (marked,) = store.shoot([5])
+    run_on(store, 30)
+    store.submit([report("0", 1, 0, later_s := store.now_s + 3 * DAY_S)], later_s)
+    store.flush()
+    archive = store.archive
+    before = {each: pack_calibration(archive.calibration(each), None) for each in range(1, 68)}
+    found, files = all_pages(find_events, archive), names_in(folder_of(store.path))
+    deletion = plan_deletion(archive, 1, [marked.incident])
+    beside = {
+        f"{DELETED_EPOCHS_PREFIX}1": encode(deletion.epochs),
+        f"{DELETED_VERSIONS_PREFIX}1": encode(deletion.versions),
+    }
+    assert store.apply(GuardedPut(HORIZON_KEY, 0, encode(deletion.horizon), beside=beside)).taken
+    store.restart()
+    delete_files(archive := store.archive)
+    kept = [each for (each,) in archive.select("SELECT epoch FROM epochs")]
+    assert kept == [*range(1, 17), *range(33, 41), 65, 66, 67]
+    assert all(pack_calibration(archive.calibration(each), None) == before[each] for each in kept)
+    assert all_pages(find_events, archive) == found
+    assert sum(name.startswith("versions") for name in files - names_in(folder_of(store.path))) == 8
+    check_archive(store.path, whole=True)
+
+
+def carry_on(path):
+    """Store a version and an epoch as a district and a stitcher would that had just started."""
+    store = CutStore(path)
+    reader, number = store.archive.districts, store.state.stored_epoch
+    maker = EpochMaker(CalibratorOptions(), reader.site_epoch(number), reader.versions(number))
+    maker.offer(version := replace(reader.version(1), number=reader.version(1).number + 1), NOW_S)
+    assert store.commit(VersionChain().pack(version), "district/1")
+    assert store.commit(EpochChain().pack(maker.advance(NOW_S)))
+    store.flush()
+    assert len(store.archive.calibration(number + 1).placements) == 900
+    return store
+
+
+def test_a_restored_site_has_its_districts_and_carries_on(store, tmp_path):
+    run_on(store, 9, moving=[3])
+    export_archive(store.path, tmp_path / "backup")
+    state = restore_archive(tmp_path / "backup", tmp_path / "restored", store.now_s + 99)
+    restored = carry_on(tmp_path / "restored")
+    for old, new in ((4, 4), (10, state.epoch)):
+        assert_alike(store.archive.calibration(old), restored.archive.calibration(new))
+    restored.close()
+
+
+def test_a_damaged_version_is_found_and_a_salvage_goes_back_to_the_epoch_before_it(store, tmp_path):
+    run_on(store, 9)
+    spoil_block(store.path, "versions", store.archive.districts.cut(6).blocks[1])
+    with pytest.raises(OldBlockDamaged):
+        check_archive(store.path, whole=True)
+    assert salvage_archive(store.path, tmp_path / "copy").epochs == 5
+    salvaged = carry_on(tmp_path / "copy")
+    assert_alike(store.archive.calibration(5), salvaged.archive.calibration(11))
+    salvaged.close()
+    check_archive(tmp_path / "copy", whole=True)

@@ -17,6 +17,7 @@ from bench.restating import judge, retie, shifted
 from soundfix.calibrate.epochs.straying import Straying
 from soundfix.connectors.earthranger import event_id
 from soundfix.model.location import SIGMAS_95, Location
+from soundfix.model.tables import renumbering
 from soundfix.simulator.truth import make_world
 from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
 from tests.web.maps import FIX_SIGMA_M, GRID_M, Axes, adopt, beat, calibration, shot
@@ -99,6 +100,7 @@ def test_sounds_of_frames_that_merged_or_were_withheld_follow_their_own_arrays(n
     assert found() == [100 + 100j, 900 + 100j]
     assert found(f"frame=f2&bbox={5000 - 1e3},-1e3,{5000 + 1e3},1e3") == [900 + 100j]
     merged = calibration(RIGHT)
+    merged.arrays["placement"] = renumbering(halves == 0)[:-1]
     node.calibrate(dataclasses.replace(merged, placements=merged.placements[halves == 0]))
     assert found() == [100 + 100j, 900 + 100j]
     assert found(box_round(*RIGHT.degrees(900 + 100j))) == [900 + 100j]

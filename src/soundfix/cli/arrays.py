@@ -5,7 +5,7 @@ from typing import Any
 
 import click
 
-from soundfix.cli.remote import print_table, with_client
+from soundfix.cli.remote import area_options, print_table, with_client
 from soundfix.cli.waiting import waiting
 from soundfix.client import Client
 from soundfix.formats.exports import describe_battery
@@ -23,6 +23,7 @@ from soundfix.model.errors import InputError
 )
 @click.option("--after", metavar="NAME", help="Begin after this array.")
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answer.")
+@area_options
 @with_client("admin")
 async def arrays(
     client: Client,
@@ -32,6 +33,7 @@ async def arrays(
     limit: int,
     after: str | None,
     as_json: bool,
+    **area: str | None,
 ) -> None:
     """List the arrays whose names contain NAME, or show all about one.
 
@@ -39,7 +41,7 @@ async def arrays(
     """
     query = {"search": name, "state": state, "gateway": gateway, "limit": str(limit), "page": after}
     with waiting():
-        found = await client.call("GET", "/v1/arrays", query)
+        found = await client.call("GET", "/v1/arrays", query | area)
     lines = found["arrays"]
     if as_json:
         click.echo(json.dumps(found, indent=2))

@@ -17,13 +17,14 @@ from soundfix.store.disk import OWNER_ONLY, replacing
 
 _FORMATS = ("geojson", "gpx", "csv")
 _FORMAT_BY_SUFFIX = {f".{name}": name for name in _FORMATS} | {".json": "geojson", "": "csv"}
-_OF_SOUNDS = ("since", "until", "kind", "bbox", "frame")
+_AREA = ("bbox", "frame")
+_OF_SOUNDS = ("since", "until", "kind", *_AREA)
 _FILTERS = {
     "incidents": (*_OF_SOUNDS, "verdict"),
     "events": _OF_SOUNDS,
-    "arrays": ("state", "gateway"),
-    "reports": ("since", "until"),
-    "calibration": (),
+    "arrays": ("state", "gateway", *_AREA),
+    "reports": ("since", "until", *_AREA),
+    "calibration": _AREA,
 }
 _STANDARD_OUTPUT = Path("-")
 _ANYBODY = 0o666  # less the umask

@@ -97,16 +97,20 @@ def with_client(
     return decorate
 
 
-def filter_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Add --kind, --bbox and --frame, which reach the command under those names."""
+def area_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add --bbox and --frame, which reach the command under those names."""
     command = click.option("--frame", help="Makes --bbox metres in this frame.")(command)
-    command = click.option("--bbox", help="West,south,east,north in degrees.")(command)
+    return click.option("--bbox", help="West,south,east,north in degrees.")(command)
+
+
+def filter_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add those and --kind."""
     return click.option(
         "--kind",
         multiple=True,
         callback=lambda _context, _option, kinds: ",".join(kinds) or None,
         help="Only these kinds, separated by commas; repeat for more.",
-    )(command)
+    )(area_options(command))
 
 
 def print_table(header: list[str], rows: list[list[Any]]) -> None:

@@ -1,6 +1,7 @@
 """`soundfix status`: the site at a glance."""
 
 import json
+from collections import Counter
 from http import HTTPStatus
 from typing import Any
 
@@ -11,6 +12,7 @@ from soundfix.cli.waiting import waiting
 from soundfix.client import Client, Refused, Unreachable
 from soundfix.formats.text import plain
 
+_MOST_REGIONS = 30  # More do not fit a screen. They are counted, and so many of the worst are listed.
 _HAS_PROBLEMS = 3  # Click exits with 1 for a failure, and with 2 for a wrong option.
 
 
@@ -52,20 +54,7 @@ def _print(site: dict[str, Any]) -> None:
         ],
     )
     click.echo()
-    print_table(
-        ["REGION", "STATE", "ARRAYS", "REACHABLE", "FRAME", "TIED"],
-        [
-            [
-                region["region"],
-                region["state"],
-                region["arrays"],
-                f"{region['reachable']:.0%}",
-                region.get("frame", "-"),
-                "yes" if "bbox" in region else "no",
-            ]
-            for region in site["regions"]
-        ],
-    )
+    _print_regions(site["regions"])
     if summary := site.get("needs", {}).get("summary"):
         click.echo("\n" + "\n".join(summary))
     if titles := [plain(problem["title"]) for problem in site["problems"]]:
@@ -82,6 +71,31 @@ def _seats(seats: list[str]) -> str:
 
 def _standbys(node: dict[str, Any]) -> str:
     return f"standby for {_seats(node['standby_for'])}" if node.get("standby_for") else ""
+
+
+def _print_regions(regions: list[dict[str, Any]]) -> None:
+    if len(regions) > _MOST_REGIONS:
+        counts = ", ".join(
+            f"{n:,} {state}" for state, n in Counter(each["state"] for each in regions).most_common()
+        )
+        click.echo(f"Regions: {counts}. `--json` lists them all.")
+        unwell = (each for each in regions if each["state"] != "healthy")
+        if not (regions := sorted(unwell, key=lambda each: each["state"] != "degraded")[:_MOST_REGIONS]):
+            return
+    print_table(
+        ["REGION", "STATE", "ARRAYS", "REACHABLE", "FRAME", "TIED"],
+        [
+            [
+                region["region"],
+                region["state"],
+                region["arrays"],
+                f"{region['reachable']:.0%}",
+                region.get("frame", "-"),
+                "yes" if "bbox" in region else "no",
+            ]
+            for region in regions
+        ],
+    )
 
 
 async def _needs(client: Client) -> dict[str, object]:

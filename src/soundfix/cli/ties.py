@@ -97,8 +97,11 @@ def _print_change(change: dict[str, Any] | None, was_undo: bool) -> None:
 
 async def _print_states(client: Client) -> None:
     stored = await client.call("GET", "/v1/ties")
-    calibration = b"".join([piece async for piece in client.download("/v1/calibration")])
-    arrays = {line["array"]: line for line in msgspec.json.Decoder().decode_lines(calibration)}
+    arrays, rest = {}, b""
+    async for piece in client.download("/v1/calibration", {"tied": "true"}):
+        whole, _, rest = (rest + piece).rpartition(b"\n")
+        for line in msgspec.json.Decoder().decode_lines(whole):
+            arrays[line["array"]] = {name: line[name] for name in ("ties", "tie_rejected") if name in line}
     _print_ties(stored, arrays)
 
 

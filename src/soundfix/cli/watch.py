@@ -27,7 +27,7 @@ async def watch(
     """
     states: dict[str, str] = {}
     printed = 0
-    async with contextlib.aclosing(client.follow(after, **filters)) as feed:
+    async with contextlib.aclosing(client.follow(after, regions="near", **filters)) as feed:
         async for news in feed:
             if isinstance(news, Lost):
                 states.clear()

@@ -58,19 +58,20 @@ def gather(
             wanted[line.location.solved_epoch or line.location.epoch].append(line)
             if (restated := restate(archive, line)).location.as_published:
                 wanted[state.epoch].append(restated)
-    history = _HistoryUntil(path, archive, state.next_report_id, 0)
     fixes, notes, kept = {}, [], archive.kept_reports()
     for number in sorted(wanted):
-        if (epoch := archive.epoch(number)) is None:
+        if not archive.has_published(number):
             if number < archive.horizon().epoch:
                 raise _expired(archive)
             continue
-        notes.append(_note(epoch, incident, roster))
-        for line in wanted[epoch.number]:
+        heard = [_reports_of(archive, kept, line) for line in wanted[number]]
+        epoch = archive.epoch(number, arrays := join(heard, REPORT)["array"])
+        assert epoch is not None
+        notes.append(_note(archive, epoch, incident, roster))
+        history = _HistoryUntil(path, archive, state.next_report_id, 0).of(arrays)
+        for line, reports in zip(wanted[number], heard, strict=True):
             at = line.location
             history.until_s = max(at.published, epoch.published_s)
-            (ids,) = archive.lines([line.cursor]).report_id_lists()
-            reports = join([_report_at(archive, kept, each) for each in ids], REPORT)
             calibration = as_of(history, epoch.calibration, at.time or 0.0)
             fixes[at.event, bool(at.as_published)] = _fix(at, epoch.number, calibration, reports, roster)
     sounds = [
@@ -83,6 +84,11 @@ def gather(
         if event in revisions
     ]
     return incident, sounds, notes
+
+
+def _reports_of(archive: Archive, kept: Table, line: Line) -> Table:
+    (ids,) = archive.lines([line.cursor]).report_id_lists()
+    return join([_report_at(archive, kept, each) for each in ids], REPORT)
 
 
 def _report_at(archive: Archive, kept: Table, report_id: int) -> Table:
@@ -100,12 +106,19 @@ def _expired(archive: Archive) -> Expired:
     )
 
 
-def _note(epoch: StoredEpoch, incident: StoredIncident, roster: Roster) -> EpochNote:
-    ties, lat, lon = epoch.calibration.ties, incident.lat or 0.0, incident.lon or 0.0
+def _note(archive: Archive, epoch: StoredEpoch, incident: StoredIncident, roster: Roster) -> EpochNote:
+    """A site of districts may rest on a few ties that are all far away. Of many, only near ones are read."""
+    calibration, alignments = epoch.calibration, archive.districts.site_epoch(epoch.number).stitch.alignments
+    tied = [district for (district, _), alignment in alignments.items() for _ in alignment.verdicts]
+    if len(calibration.ties) < min(len(tied), _MOST_TIES):
+        calibration = archive.districts.of_districts(epoch.number, tied, ("ties",))
+    ties, lat, lon = calibration.ties, incident.lat or 0.0, incident.lon or 0.0
     east_deg = ((ties["lon"] - lon + 180) % 360 - 180) * math.cos(math.radians(lat))
     nearest = ties[np.argsort(np.hypot(ties["lat"] - lat, east_deg))[:_MOST_TIES]]
-    lines = [(roster.arrays.names[row[0]], tie_line(row, epoch.calibration)) for row in nearest.tolist()]
-    return EpochNote(epoch=epoch.number, published=epoch.published_s, num_ties=len(ties), ties=lines)
+    lines = [(roster.arrays.names[row[0]], tie_line(row, calibration)) for row in nearest.tolist()]
+    return EpochNote(
+        epoch=epoch.number, published=epoch.published_s, num_ties=max(len(ties), len(tied)), ties=lines
+    )
 
 
 def _fix(line: Location, epoch: int, calibration: Calibration, reports: Table, roster: Roster) -> Fix | None:

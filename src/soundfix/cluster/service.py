@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.cluster.errors import CursorGone, Expired, Unavailable
+from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
@@ -27,6 +27,7 @@ from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_pro
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
+from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
@@ -47,7 +48,7 @@ from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.districts.options import DistrictOptions
 from soundfix.evidence.record import EpochNote, Sound
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
@@ -59,6 +60,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, read_incidents, read_incidents_of_kinds, restate
 from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
+from soundfix.store.areas import Area
 from soundfix.store.atlas import moved_since
 from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
@@ -76,6 +78,7 @@ from soundfix.store.settings import Role
 from soundfix.store.tail import Tail
 
 _LOOK_EVERY_S = 0.025
+_MOST_SKIPPED = 16  # For few arrays, one read covers up to so many times as many ids. They may be busy.
 _EXPORT_REPORTS = 2048
 _ANYBODY = Sender()
 
@@ -149,6 +152,7 @@ class Service(SendersDesk):
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
+        self.epochs = EpochsDesk(replica, self.barrier)
         self.retention = Retention(replica, metrics)
         self._intake = Intake(replica, presence, census, metrics)
         prepare = Prepare(
@@ -380,37 +384,34 @@ class Service(SendersDesk):
         await self.until_archived()
         return await self._archiver.search(list_incidents, query, after_cursor)
 
-    async def restated_since(self, epoch: int) -> tuple[int, bool]:
+    async def restated_since(self, epoch: int, area: Area | None = None) -> tuple[int, bool]:
         """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
         await self.until_archived()
-        return await self._archiver.read(moved_since, epoch)
+        return await self._archiver.read(moved_since, epoch, area, slow=self.epochs.is_cut)
 
-    async def reports(self, since_s: float | None, until_s: float | None) -> AsyncIterator[bytes]:
-        """Yield chunks of JSON Lines: the reports with since_s <= received < until_s."""
+    async def reports(
+        self, since_s: float | None, until_s: float | None, arrays: Ints | None = None
+    ) -> AsyncIterator[bytes]:
+        """Yield as JSON Lines the reports, of all or some arrays, with since_s <= received < until_s."""
         await self.until_archived()
         search, stop_id = self._archiver.search, self._archiver.stored.next_report_id
         first_id = await search(Archive.first_id_since, since_s or 0.0, stop_id)
         if until_s is not None:
             stop_id = await search(Archive.first_id_since, until_s, stop_id)
-        for start in range(first_id, stop_id, _EXPORT_REPORTS):
-            stop = min(start + _EXPORT_REPORTS, stop_id)
-            chunk = await search(export_reports, start, stop, self.roster, self.census.withdrawals)
+        step = _EXPORT_REPORTS * (
+            1 if arrays is None else min(len(self.heard) // (len(arrays) + 1) + 1, _MOST_SKIPPED)
+        )
+        for start in range(first_id, stop_id, step):
+            ids, others = range(start, min(start + step, stop_id)), (self.roster.kinds, self.roster.senders)
+            chunk = await search(export_reports, ids, arrays, *others, self.census.withdrawals)
             if start < self.retention.horizon.report_id:
                 raise Unavailable("some of these reports were deleted while they were being read")
             yield chunk
 
     async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
-        """Return an epoch, by default the one in force; None if there is no such epoch."""
-        await self.barrier()
-        if self._archiver.stored.epoch != self.epoch:
-            await self._archiver.flush()
-        in_force = self._archiver.stored.epoch
-        if epoch is not None and not 0 <= epoch <= in_force:
-            return None
-        found = await self._archiver.read(Archive.epoch, in_force if epoch is None else epoch, slow=True)
-        if found is None and epoch is not None and epoch < self.retention.horizon.epoch:
-            raise Expired("this epoch is older than those that the site keeps")
-        return found
+        """Return the whole of an epoch, by default the one in force, if it exists. See also `epochs`."""
+        epoch = await self.epochs.in_force() if epoch is None else epoch
+        return await self.epochs.read(Archive.epoch, epoch) if await self.epochs.has(epoch) else None
 
     async def until_archived(self) -> None:
         """Return once this node's archive has everything that any node may have answered with."""

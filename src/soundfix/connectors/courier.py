@@ -21,6 +21,7 @@ from soundfix.connectors.floods import PERIOD_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
+from soundfix.connectors.sections import area_round
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, pages_of
 from soundfix.site.feed.incidents import Incident
@@ -30,8 +31,11 @@ from soundfix.store.state import PAGE_PREFIX
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)
 _LOOK_EVERY_S = 0.05
-_AT_ONCE = 8
-_PAGE_LINES = 500
+_AT_ONCE = 8  # So many calls to one tool may be open.
+# A round reads its incidents and stores their records once. It grows while they are sent within this time.
+_QUICK_S = 0.25
+_MOST_IN_A_ROUND = 128  # Drafting so many holds the event loop for 10 ms.
+_PAGE_LINES = 1024  # Reads end at multiples of this, so that couriers share them.
 _FLOOD_SAMPLE = 100  # The ground of a flood is that of so many of its newest incidents.
 _STORED_AT_ONCE = 32  # pages
 _READ_AT_ONCE = 256  # Decoding so many pages holds the event loop for 20 ms at the most.
@@ -108,7 +112,7 @@ class Courier:
     ) -> None:
         self._service, self._destination, self._shelf = service, destination, Shelf(service, key)
         self._metrics, self._locale = metrics, locale
-        self._rest_until_s = 0.0
+        self._rest_until_s, self._round_size, self._calls = 0.0, _AT_ONCE, asyncio.Semaphore(_AT_ONCE)
         self._trouble, self._failing_key = "", FAILING_PREFIX + key
         self._failure: bytes | None = None
         """Why the last alert did not arrive, if none has since."""
@@ -137,20 +141,26 @@ class Courier:
         most_pages = 2 * _KEPT_PAGES
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
-            lines = await service.lines_after(outbox.place.cursor, _PAGE_LINES)
+            # Wrong ties may put a small site's sounds anywhere, and it can afford a record of each.
+            sections = destination.sections if service.epochs.is_cut else ()
+            lines = await service.lines_after(place.cursor, _PAGE_LINES - place.cursor % _PAGE_LINES)
             fetched = await self._shelf.read(records, pages_of(lines.revisions.heads["incident"]))
             if outbox.unread_pages:
                 outbox.correct_also(fetched)
-            outbox.read_stretch(lines, service.now_s())
+            outbox.read_stretch(lines, service.now_s(), sections)
             if epoch != service.epoch:
-                epoch, has_moved = await service.restated_since(outbox.place.epoch)
+                epoch, has_moved = await service.restated_since(outbox.place.epoch, area_round(sections))
                 if has_moved:
                     outbox.correct(epoch)
                     outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
             if outbox.wants_pages:
                 outbox.correct_also(await self._shelf.read(records, outbox.unread_pages[-_READ_AT_ONCE:]))
                 del outbox.unread_pages[-_READ_AT_ONCE:]
-            due = outbox.due(service.now_s(), _AT_ONCE) if time.monotonic() >= self._rest_until_s else []
+            due = (
+                outbox.due(service.now_s(), self._round_size)
+                if time.monotonic() >= self._rest_until_s
+                else []
+            )
             if due:
                 await self._send_round(outbox, flood, due, epoch)
                 has_changed = True
@@ -167,7 +177,8 @@ class Courier:
                 if (failure := self._failure if len(outbox) else None) != shared_failure:
                     await service.put_value(self._failing_key, shared_failure := failure)
             if due or lines or len(outbox) or outbox.unread_pages or has_changed:
-                await asyncio.sleep(0 if due or len(lines) == _PAGE_LINES else _LOOK_EVERY_S)
+                is_behind = service.cursor // _PAGE_LINES > place.cursor // _PAGE_LINES
+                await asyncio.sleep(0 if due or (lines and is_behind) else _LOOK_EVERY_S)
             else:
                 await service.rest.sleep(_LOOK_EVERY_S)
 
@@ -181,13 +192,18 @@ class Courier:
                 outbox.put_back(name, now_s)
             return
         drafts = [draft for each in incidents if (draft := self._draft(outbox, flood, each, revision, now_s))]
-        if not drafts:
-            return
-        await self._shelf.store(outbox.place, outbox.records)
+        if drafts:
+            await self._shelf.store(outbox.place, outbox.records)
+        began_s = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             sendings = [tasks.create_task(self._send(outbox, *draft, deadline_s)) for draft in drafts]
-        if not any(sending.result() for sending in sendings):
+        arrived = [sending.result() for sending in sendings]
+        if drafts and not any(arrived):
             self._rest(_REST_AFTER_FAILURE_S)
+        is_quick = all(arrived) and time.monotonic() < began_s + _QUICK_S
+        self._round_size = min(
+            max(2 * len(names) if is_quick else len(names) // 2, _AT_ONCE), _MOST_IN_A_ROUND
+        )
 
     def _draft(
         self, outbox: Outbox, flood: Flood, incident: Incident, revision: int, now_s: float
@@ -232,7 +248,9 @@ class Courier:
 
         memo = Memo(records[name].note, store_note)
         try:
-            async with asyncio.timeout_at(deadline_s):
+            async with asyncio.timeout_at(deadline_s), self._calls:
+                if time.monotonic() < self._rest_until_s:
+                    raise Undelivered(self._trouble)  # It has just asked to be left alone.
                 await table.tool.send(alert, memo)
         except (Undelivered, TimeoutError) as error:
             self._rest(error.wait_s if isinstance(error, Undelivered) else 0.0)

@@ -8,7 +8,7 @@ A write that failed, or that a former leader began, may still land, and replace 
 cannot tell which is the newer is sent such an incident again, at growing intervals and without end.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -16,6 +16,7 @@ import numpy as np
 
 from soundfix.connectors.agenda import Agenda, Rank
 from soundfix.connectors.alert import Alert, Traits
+from soundfix.connectors.sections import Section, may_come_into
 from soundfix.connectors.told import Place, Records, Summary, Told, pages_of
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
@@ -89,16 +90,18 @@ class Outbox:
         self._place.correcting = bool(self._correcting or self.unread_pages)
         return self._place
 
-    def read_stretch(self, stretch: Stretch, now_s: float) -> None:
-        """Do as `read` does, but unpack only the lines that may concern the tool."""
+    def read_stretch(self, stretch: Stretch, now_s: float, sections: Sequence[Section] = ()) -> None:
+        """Do as `read` does, but unpack only the lines that may concern a tool for these sections, or all."""
         if not len(stretch):
             return
         place, heads, (outlines, words) = self._place, stretch.revisions.heads, stretch.outlines
         is_wanted = np.array([kind_key(word) in place.since for word in words])[outlines["kind"]]
+        is_wanted[is_wanted] = may_come_into(sections, outlines.compress(is_wanted))
         incidents = heads["incident"]
         known = [*incidents[is_wanted].tolist(), *self.records.numbers_on(pages_of(incidents))]
         is_wanted |= np.isin(incidents, known) | (outlines["published"] < place.resumed_s)
-        self.read(stretch.of_events(heads["event"][is_wanted]), now_s)
+        if is_wanted.any():
+            self.read(stretch.of_events(heads["event"][is_wanted]), now_s)
         place.cursor = stretch.last_cursor
 
     def read(self, lines: Iterable[Line], now_s: float) -> None:

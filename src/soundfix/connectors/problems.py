@@ -1,6 +1,5 @@
 """What is wrong with the site now, as any node can tell from the log. No problem names or places an array."""
 
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -14,9 +13,10 @@ from soundfix.connectors.alert import box_round
 from soundfix.connectors.device_faults import site_device_faults
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.node_checks import Findings
+from soundfix.districts.overview import Overview
 from soundfix.formats.times import format_time
-from soundfix.model.arrays import Ints
-from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration, Reason, State
+from soundfix.model.calibration import NO_ROW, REGION_LETTER, State
+from soundfix.model.tables import rows_of
 from soundfix.store.queries import Box
 
 FAILING_PREFIX = "failing/"
@@ -72,9 +72,8 @@ class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
 
 async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     """Return the signs of every problem. Raises `Unavailable`."""
-    epoch = await service.calibration()
-    assert epoch is not None
-    signs = [*_of_regions(service), *_of_arrays(service, epoch.calibration), *_of_nodes(service, backup_days)]
+    overview = await service.epochs.overview()
+    signs = [*_of_regions(service), *_of_arrays(service, overview), *_of_nodes(service, backup_days)]
     since_s = service.now_s() - _DEVICE_FAULT_S
     return signs + [
         Sign("devices") for each in site_device_faults(service) if each.lost and each.last > since_s
@@ -107,24 +106,20 @@ def _of_regions(service: Service) -> Iterator[Sign]:
             yield Sign(state, region.reason or "cause unknown", 1, region.bbox)
 
 
-def _of_arrays(service: Service, calibration: Calibration) -> Iterator[Sign]:
-    present, changes = np.flatnonzero(~service.census.absent()), calibration.changes
-    unreachable = service.last_heard()[1].unreachable
-    silent = np.union1d(np.flatnonzero(calibration.arrays["state"] == State.SILENT), unreachable)
-    is_move = np.isin(changes["what"], (Reason.MOVED, Reason.TURNED))
-    moved = changes["array"][is_move & (changes["time_s"] > service.now_s() - _MOVED_S)]
+def _of_arrays(service: Service, overview: Overview) -> Iterator[Sign]:
+    rows = overview.padded(len(present := ~service.census.absent()))
+    silent = (rows["state"] == State.SILENT) | np.isin(
+        np.arange(len(rows)), service.last_heard()[1].unreachable
+    )
     boxes = {region.region: region.bbox for region in service.regions}
-    for key, arrays in (("silent", silent), ("moved", moved)):
-        for region, size in _count_by_region(calibration, present[np.isin(present, arrays)]).items():
-            yield Sign(key, "", size, boxes.get(region))
-
-
-def _count_by_region(calibration: Calibration, arrays: Ints) -> Counter[str]:
-    """Those with no place are under an empty name."""
-    rows = calibration.arrays["placement"][arrays[arrays < len(calibration.arrays)]]
-    numbers = calibration.regions["number"][calibration.placements["region"][rows[rows != NO_ROW]]]
-    counts = Counter({f"{REGION_LETTER}{number}": size for number, size in Counter(numbers.tolist()).items()})
-    return counts + Counter({"": len(arrays) - len(numbers)})
+    for key, chosen in (("silent", silent), ("moved", rows["moved_s"] > service.now_s() - _MOVED_S)):
+        own = rows_of(rows, np.flatnonzero(chosen & present))
+        # Those with no place are counted under a number that no region has.
+        numbers, sizes = np.unique(
+            np.where(own["frame"] == NO_ROW, NO_ROW, own["region"]), return_counts=True
+        )
+        for number, size in zip(numbers.tolist(), sizes.tolist(), strict=True):
+            yield Sign(key, "", size, boxes.get(f"{REGION_LETTER}{number}"))
 
 
 def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:

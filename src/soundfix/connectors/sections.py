@@ -9,11 +9,13 @@ import numpy as np
 import shapely
 
 from soundfix.formats.outlines import read_polygons
-from soundfix.model.arrays import Floats, Mask
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
+from soundfix.site.feed.packed.layout import RETRACTED
+from soundfix.store.areas import REACH_M, Area, meets
 from soundfix.store.queries import Box, halves, overlap
 
 
@@ -57,6 +59,29 @@ class Section:
 def is_in_any(sections: Sequence[Section], sound: Location | Incident) -> bool:
     """Return whether a sound may be in one of these sections. If none is given, the whole site is meant."""
     return not sections or any(section.may_hold(sound) for section in sections)
+
+
+def may_come_into(sections: Sequence[Section], outlines: Table) -> Mask:
+    """Return which lines are in one of these sections, or so near that restating may put them there."""
+    if not sections:
+        return np.ones(len(outlines), np.bool_)
+    lats, lons, reach_m = outlines["lat"], outlines["lon"], outlines["semi_major_m"] + REACH_M
+    found = np.isnan(lats + reach_m) & (outlines["status"] != RETRACTED)
+    for section in sections:
+        reach_deg = reach_m / METRES_A_DEGREE
+        if len(near := np.flatnonzero(meets(section.box, lons, reach_deg / section.shrink, lats, reach_deg))):
+            found[near] |= section.are_within(reach_m[near], lats[near], lons[near])
+    return np.asarray(found)
+
+
+def box_of(sections: Sequence[Section]) -> Box | None:
+    """Return the box that holds some sections. If none is given, the whole site is meant."""
+    return tuple(shapely.total_bounds([each.outline for each in sections]).tolist()) if sections else None
+
+
+def area_round(sections: Sequence[Section]) -> Area | None:
+    """Return the same as an area."""
+    return Area(box) if (box := box_of(sections)) else None
 
 
 def tidy_name(name: str) -> str:

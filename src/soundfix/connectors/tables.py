@@ -11,7 +11,7 @@ from datetime import UTC
 from soundfix.cluster.files.settings import AlertSettings
 from soundfix.connectors.alert import Area, Tool
 from soundfix.connectors.locale import Locale
-from soundfix.connectors.sections import is_in_any
+from soundfix.connectors.sections import Section, is_in_any
 from soundfix.connectors.told import Place, digest_of
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
@@ -26,7 +26,7 @@ class Table:
 
     def __init__(self, settings: AlertSettings, tool: Tool, locale: Locale) -> None:
         self.settings, self.tool, self._locale = settings, tool, locale
-        self._sections = locale.named(settings.sections or ())
+        self.sections = locale.named(settings.sections or ())
         if settings.hours and locale.zone is UTC:
             raise InputError(f"{settings.name} has `hours`, so `site.time_zone` must be set")
 
@@ -40,11 +40,11 @@ class Table:
         most_m = self.settings.max_ellipse_m
         if most_m and not (ellipse and ellipse.semi_major_m <= most_m):
             return False
-        return is_in_any(self._sections, incident) and self.is_on_duty(heard_s)
+        return is_in_any(self.sections, incident) and self.is_on_duty(heard_s)
 
     def covers(self, box: Box | None) -> bool:
         """Return whether it is for any of this ground. With None, that is the whole site."""
-        return not (box and self._sections) or any(section.overlaps(box) for section in self._sections)
+        return not (box and self.sections) or any(section.overlaps(box) for section in self.sections)
 
     def is_on_duty(self, time_s: float) -> bool:
         """Return whether a time is within its `hours`, which may span midnight."""
@@ -78,6 +78,12 @@ class Destination:
     @property
     def names(self) -> list[str]:
         return [table.settings.name for table in self.tables]
+
+    @property
+    def sections(self) -> tuple[Section, ...]:
+        """Those of all its tables. It has none if any table is for the whole site."""
+        own = [table.sections for table in self.tables]
+        return tuple(dict.fromkeys(section for each in own for section in each)) if all(own) else ()
 
     def adopt(self, place: Place) -> None:
         """Make a place this destination's. A kind that it did not take before starts from its cursor."""

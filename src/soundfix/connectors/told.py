@@ -20,6 +20,7 @@ from soundfix.site.feed.incidents import Incident
 
 # Records are stored in pages, by their incidents' cursors. The largest fits one value of the log.
 _PAGE_CURSORS = 64
+_MOST_RELEASED = 50_000  # The numbers of so many pages take 3 MB.
 _TRIFLING = 0.25  # A move or a change of size below this share of the ellipse changes no ranger's path.
 _TRIFLING_S = 2.0  # Nor does a change of time below this.
 
@@ -180,6 +181,8 @@ class Records(dict[str, Told]):
         self._names: defaultdict[int, set[str]] = defaultdict(set)
         self._changed: set[int] = set()
         self._last_stored = last_stored
+        self._released: set[int] = set()
+        """The stored pages above that. On a busy site most pages have nothing for a tool of a small area."""
         for page in pages:
             self.update(_decode_page(page))
         for name in self:
@@ -192,7 +195,8 @@ class Records(dict[str, Told]):
 
     def lacking(self, pages: Iterable[int]) -> list[int]:
         """Return those of these pages that may be stored, and are not in memory."""
-        return sorted({page for page in pages if page <= self._last_stored and page not in self._names})
+        stored = (page for page in pages if page <= self._last_stored or page in self._released)
+        return sorted({page for page in stored if page not in self._names})
 
     def numbers_on(self, pages: Iterable[int]) -> list[int]:
         """Return the numbers of the incidents that have a record on these pages."""
@@ -209,9 +213,11 @@ class Records(dict[str, Told]):
         """Drop each page from memory that is unchanged and not in use, but for the newest `num_kept`."""
         for page in sorted(self._names, reverse=True)[num_kept:]:
             if page not in self._changed and not any(map(is_in_use, self._names[page])):
-                self._last_stored = max(self._last_stored, page)
                 for name in self._names.pop(page):
+                    self._released.add(page)
                     del self[name]
+        if len(self._released) > _MOST_RELEASED:
+            self._last_stored, self._released = max(self._last_stored, *self._released), set()
 
     def touch(self, name: str) -> Told:
         """Return a record, which will be in the next `changed_pages`."""

@@ -5,7 +5,6 @@ Each version is stored with its arrays' rows. So the whole site's are had withou
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import cached_property
 
 import numpy as np
 
@@ -59,13 +58,12 @@ class Overview:
         put_rows(rows, np.arange(len(known)), known)
         return rows
 
-    @cached_property
-    def lat_lon(self) -> Floats:
-        """(arrays, 2). It is NaN for an array that is not on a tied map."""
-        found = np.full((len(self.arrays), 2), np.nan)
-        for row, frame in enumerate(self.frames):
-            if frame.origin_lat_lon:
-                x_m, y_m, _ = self.arrays["position_m"][own := self.arrays["frame"] == row].T.astype(float)
+    def lat_lon(self, arrays: Ints) -> Floats:
+        """Return (n, 2) for some of its arrays, with NaN for one that is not on a tied map."""
+        rows, found = rows_of(self.arrays, arrays), np.full((len(arrays), 2), np.nan)
+        for index, frame in enumerate(self.frames):
+            if frame.origin_lat_lon and (own := rows["frame"] == index).any():
+                x_m, y_m, _ = rows["position_m"][own].T.astype(np.float64)
                 lon, lat = earth.projection(frame.origin_lat_lon)(x_m, y_m, inverse=True)
                 found[own] = np.column_stack([lat, lon])
         return found

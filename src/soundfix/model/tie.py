@@ -105,3 +105,12 @@ def judged(verdicts: Iterable[tuple[int, Tie, str]]) -> tuple[Table, tuple[tuple
         rows.append((array, len(rejected) if cause else NO_ROW, tie.lat, tie.lon, tie.accuracy_m, time_s))
         rejected += [(array, cause)] if cause else []
     return np.array(rows, JUDGED_TIE), tuple(rejected)
+
+
+def newest_by_array(ties: Sequence[Tie]) -> dict[str, Tie]:
+    """Return each array's newest tie. One with no time is the oldest, and of equals the last counts."""
+    newest: dict[str, Tie] = {}
+    for tie in ties:
+        if (other := newest.get(tie.array)) is None or (tie.time or 0.0) >= (other.time or 0.0):
+            newest[tie.array] = tie
+    return newest

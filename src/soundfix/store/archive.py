@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import REPORT, Roster
@@ -47,8 +48,6 @@ from soundfix.store.versions import check_format
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
 _CACHED_LINE_CHUNKS = 128  # 5 MB: a few minutes of an 800-array site at its peak
 _CHUNKS_AT_ONCE = 32  # Looking blocks up costs as much as unpacking a few, so it is done for many together.
-
-_NO_EPOCH = StoredEpoch(0, 0.0, Calibration())
 
 _Value = TypeVar("_Value")
 _Number = TypeVar("_Number", int, Ints)
@@ -88,7 +87,6 @@ class Archive(Database):
         self._array_names: list[str] = []
         self._names_row = 0
         self._unpacked: dict[tuple[str, ...], tuple[int, Tables]] = {}
-        self._last_epoch = _NO_EPOCH
         self._may_be_frozen = True
         try:
             self._check_format()
@@ -391,20 +389,36 @@ class Archive(Database):
             self._lines.setdefault(first // CHUNK_LINES, {})[first] = lines
         return blocks
 
-    def epoch(self, number: int) -> StoredEpoch | None:
-        """Return an epoch that has come into force, or was passed over. The caller must not change it."""
-        if number == 0:
-            return _NO_EPOCH
-        if number != self._last_epoch.number:
-            with self.snapshot():
-                check_mirror(self, "epochs", number, number)
-                sql = "SELECT published_s FROM epochs WHERE epoch = ? AND published_s NOT NULL"
-                if not (rows := self.select(sql, number)):
-                    return None
-                calibration, (block,) = self.calibration(number), read_epochs(self.blocks, number, number + 1)
-            # Every open map asks for the epoch in force again and again.
-            self._last_epoch = StoredEpoch(number, rows[0][0], calibration, is_widened(block))
-        return self._last_epoch
+    def epoch(self, number: int, arrays: Ints | None = None) -> StoredEpoch | None:
+        """Return an epoch that has come into force, or was passed over. The caller must not change it.
+
+        Given some arrays, it has only their districts.
+        """
+        with self.snapshot():
+            if not self.has_published(number):
+                return None
+            published_s, widened = self.publication(number)
+            return StoredEpoch(number, published_s, self.districts.around(number, arrays), widened)
+
+    def has_published(self, epoch: int) -> bool:
+        """Return whether an epoch is stored, and has come into force or was passed over."""
+        check_mirror(self, "epochs", epoch, epoch)
+        return not epoch or bool(
+            self.select("SELECT 1 FROM epochs WHERE epoch = ? AND published_s NOT NULL", epoch)
+        )
+
+    def publication(self, epoch: int) -> tuple[float, bool]:
+        """Return such an epoch's `published_s` and `widened`, as in `StoredEpoch`."""
+        if not epoch:
+            return 0.0, True
+        rows = self.select("SELECT published_s FROM epochs WHERE epoch = ?", epoch)
+        for (published_s,), block in zip(rows, read_epochs(self.blocks, epoch, epoch + 1), strict=False):
+            return published_s, is_widened(block)
+        raise ArchiveDamaged(f"epoch {epoch} is missing")
+
+    def overview(self, epoch: int) -> Overview:
+        """Return a stored epoch in brief."""
+        return self.districts.overview(epoch)
 
     def epoch_at(self, time_s: float) -> int:
         """Return the last epoch that is kept of those that had come into force by a time, or 0."""

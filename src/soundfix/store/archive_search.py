@@ -29,7 +29,7 @@ from soundfix.store.event_index import (
 )
 from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.segments.lines import FAR_S, LINE, code_of, kind_code, to_microseconds
-from soundfix.store.sieve import Sieve
+from soundfix.store.sieve import RoughSieve, Sieve
 
 _PAGE = re.compile(r"(-?[0-9]{1,18})_([0-9]{1,18})(?:_([0-9]{1,18}))?")
 _LINES_AN_ITEM = 8  # A page's events, or its incidents, seldom have more lines than this each.
@@ -82,6 +82,7 @@ class _Search:
     def __init__(self, archive: Archive, query: Query, regions: Sequence[RegionState]) -> None:
         self._archive, self._query, self._atlas = archive, query, atlas_of(archive)
         self._sieve = None if query.bbox is None else Sieve(self._atlas, query)
+        self._rough = RoughSieve(self._atlas, query.near) if query.near and self._atlas.is_cut else None
         self._near = {region.region for region in regions if query.overlaps(region)}
         self._since_us = to_microseconds(-FAR_S if query.since_s is None else query.since_s)
         self._until_us = to_microseconds(FAR_S if query.until_s is None else query.until_s)
@@ -101,7 +102,7 @@ class _Search:
             until_us = min(until_us, self._after[0] + 1)
         elif self._after:
             since_us = max(since_us, self._after[0])
-        area = self._sieve.tiles if self._sieve else None
+        area = sieve.tiles if (sieve := self._sieve or self._rough) else None
         for rows in TimeWalk(self._archive, since_us, until_us, is_falling, self._sifted, area):
             if self._after:
                 given = rows["event"] >= self._after[1] if is_falling else rows["event"] <= self._after[1]
@@ -187,6 +188,8 @@ class _Search:
             kept &= ~np.isin(rows["kind"], list(map(kind_code, (None, *query.except_kinds))))
         if query.frame is not None and self._sieve is None:
             kept &= rows["frame"] == code_of(query.frame)
+        if self._rough:
+            kept &= self._rough.may_hold(rows, rows)
         if self._sieve is None:
             return rows.compress(kept)
         for line in lines_at(self._archive, self._sieve.of_new_frames(rows)):

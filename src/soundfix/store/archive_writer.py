@@ -17,7 +17,13 @@ from soundfix.store.copies import merged
 from soundfix.store.database import Database, connect, naming_damage
 from soundfix.store.disk import sync_path
 from soundfix.store.mirrors import add_mirrors
-from soundfix.store.retention import HORIZON_KEY, deleted_epochs, horizon_of
+from soundfix.store.retention import (
+    DELETED_EPOCHS_PREFIX,
+    DELETED_VERSIONS_PREFIX,
+    HORIZON_KEY,
+    deleted_spans,
+    horizon_of,
+)
 from soundfix.store.segments.conversion import Conversion
 from soundfix.store.segments.directory import Series
 from soundfix.store.segments.epochs import add_epoch
@@ -220,7 +226,9 @@ class ArchiveWriter:
             execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", [key, seal(setting)])
         if HORIZON_KEY in changes.settings:
             self._delete(Series.REPORTS, 0, horizon_of(changes.settings).report_id)
-        for first, stop in deleted_epochs(changes.settings):
+        for first, stop in deleted_spans(changes.settings, DELETED_VERSIONS_PREFIX):
+            self._delete(Series.VERSIONS, first, stop)
+        for first, stop in deleted_spans(changes.settings, DELETED_EPOCHS_PREFIX):
             execute("DELETE FROM epochs WHERE epoch >= ? AND epoch < ?", [first, stop])
             self._delete(Series.EPOCHS, first, stop)
 

@@ -1,4 +1,4 @@
-"""The archive's epochs as restating needs them, and its lines as the epoch in force gives them.
+"""The archive's lines as the epoch in force gives them.
 
 Nothing here is stored. Every answer follows from the archive alone, so it is the same on every node, and
 archives of earlier releases need no migration. What is kept in memory only saves time.
@@ -6,27 +6,32 @@ archives of earlier releases need no migration. What is kept in memory only save
 
 import bisect
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import partial
 
 import msgspec
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.model.arrays import Ints
 from soundfix.model.location import Location
+from soundfix.model.report import Names
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage, has_moved
 from soundfix.site.feed.packed.packing import decode_location
 from soundfix.store.archive import Archive
+from soundfix.store.areas import REACH_M, Area
 from soundfix.store.blocks import unseal
 from soundfix.store.fix_sets import TIES, KeptSet
 from soundfix.store.queries import Line
 from soundfix.store.state import Setting
+from soundfix.store.surveys import Maps, Surveys
 
-_TABLES = ("placements", "regions")
-# A placement takes 52 bytes in a survey. Whatever its size, a survey costs as much again as this many.
-_KEPT_PLACEMENTS, _OVERHEAD_PLACEMENTS = 500_000, 50
-_LEAST_KEPT = 4  # the two epochs of a passage, and room to search for a third
-_KEPT_PASSAGES = 16
+_KEPT_PAIRS = 600_000  # Of placements, in passages. That is the largest site twice over.
+_LEAST_PAIRS = 2000  # Whatever its size, a passage counts as so many.
+_KEPT_VERDICTS = 4096  # Each open map asks about one epoch and a few districts.
+# Comparing one district's maps takes up to 0.1 s. If more have changed, one is taken to have moved a sound.
+_MOST_COMPARED_DISTRICTS = 16
 # A map that has grown this many times is taken to have moved, so that callers ask from a newer epoch.
 _MOST_JOININGS = 16
 # New ties are in force within this time, and in one of the next few epochs.
@@ -42,12 +47,12 @@ def atlas_of(archive: Archive) -> "Atlas":
     return _atlases[archive].catch_up()
 
 
-def moved_since(archive: Archive, epoch: int) -> tuple[int, bool]:
+def moved_since(archive: Archive, epoch: int, area: Area | None = None) -> tuple[int, bool]:
     """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
     atlas = atlas_of(archive)
     if 0 < epoch < atlas.epoch and not archive.select("SELECT 1 FROM epochs WHERE epoch = ?", epoch):
         return atlas.epoch, True  # A restore has lost it, so it may have said anything.
-    return atlas.epoch, epoch < atlas.epoch and atlas.has_moved_since(epoch)
+    return atlas.epoch, epoch < atlas.epoch and atlas.has_moved_since(epoch, area)
 
 
 class Atlas:
@@ -57,20 +62,22 @@ class Atlas:
         self.epoch = 0
         """In force."""
         self._archive = archive
-        self._surveys: LRUCache[int, EpochPlacements] = LRUCache(_KEPT_PLACEMENTS, _cost)
-        self._passages: LRUCache[tuple[int, str], Passage | None] = LRUCache(_KEPT_PASSAGES)
-        self._moved: LRUCache[int, bool] = LRUCache(_KEPT_PASSAGES)
-        self._arrays: dict[str, int] = {}
+        self.surveys = Surveys(archive)
+        self._passages: LRUCache[tuple[Maps, str, Maps], Passage | None] = LRUCache(_KEPT_PAIRS, _cost)
+        self._moved: LRUCache[tuple[int, Maps], bool] = LRUCache(_KEPT_VERDICTS)
+        self._names = Names()
 
     def catch_up(self) -> "Atlas":
         """Learn which epoch is in force, and return self."""
         sql = "SELECT epoch FROM epochs WHERE published_s NOT NULL ORDER BY epoch DESC LIMIT 1"
         for (epoch,) in self._archive.select(sql):
-            if epoch != self.epoch:
-                self.epoch = epoch
-                self._passages.clear()
-                self._moved.clear()
+            self.epoch = epoch
         return self
+
+    @property
+    def is_cut(self) -> bool:
+        """Whether the site has districts in the epoch in force."""
+        return self.surveys.is_cut(self.epoch)
 
     def restate(self, line: Line) -> Line:
         """Return a line with its position by the epoch in force, and the original in `as_published`."""
@@ -78,11 +85,12 @@ class Atlas:
         if at.status != "located" or at.solved_epoch in (None, self.epoch) or self.is_steady(at.frame):
             return line
         assert at.solved_epoch is not None and at.frame is not None
-        passage = self.passage(at.solved_epoch, at.frame)
+        heard_by = self._heard_by(whole := decode_location(line.json))
+        districts = self.surveys.homes(at.solved_epoch, np.array(heard_by, np.int64)) if heard_by else None
+        passage = self.passage(at.solved_epoch, at.frame, districts)
         if passage is None or self.is_lost(at.solved_epoch):
             return line
-        whole = decode_location(line.json)
-        if (restated := passage.restate(whole, self._heard_by(whole))) is whole:
+        if (restated := passage.restate(whole, heard_by)) is whole:
             return line
         return Line.of(line.cursor, restated)
 
@@ -94,14 +102,34 @@ class Atlas:
         is_stored = self._archive.select("SELECT 1 FROM epochs WHERE epoch = ?", epoch)
         return not is_stored and epoch >= self._archive.horizon().epoch
 
-    def has_moved_since(self, epoch: int) -> bool:
-        """Return whether the map has moved. A placement that came later is compared with its first self."""
-        if epoch not in self._moved:
-            now, between = self.survey(self.epoch), self._beside_new_ties(epoch)
-            self._moved[epoch] = self._has_moved_since(epoch) or any(
-                has_moved(self.survey(each), now) for each in between
+    def has_moved_since(self, epoch: int, area: Area | None = None) -> bool:
+        """Return whether the map has moved. On a site of districts, only those near an area may count."""
+        if not self.is_cut:
+            return self._has_map_moved(epoch, self.surveys.maps(self.epoch))
+        frames = self.surveys.frames(self.epoch)
+        if {each.name for each in frames} != {each.name for each in self.surveys.frames(epoch)}:
+            return True
+        if not any(each.origin_lat_lon for each in frames):
+            return False
+        maps = self.surveys.maps(self.epoch, area and self.surveys.homes(self.epoch, self.arrays_near(area)))
+        changed = [(district, since) for district, since in maps if since > epoch]
+        return len(changed) > _MOST_COMPARED_DISTRICTS or any(
+            self._has_map_moved(epoch, (at,)) for at in changed
+        )
+
+    def arrays_near(self, area: Area) -> Ints:
+        """Return the arrays that may have heard a sound which is now in an area."""
+        return np.flatnonzero(area.arrays_near(self._archive.overview(self.epoch), 2 * REACH_M))
+
+    def _has_map_moved(self, epoch: int, maps: Maps) -> bool:
+        """A placement that came later is compared with its first self."""
+        if (epoch, maps) not in self._moved:
+            now = self.surveys.of(maps)
+            survey = partial(self.surveys.around, arrays=now.arrays)
+            self._moved[epoch, maps] = self._has_moved_since(epoch, now, survey) or any(
+                has_moved(survey(each), now) for each in self._beside_new_ties(epoch)
             )
-        return self._moved[epoch]
+        return self._moved[epoch, maps]
 
     def _beside_new_ties(self, epoch: int) -> Iterator[int]:
         """Yield the later epochs just before and after each change of ties, which may since be undone."""
@@ -116,15 +144,16 @@ class Atlas:
                         ORDER BY epoch {order} LIMIT {count}"""
                     yield from (number for (number,) in select(sql, epoch, time_s))
 
-    def _has_moved_since(self, epoch: int) -> bool:
-        now = self.survey(self.epoch)
+    def _has_moved_since(
+        self, epoch: int, now: EpochPlacements, survey: Callable[[int], EpochPlacements]
+    ) -> bool:
         later = now.keys
 
         def has_one(number: int) -> bool:
-            return bool(np.isin(later, self.survey(number).keys).any())
+            return bool(np.isin(later, survey(number).keys).any())
 
         for _ in range(_MOST_JOININGS):
-            if has_moved(old := self.survey(epoch), now):
+            if has_moved(old := survey(epoch), now):
                 return True
             if not len(later := np.setdiff1d(later, old.keys)):
                 return False
@@ -133,20 +162,42 @@ class Atlas:
 
     def is_steady(self, frame: str | None) -> bool:
         """Return whether a frame is in force and has no ties, so that nothing in it is ever restated."""
-        frames = self.survey(self.epoch).frames
+        frames = self.surveys.frames(self.epoch)
         return any(each.name == frame and each.origin_lat_lon is None for each in frames)
 
-    def passage(self, epoch: int, frame: str) -> Passage | None:
-        """Return the way from a frame of an epoch to the newest map that has its arrays."""
-        if (epoch, frame) not in self._passages:
-            self._passages[epoch, frame] = self._find_passage(epoch, frame)
-        return self._passages[epoch, frame]
+    def passage(self, epoch: int, frame: str, districts: Collection[int] | None = None) -> Passage | None:
+        """Return the way from a frame of an epoch to the newest map that has its arrays, if that is another.
+
+        Given some of that epoch's districts, it has only their arrays.
+        """
+        surveys, reader = self.surveys, self._archive.districts
+        old, cuts = (
+            surveys.maps(epoch, districts),
+            [reader.cut(reader.kept(at)) for at in (epoch, self.epoch)],
+        )
+        if len({cut and cut.plan for cut in cuts}) > 1:
+            districts = surveys.homes(self.epoch, surveys.of(old).arrays)
+        if (new := surveys.maps(self.epoch, districts)) == old and cuts[1]:
+            return None
+        if (old, frame, new) not in self._passages:
+            self._passages[old, frame, new] = self._find_passage(
+                epoch, surveys.of(old), frame, surveys.of(new)
+            )
+        return self._passages[old, frame, new]
+
+    def with_like_maps(self, epochs: Iterable[int]) -> list[int]:
+        """Return for each epoch one that stands for all with its maps. The one in force is preferred."""
+        firsts = {self.surveys.maps(self.epoch): self.epoch}
+        return [
+            at if not at or self.is_lost(at) else firsts.setdefault(self.surveys.maps(at), at)
+            for at in epochs
+        ]
 
     def life_of(self, frame: str, epoch: int) -> Iterator[int]:
         """Yield epochs that span a frame's life, given one. They are densest early, while a map settles."""
 
         def has_it(number: int) -> bool:
-            return any(each.name == frame for each in self.survey(number).frames)
+            return any(each.name == frame for each in self.surveys.frames(number))
 
         first = bisect.bisect_left(range(epoch), True, key=has_it)
         later = range(epoch + 1, self.epoch + 1)
@@ -157,33 +208,34 @@ class Atlas:
         )
         yield from {first + 2**power - 1 for power in range((last - first).bit_length())} | {epoch, last}
 
-    def survey(self, epoch: int) -> EpochPlacements:
-        """Return the survey of an epoch. A number that a restore passed over gives the one before it."""
-        if epoch not in self._surveys:
-            stored = self._archive.select("SELECT max(epoch) FROM epochs WHERE epoch <= ?", epoch)[0][0] or 0
-            self._surveys[epoch] = EpochPlacements(self._archive.calibration(stored, _TABLES))
-        return self._surveys[epoch]
+    def strayed_m(self, frame: str) -> float:
+        """Return how far a stitched frame in force has ever been from where it was first published."""
+        return self._archive.districts.site_epoch(self.epoch).stitch.strayed_m.get(frame, 0.0)
 
-    def _find_passage(self, epoch: int, frame: str) -> Passage | None:
-        old = self.survey(epoch)
+    def _find_passage(
+        self, epoch: int, old: EpochPlacements, frame: str, new: EpochPlacements
+    ) -> Passage | None:
         if len(old.rows_of_frame(frame)) < LEAST_SHARED:
             return None
 
-        def lost_in(number: int) -> bool:
-            return len(Passage(old, frame, self.survey(number))) < LEAST_SHARED
+        def passage_to(number: int) -> Passage:
+            return Passage(old, frame, self.surveys.around(number, old.arrays))
 
-        if len(passage := Passage(old, frame, self.survey(self.epoch))) >= LEAST_SHARED:
+        if len(passage := Passage(old, frame, new)) >= LEAST_SHARED:
             return passage
         # The arrays are withheld or gone. What was last known of them is still better than what was first.
-        last = epoch + bisect.bisect(range(epoch + 1, self.epoch), False, key=lost_in)
-        return Passage(old, frame, self.survey(last))
+        later = range(epoch + 1, self.epoch)
+        return passage_to(
+            epoch + bisect.bisect(later, False, key=lambda at: len(passage_to(at)) < LEAST_SHARED)
+        )
 
     def _heard_by(self, line: Location) -> list[int]:
-        names = [array for array, _, _ in line.reports or ()]
-        if not all(name in self._arrays for name in names):
-            self._arrays = self._archive.roster().arrays.index
-        return [self._arrays[name] for name in names if name in self._arrays]
+        names, index = [array for array, _, _ in line.reports or ()], self._names.index
+        if not all(name in index for name in names):
+            for name in self._archive.array_names()[len(self._names) :]:
+                self._names.add(name)
+        return [index[name] for name in names if name in index]
 
 
-def _cost(survey: EpochPlacements) -> int:
-    return min(len(survey) + _OVERHEAD_PLACEMENTS, _KEPT_PLACEMENTS // _LEAST_KEPT)
+def _cost(passage: Passage | None) -> int:
+    return min(max(len(passage or ()), _LEAST_PAIRS), _KEPT_PAIRS)

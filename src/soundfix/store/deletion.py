@@ -21,6 +21,7 @@ from soundfix.store.segments.directory import DAY_S, Column, Series
 from soundfix.store.segments.epochs import key_frame_of
 from soundfix.store.segments.reports import CHUNK_REPORTS
 from soundfix.store.succession import holders
+from soundfix.store.surveys import Surveys
 
 # A longer silence cannot be told from a clock that has jumped ahead, so it counts as one day.
 _MOST_SILENT_DAYS = 7
@@ -29,6 +30,7 @@ _MOST_SILENT_DAYS = 7
 _SETTLED_S = 7 * DAY_S
 _MOST_RUNS = 128  # Of epochs, each from a key frame, in one deletion. That is more than a busy day has.
 _COMPARED_PLACEMENTS = 64_000  # In one run. A site of over 2,000 arrays has only some of its epochs compared.
+_NAMED_WITHIN_S = 600.0  # An epoch names versions that are seconds old, or later ones.
 
 
 class Deletion(NamedTuple):
@@ -37,6 +39,8 @@ class Deletion(NamedTuple):
     horizon: Horizon
     epochs: list[tuple[int, int]]
     """The first and the stop of each span that goes."""
+    versions: list[tuple[int, int]]
+    """The same for the blocks of the districts' versions."""
     kept: Table
     """The reports of marked incidents, among those that go."""
 
@@ -55,9 +59,11 @@ def plan_deletion(archive: Archive, days: int, marked: Sequence[str]) -> Deletio
         (since_s,) = archive.select("SELECT min(published_s) FROM epochs WHERE epoch = ?", old.epoch)[0]
         ids, epochs = _evidence(archive, marked, min(old.time_s, since_s or 0.0) - _SETTLED_S)
         kept = _reports_at(archive, sorted(filter(range(old.report_id, report_id).__contains__, ids)))
-        spans = list(_needless(archive, key_frames, {key_frame_of(archive, epoch) for epoch in epochs}))
+        needed = {key_frame_of(archive, epoch) for epoch in (*epochs, state.districts.seed_epoch)}
+        versions = list(_needless_versions(archive, spans := list(_needless(archive, key_frames, needed))))
         began_s = old.began_s or float(archive.reports_by_id(0, 1)["received_s"][0])
-    return Deletion(Horizon(time_s, report_id, max([old.epoch, *key_frames]), began_s), spans, kept)
+    epoch, block = max([old.epoch, *key_frames]), max([old.version_block, *(stop for _, stop in versions)])
+    return Deletion(Horizon(time_s, report_id, epoch, began_s, block), spans, versions, kept)
 
 
 def _due_s(archive: Archive, days: int, last_receipt_s: float) -> float:
@@ -104,16 +110,39 @@ def _needless(archive: Archive, key_frames: list[int], needed: set[int]) -> Iter
 
     An event that was solved in one of them is then restated from that epoch, and comes out the same.
     """
-    atlas = atlas_of(archive)
-    kept = atlas.survey(max([1, *key_frames[:1]]) - 1)
+    surveys, kept = atlas_of(archive).surveys, max([1, *key_frames[:1]]) - 1
     for first, stop in itertools.pairwise(key_frames):
         sql = "SELECT epoch FROM epochs WHERE epoch >= ? AND epoch < ? ORDER BY epoch DESC"
         epochs = [epoch for (epoch,) in archive.select(sql, first, stop)]
-        compared = reversed(epochs[:: 1 + len(epochs) * len(kept) // _COMPARED_PLACEMENTS])
-        if first in needed or any(_differ(kept, atlas.survey(epoch)) for epoch in compared):
-            kept = atlas.survey(epochs[0])
+        if first in needed or _has_other_map(surveys, kept, epochs):
+            kept = epochs[0]
         else:
             yield first, stop
+
+
+def _has_other_map(surveys: Surveys, kept: int, newest_first: list[int]) -> bool:
+    if surveys.is_cut(newest_first[0]):
+        return surveys.maps(newest_first[0]) != surveys.maps(kept)
+    old = surveys.around(kept, None)
+    compared = reversed(newest_first[:: 1 + len(newest_first) * len(old) // _COMPARED_PLACEMENTS])
+    return any(_differ(old, surveys.around(epoch, None)) for epoch in compared)
+
+
+def _needless_versions(archive: Archive, epochs: list[tuple[int, int]]) -> Iterator[tuple[int, int]]:
+    """Yield the segments of versions that only these spans of epochs need, or ones already deleted."""
+    reader, catalogue = archive.districts, archive.blocks.directory(Series.VERSIONS, sealed=True)
+    nameable = [each.block for chain in archive.state().districts.chains.values() for each in chain]
+    in_use = set(reader.blocks_behind(nameable if epochs else ()))
+    for first, stop in np.setxor1d(*np.array(epochs, np.int64).reshape(-1, 2).T).reshape(-1, 2).tolist():
+        if (before := reader.cut(reader.kept(first - 1))) and (after := reader.cut(stop)):
+            needed = np.array(
+                sorted(in_use.union(reader.blocks_behind([after.plan_block, *after.blocks.values()])))
+            )
+            # A version that had only just been stored may be named by a later epoch, and not by this one.
+            since_s = archive.publication(stop)[0] - _NAMED_WITHIN_S
+            stays = catalogue.holding(needed) | catalogue.meeting(Column.STORED_S, [since_s], [np.inf])
+            stays |= catalogue.between(0, max([before.plan_block, *before.blocks.values()]) + 1)
+            yield from ((unit.first, unit.stop) for unit in catalogue.chosen(~stays))
 
 
 def _differ(old: EpochPlacements, new: EpochPlacements) -> bool:

@@ -8,6 +8,7 @@ district 0 under plan 0. Callers must not change what they get.
 import bisect
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import replace
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -34,9 +35,11 @@ _KEPT_TABLE_BYTES = 192 * 2**20  # That is every table of 130 districts. Only a 
 _KEPT_LINK_BYTES = (
     16 * 2**20
 )  # That is several chains, each of which is followed once for each of its tables.
-_KEPT_CHAINS = 512  # The largest site has a quarter as many districts, and each of these takes 200 kB.
+_KEPT_CHAINS = 256  # The largest site has half as many districts, and each of these takes 300 kB.
+_POOLED_DISTRICTS = 8  # The noise laws of so many stand for a whole site's in its overview.
 _KEPT_PLANS = 3  # The plan in force, the one before it, and that of an old epoch.
-_KEPT_EPOCHS = 8
+_KEPT_EPOCHS = 8  # The stitch of the largest site takes 0.5 MB.
+_KEPT_CUTS = 256  # A page of history may have sounds of so many epochs, and each of these takes 15 kB.
 
 _decode_version = msgspec.msgpack.Decoder(PackedVersion).decode
 
@@ -50,13 +53,14 @@ class DistrictReader:
         state: Callable[[], State],
         uncut: Callable[[int, tuple[str, ...]], Calibration],
     ) -> None:
-        self._blocks, self._db, self._state, self._uncut = blocks, blocks.db, state, uncut
+        self._blocks, self._db, self._state = blocks, blocks.db, state
+        self._uncut = lru_cache(1)(uncut)  # Every open map asks for the epoch in force again and again.
         self._links: LRUCache[int, Link] = LRUCache(_KEPT_LINK_BYTES, _link_cost)
         self._tables: LRUCache[tuple[int, str], tuple[Table, Table]] = LRUCache(_KEPT_TABLE_BYTES, _cost)
         """By block and name: a table with the fields that it was stored with, and with today's."""
         self._rests: LRUCache[int, tuple[Chain[Version], Version]] = LRUCache(_KEPT_CHAINS)
         self._plans: LRUCache[int, Plan] = LRUCache(_KEPT_PLANS)
-        self._cuts: LRUCache[int, CutEpoch | None] = LRUCache(_KEPT_EPOCHS)
+        self._cuts: LRUCache[int, CutEpoch | None] = LRUCache(_KEPT_CUTS)
         self._epochs: LRUCache[int, tuple[Chain[SiteEpoch], SiteEpoch]] = LRUCache(_KEPT_EPOCHS)
         self._composer, self._overview = Composer(), Overview()
 
@@ -103,6 +107,10 @@ class DistrictReader:
                 found = table if np.can_cast(table.dtype, stored.dtype, "equiv") else stored, table
             self._tables[block, name] = found
         return self._tables[block, name][1]
+
+    def kept(self, epoch: int) -> int:
+        """Return the last stored epoch up to this number, or 0. Restores and retention leave gaps."""
+        return int(self._db.select("SELECT ifnull(max(epoch), 0) FROM epochs WHERE epoch <= ?", epoch)[0][0])
 
     def cut(self, epoch: int) -> CutEpoch | None:
         """Return which blocks a stored epoch names, or None if the site had not been cut by then."""
@@ -161,29 +169,27 @@ class DistrictReader:
         if not (cut := self.cut(epoch)):
             self._overview = Overview.of(epoch, self._uncut(epoch, TABLES))
             return self._overview
-        briefs, versions, stitch = [], [], self.site_epoch(epoch).stitch
-        for district, block in cut.blocks.items():
-            briefs.append((district, self.table(block, ROSTER)["array"], self.table(block, BRIEFS)))
-            versions.append(self._rest(block))
+        blocks, stitch = cut.blocks, self.site_epoch(epoch).stitch
+        briefs = (
+            (each, self.table(at, ROSTER)["array"], self.table(at, BRIEFS)) for each, at in blocks.items()
+        )
         arrays = stitched_briefs(self.plan_of(epoch), stitch, briefs)
+        versions = [
+            self._rest(blocks[each]) for each in sorted(blocks)[:: 1 + len(blocks) // _POOLED_DISTRICTS]
+        ]
         self._overview = Overview(epoch, stitch.frames, arrays, pooled_noise(versions))
         return self._overview
 
     def last_epoch_before(self, plan: int) -> int:
         """Return the last epoch that is kept of those that name an earlier plan than this, or 0."""
 
-        def kept(number: int) -> int:
-            return int(
-                self._db.select("SELECT ifnull(max(epoch), 0) FROM epochs WHERE epoch <= ?", number)[0][0]
-            )
-
         def plan_by(number: int) -> int:
-            return cut.plan if (cut := self.cut(kept(number))) else 0
+            return cut.plan if (cut := self.cut(self.kept(number))) else 0
 
         with self._db.snapshot():
             if (state := self._state()).districts.plan == plan:
-                return kept(state.districts.seed_epoch)
-            return kept(bisect.bisect_left(range(1, state.stored_epoch + 1), plan, key=plan_by))
+                return self.kept(state.districts.seed_epoch)
+            return self.kept(bisect.bisect_left(range(1, state.stored_epoch + 1), plan, key=plan_by))
 
     def key_frame(self, epoch: int) -> bytes:
         """Return a block by which a stored epoch can be stored again, under another number."""

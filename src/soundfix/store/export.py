@@ -7,9 +7,9 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.kinds import HEARTBEAT
-from soundfix.model.report import Report, Roster
+from soundfix.model.report import Names, Report
 from soundfix.site.feed.withdrawals import Withdrawn, is_lost, is_reserve, is_withdrawn
 from soundfix.store.archive import Archive
 
@@ -29,33 +29,43 @@ class StoredReport(Report, frozen=True, omit_defaults=True, kw_only=True, gc=Fal
 
 
 def export_reports(
-    archive: Archive, first_id: int, stop_id: int, roster: Roster, withdrawals: Sequence[Withdrawn] = ()
+    archive: Archive,
+    ids: range,
+    arrays: Ints | None,
+    kinds: Names,
+    senders: Names,
+    withdrawals: Sequence[Withdrawn],
 ) -> bytes:
-    """Return the reports with first_id <= id < stop_id. A reserve is among them only if it counts."""
-    rows = archive.reports_by_id(first_id, stop_id)
+    """Return the reports with these ids, of some arrays or all. A reserve is among them only if it counts."""
+    first_id, stop_id = ids.start, ids.stop
+    rows = (
+        archive.reports_by_id(first_id, stop_id)
+        if arrays is None
+        else archive.reports_of(arrays, first_id, stop_id)
+    )
     rows = rows.compress(~(is_lost(rows) | is_reserve(rows) & is_withdrawn(rows, withdrawals)))
     columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
     columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
     columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
-    columns.append([roster.senders.names[sender] or None for sender in np.abs(rows["sender"]).tolist()])
+    columns.append([senders.names[sender] or None for sender in np.abs(rows["sender"]).tolist()])
     columns.append(is_withdrawn(rows, withdrawals).tolist())
     also = defaultdict(list)
     for owner in np.unique(rows["sender"][~is_reserve(rows)]).tolist():
         for copies in archive.copies(owner, first_id, stop_id):
             for report_id, sender in copies[~copies["differs"]][["id", "sender"]].tolist():
-                also[report_id].append(roster.senders.names[sender])
+                also[report_id].append(senders.names[sender])
     columns.append([also.get(report_id, []) for report_id in rows["id"].tolist()])
     columns.append([age_s or None for age_s in rows["age_s"].tolist()])
-    arrays, kinds = roster.arrays.names, roster.kinds.names
+    names = archive.array_names()
     return _encode_lines(
         StoredReport(
-            array=arrays[array],
+            array=names[array],
             boot=boot,
             seq=seq,
             time=time_s,
             doa=doa if reliability else None,
-            reliability=None if kinds[kind] == HEARTBEAT else reliability,
-            kind=kinds[kind],
+            reliability=None if kinds.names[kind] == HEARTBEAT else reliability,
+            kind=kinds.names[kind],
             level_db=more[0],
             temperature_c=more[1],
             duration_s=more[2],

@@ -44,6 +44,7 @@ _NEIGHBOURS = 24  # Restating goes by 8 arrays round one that heard the sound, a
 _MOST_LOCAL_SCALE = (
     1.5  # Ground that has stretched more than this has moved too far for an outline to decide.
 )
+_EXACT_A_DISTRICT = 4  # Reading so many incidents costs what a district adds to a survey of the whole site.
 _LEVER = 3.0  # A sound outside those arrays moves by less than so many times as far as any of them.
 
 
@@ -121,15 +122,20 @@ def _restated(atlas: Atlas, events: Table, names: dict[int, str | None]) -> Tabl
     """Return an `OUTLINE` for each event, by the epoch in force. Any new frame is added to the names."""
     events, slack_m = events.copy(), np.full(len(events), _ROUNDING_M)
     semi_major_m = events["semi_major_m"][:, None] + [-_ROUNDING_M, _ROUNDING_M]
+    epochs, rows = np.unique(events["solved_epoch"], return_inverse=True)
+    events["solved_epoch"] = np.array(atlas.with_like_maps(epochs.tolist()), np.int64)[rows]
     order = np.lexsort([events["frame"], events["solved_epoch"]])
     for start, stop in runs_of(events[["solved_epoch", "frame"]][order]):
         own, (epoch, code) = order[start:stop], events[["solved_epoch", "frame"]][order[start]].item()
         name = names[code] or ""
-        if epoch in (0, atlas.epoch) or atlas.is_steady(name) or not (passage := atlas.passage(epoch, name)):
+        if epoch in (0, atlas.epoch) or atlas.is_steady(name):
             continue
-        moves = _rough_moves(
-            atlas, passage, name, events["x"][own] + 1j * events["y"][own].astype(np.float64)
-        )
+        if len(own) < _EXACT_A_DISTRICT * (len(atlas.surveys.maps(epoch)) - 1):
+            slack_m[own] = np.nan
+            continue
+        if not (passage := atlas.passage(epoch, name)):
+            continue
+        moves = _rough_moves(passage, name, events["x"][own] + 1j * events["y"][own].astype(np.float64))
         if moves is None or atlas.is_lost(epoch):
             slack_m[own] = np.nan
             continue
@@ -164,7 +170,7 @@ class _Moves(NamedTuple):
     """The most that restating can add to each semi-major axis, once that is scaled."""
 
 
-def _rough_moves(atlas: Atlas, passage: Passage, name: str, xy_m: Points) -> _Moves | None:
+def _rough_moves(passage: Passage, name: str, xy_m: Points) -> _Moves | None:
     """Move sounds by one motion for their whole frame. Return None if that frame has become several."""
     (frame, from_m, to_m), *more = passage.pairs()
     if more:
@@ -176,6 +182,5 @@ def _rough_moves(atlas: Atlas, passage: Passage, name: str, xy_m: Points) -> _Mo
         _LEVER * fit.misses_m(from_m, to_m)[near].max(axis=1),
         fit.turn * (xy_m - fit.from_m) + fit.to_m,
     )
-    shared_m = np.sqrt(np.trace(atlas.survey(atlas.epoch).shared_m2, axis1=1, axis2=2).max(initial=0))
-    sigma_m = shared_m + frame.stretch_sigma * np.abs(new_m - complex(*frame.middle_m)) + slack_m
+    sigma_m = passage.most_shared_m + frame.stretch_sigma * np.abs(new_m - complex(*frame.middle_m)) + slack_m
     return _Moves(frame, new_m, slack_m, _MOST_LOCAL_SCALE * abs(fit.turn), SIGMAS_95 * sigma_m)

@@ -68,6 +68,8 @@ class Query:
     bbox: Box | None = None
     """West, south, east and north: in metres with `frame`, else in degrees (west > east spans 180°)."""
     frame: str | None = None
+    near: Box | None = None
+    """In degrees. Events that are far from it may be left out, since the caller wants none of them."""
     newest_first: bool = False
     limit: int = 100
     page: str | None = None
@@ -101,11 +103,9 @@ def holds(box: Box, x: float, y: float) -> bool:
 
 def overlap(one: Box, other: Box) -> bool:
     """Return whether two boxes share any point."""
-    return any(
-        a[0] <= b[2] and b[0] <= a[2] and a[1] <= b[3] and b[1] <= a[3]
-        for a in halves(one)
-        for b in halves(other)
-    )
+    if one[0] <= one[2] and other[0] <= other[2]:
+        return one[0] <= other[2] and other[0] <= one[2] and one[1] <= other[3] and other[1] <= one[3]
+    return any(overlap(a, b) for a in halves(one) for b in halves(other))
 
 
 @dataclass(frozen=True, slots=True)

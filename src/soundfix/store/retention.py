@@ -7,6 +7,7 @@ A deletion is one record of the log, so every node deletes the same. It is made 
 | `retention/days` | The limit. |
 | `retention/horizon` | The newest `Horizon`. An archive that stores it deletes the reports behind it. |
 | `retention/epochs/VERSION` | The spans of epochs that this version of the horizon deletes. |
+| `retention/versions/VERSION` | The same for the blocks of the districts' versions. |
 | `retention/kept/ID-CHECKSUM` | A block of marked incidents' reports, stored before their deletion. |
 """
 
@@ -21,6 +22,7 @@ from soundfix.store.state import Setting
 DAYS_KEY = "retention/days"
 HORIZON_KEY = "retention/horizon"
 DELETED_EPOCHS_PREFIX = "retention/epochs/"
+DELETED_VERSIONS_PREFIX = "retention/versions/"
 KEPT_PREFIX = "retention/kept/"
 
 EXPIRED = "it is older than the reports that this site keeps, and may repeat one that has been deleted"
@@ -40,6 +42,8 @@ class Horizon(msgspec.Struct, frozen=True):
     """An earlier epoch is deleted, unless the map moved in it or a marked incident rests on it."""
     began_s: float = 0.0
     """When the first of the deleted reports was received."""
+    version_block: int = 0
+    """No block of the districts' versions from this one on is deleted."""
 
     def may_have_held(self, times_s: Floats) -> Mask:
         """Return which of these times, by arrays' clocks, a deleted report may have had."""
@@ -57,9 +61,9 @@ def horizon_of(settings: Mapping[str, Setting]) -> Horizon:
     return decode_horizon(settings[HORIZON_KEY].value if HORIZON_KEY in settings else None)
 
 
-def deleted_epochs(settings: Mapping[str, Setting]) -> list[tuple[int, int]]:
-    """Return the first epoch and the stop of each span that these settings delete."""
-    values = (setting.value for key, setting in settings.items() if key.startswith(DELETED_EPOCHS_PREFIX))
+def deleted_spans(settings: Mapping[str, Setting], prefix: str) -> list[tuple[int, int]]:
+    """Return the first and the stop of each span of epochs, or of versions, that these settings delete."""
+    values = (setting.value for key, setting in settings.items() if key.startswith(prefix))
     return [
         span
         for value in values

@@ -7,7 +7,8 @@ lost, and nothing takes its place that could be a wrong answer:
   with it, so that its sender can bring it again.
 - Lines leave a hole in the feed. An event whose newest is lost leaves history: it may be retracted.
 - A segment whose file is missing, or has lost its directory, is lost whole.
-- An epoch takes with it those that are stored as differences from it.
+- An epoch takes with it those that are stored as differences from it. So does a district's version, and
+  also the epochs that name any of those.
 
 The state, the roster, the settings and the marks cannot be done without. Each is kept twice, and
 damage to both copies is raised.
@@ -32,8 +33,8 @@ from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.copies import COPY, succeeding
 from soundfix.store.damaged import DamagedArchive, read_if_sound
 from soundfix.store.database import Database
-from soundfix.store.epochs import pack_calibration
 from soundfix.store.log import Entry as LogEntry
+from soundfix.store.salvaged_versions import SalvagedVersions
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
 from soundfix.store.segments.epochs import add_epoch, read_epochs
 from soundfix.store.segments.lines import (
@@ -76,18 +77,24 @@ def salvage_archive(
         state = _copy_essentials(source, writer, copy)
         _copy_reports(source, writer, state, lost)
         _copy_lines(source, writer, state, lost)
-        _copy_epochs(source, writer, lost)
+        versions = SalvagedVersions(writer)
+        versions.copy(source)
+        _copy_epochs(source, writer, versions, lost)
         writer.write(Changes(state))
         changes = ledger_after(copy, rest).take_changes()
+        for number, link in changes.links:
+            versions.add(number, link, state.active_s)
         for epoch, is_key_frame, block in changes.calibrations:
-            _copy_epoch(writer, (epoch, is_key_frame, None), block, lost)
-        changes.calibrations, state = [], changes.state
+            _copy_epoch(writer, (epoch, is_key_frame, None), block, versions, lost)
+        changes.calibrations, changes.links, state = [], [], changes.state
         writer.write(changes)
-        if (last := _last_epoch(copy)) != state.stored_epoch:
+        versions.mend(state, copy, last := _last_epoch(copy))
+        again = []
+        if last != state.stored_epoch:
             # The newest is lost, so the last that is left is stored again.
             state.stored_epoch += 1
-            block = pack_calibration(copy.calibration(last), None)
-            writer.write(Changes(state, calibrations=[(state.stored_epoch, True, block)]))
+            again.append((state.stored_epoch, True, copy.districts.key_frame(last)))
+        writer.write(Changes(state, calibrations=again))
     return lost
 
 
@@ -272,22 +279,30 @@ class _Outdated:
             self._revised.append(np.column_stack([lows, highs, np.full(len(lows), last)]).astype(np.int64))
 
 
-def _copy_epochs(source: DamagedArchive, writer: ArchiveWriter, lost: Lost) -> None:
+def _copy_epochs(
+    source: DamagedArchive, writer: ArchiveWriter, versions: SalvagedVersions, lost: Lost
+) -> None:
     for row in source.rows("epochs", "epoch", "key_frame", "published_s"):
         blocks = []
         with contextlib.suppress(ArchiveDamaged):
             blocks = read_epochs(source.blocks, row[0], row[0] + 1) if row else []
         if row and blocks:
-            _copy_epoch(writer, row[:3], blocks[0], lost)
+            _copy_epoch(writer, row[:3], blocks[0], versions, lost)
         else:
             lost.epochs += 1
 
 
-def _copy_epoch(writer: ArchiveWriter, row: tuple[int, bool, float | None], block: bytes, lost: Lost) -> None:
+def _copy_epoch(
+    writer: ArchiveWriter,
+    row: tuple[int, bool, float | None],
+    block: bytes,
+    versions: SalvagedVersions,
+    lost: Lost,
+) -> None:
     """A difference is lost with the epoch before it."""
     epoch, is_key_frame, published_s = row
     with writer.transaction() as blocks:
-        if is_key_frame or epoch == _last_epoch(blocks.reader.db) + 1:
+        if (is_key_frame or epoch == _last_epoch(blocks.reader.db) + 1) and versions.suffice_for(block):
             blocks.reader.db.select("INSERT INTO epochs VALUES (?, ?, ?, x'')", *row)
             add_epoch(blocks, epoch, block, published_s or 0.0)
         else:

@@ -1,24 +1,24 @@
 """What only an admin may do: see the arrays' places, and raw reports."""
 
 import asyncio
+from collections.abc import AsyncIterator, Container
 from dataclasses import dataclass, field
 from typing import Annotated
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
+from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
-from soundfix.model.report import Roster
-from soundfix.site.epochs.calibration_lines import calibration_lines
-from soundfix.store.epochs import StoredEpoch
+from soundfix.store.areas import Area
+from soundfix.store.array_lines import in_pieces, known_arrays, stored_text
 from soundfix.web import params
-from soundfix.web.arrays import in_pieces, live_arrays
+from soundfix.web.arrays import live_arrays, live_texts, newest_ties, within
 from soundfix.web.calls import SERVICE, Calls, read_json, reply
 from soundfix.web.downloads import download
 
 _JSON_LINES = "application/x-ndjson"
-
-_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Overlay(msgspec.Struct, forbid_unknown_fields=True):
@@ -36,24 +36,26 @@ class Shelf:
     """What this node keeps in memory for the operator's view."""
 
     overlay: Overlay = field(default_factory=Overlay)
-    calibration: tuple[int, bytes] = (0, b"")
-    """The epoch last asked for, and its lines."""
 
 
 SHELF = web.AppKey("shelf", Shelf)
 calls = Calls()
 
 
-@calls.add("GET /v1/reports", "admin", gives=_JSON_LINES, query=params.SPAN)
+@calls.add("GET /v1/reports", "admin", gives=_JSON_LINES, query=params.SPAN | params.AREA)
 async def get_reports(request: web.Request) -> web.StreamResponse:
     """Download the stored reports by time of receipt, as lines that `soundfix replay` takes."""
-    pieces = request.app[SERVICE].reports(*params.span_of(request))
+    service, area = request.app[SERVICE], params.area_of(request)
+    arrays = None if area is None else np.flatnonzero(area.arrays_in(await service.epochs.overview()))
+    pieces = service.reports(*params.span_of(request), arrays)
     return await download(request, pieces, _JSON_LINES, "reports.jsonl")
 
 
 _CALIBRATION_QUERY = {
     "epoch": "By default the one in force.",
     "live": "With `true`, every array's state as of now, and when it was last heard.",
+    "tied": "With `true`, only the arrays that have a tie now.",
+    **params.AREA,
 }
 
 
@@ -64,26 +66,33 @@ async def get_calibration(request: web.Request) -> web.StreamResponse:
     live = params.choice_of(request, "live", ("false", "true")) == "true"
     if live and number is not None:
         raise InputError("`live` is of the epoch in force, so leave `epoch` out")
-    if live:
-        arrays = await live_arrays(service)
-        pieces = in_pieces(arrays, await asyncio.to_thread(arrays.find))
-        return await download(
-            request, (_encode_lines(lines) async for lines in pieces), _JSON_LINES, "calibration.jsonl"
-        )
-    epoch = await service.calibration(number)
-    if epoch is None:
+    if number is not None and not await service.epochs.has(number):
         raise web.HTTPNotFound(text=f"there is no epoch {number}")
-    shelved, body = request.app[SHELF].calibration
-    if shelved != epoch.number:
-        body = await asyncio.to_thread(_encode_epoch, epoch, service.roster)
-        request.app[SHELF].calibration = epoch.number, body
-    return web.Response(body=body, content_type=_JSON_LINES)
+    area, is_tied = params.area_of(request), params.choice_of(request, "tied", ("false", "true")) == "true"
+    only = await newest_ties(service) if is_tied else None
+    pieces = _live_texts(service, area, only) if live else _stored_texts(service, number, area, only)
+    return await download(request, pieces, _JSON_LINES, "calibration.jsonl")
 
 
-def _encode_epoch(epoch: StoredEpoch, roster: Roster) -> bytes:
-    return _encode_lines(
-        calibration_lines(epoch.number, epoch.published_s, epoch.calibration, roster, widened=epoch.widened)
-    )
+async def _live_texts(
+    service: Service, area: Area | None, only: Container[str] | None
+) -> AsyncIterator[bytes]:
+    arrays = await live_arrays(service)
+    names = await asyncio.to_thread(lambda: [name for name in arrays.find() if only is None or name in only])
+    async for text in live_texts(service, arrays, await within(service, area, arrays.overview, names)):
+        yield text
+
+
+async def _stored_texts(
+    service: Service, epoch: int | None, area: Area | None, only: Container[str] | None
+) -> AsyncIterator[bytes]:
+    epoch = await service.epochs.in_force() if epoch is None else epoch
+    names, arrays = service.roster.arrays.names, await service.epochs.read(known_arrays, epoch, area)
+    if only is not None:
+        arrays = await asyncio.to_thread(np.fromiter, (at for at in arrays if names[at] in only), np.int64)
+    for rows in await service.epochs.read(in_pieces, epoch, arrays):
+        own = arrays[rows]
+        yield await service.epochs.read(stored_text, epoch, own, [names[array] for array in own.tolist()])
 
 
 @calls.add("GET /v1/overlay", "admin", gives=Overlay)

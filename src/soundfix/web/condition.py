@@ -4,10 +4,11 @@ An epoch cannot say so. The calibrator notices an array's silence only against t
 whole site's outage it has none.
 """
 
+import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -16,7 +17,11 @@ from aiohttp import web
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import keep_running, running
+from soundfix.districts.overview import Overview
+from soundfix.model.arrays import Mask
 from soundfix.model.calibration import State
+from soundfix.store.areas import Area
+from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
 
 SAMPLE_EVERY_S = 10.0
@@ -42,14 +47,25 @@ class Condition(msgspec.Struct):
     """Times, and the count from each on, as this node saw it in the last six hours: null if it could not."""
 
 
+class _Look(NamedTuple):
+    """A `Condition`, with masks by array in the place of names."""
+
+    overview: Overview
+    working: int
+    silent: Mask
+    all_quiet: bool
+    absent: Mask
+
+
 PAST = web.AppKey("past", deque[_Sample])
 calls = Calls()
 
 
-@calls.add("GET /v1/condition", "admin", gives=Condition)
+@calls.add("GET /v1/condition", "admin", gives=Condition, query=params.AREA)
 async def get_condition(request: web.Request) -> web.Response:
     """Get the arrays that have fallen silent, and the number that were working over time."""
-    return reply(await _look(request.app))
+    app, area = request.app, params.area_of(request)
+    return reply(await asyncio.to_thread(_named, await _look(app), app[SERVICE], area, list(app[PAST])))
 
 
 async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
@@ -65,16 +81,15 @@ async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
         yield
 
 
-async def _look(app: web.Application) -> Condition:
+async def _look(app: web.Application) -> _Look:
     service, past = app[SERVICE], app[PAST]
     try:
-        condition = await _condition(service)
+        found = _judge(service, await service.epochs.overview())
     except Unavailable:
         _note(past, service.now_s(), None)
         raise
-    _note(past, service.now_s(), condition.working)
-    condition.past = list(past)
-    return condition
+    _note(past, service.now_s(), found.working)
+    return found
 
 
 def _note(past: deque[_Sample], now_s: float, working: int | None) -> None:
@@ -85,17 +100,24 @@ def _note(past: deque[_Sample], now_s: float, working: int | None) -> None:
     past[0] = max(past[0][0], round(now_s - _KEPT_S, 1)), past[0][1]
 
 
-async def _condition(service: Service) -> Condition:
-    epoch = await service.calibration()
-    assert epoch is not None
+def _judge(service: Service, overview: Overview) -> _Look:
     heard_s, verdicts = service.last_heard()
-    arrays, absent = epoch.calibration.arrays[: len(heard_s)], service.census.absent()[: len(heard_s)]
-    calibrated = np.flatnonzero((arrays["state"] == State.CALIBRATED) & ~absent[: len(arrays)])
+    arrays, absent = overview.arrays[: len(heard_s)], service.census.absent()[: len(heard_s)]
     all_quiet = bool(len(heard_s) and service.now_s() - heard_s.max() > ALL_QUIET_S)
-    silent = np.flatnonzero(~absent)
-    if not all_quiet:
-        silent = silent[np.isin(silent, verdicts.unreachable) | np.isin(silent, verdicts.overdue_arrays())]
-    names = service.roster.arrays.names
+    silent = np.full(len(absent), all_quiet)
+    for unheard in (verdicts.unreachable, verdicts.overdue_arrays()):
+        silent |= np.isin(np.arange(len(silent)), unheard)
+    working = np.count_nonzero((arrays["state"] == State.CALIBRATED) & ~(absent | silent)[: len(arrays)])
+    return _Look(
+        overview, int(working), silent & ~absent, all_quiet, absent[: len(arrays)] & arrays["is_known"]
+    )
+
+
+def _named(found: _Look, service: Service, area: Area | None, past: list[_Sample]) -> Condition:
+    silent, gone = np.flatnonzero(found.silent), np.flatnonzero(found.absent)
+    if area is not None:
+        inside = np.flatnonzero(area.arrays_in(found.overview))
+        silent, gone = np.intersect1d(silent, inside), np.intersect1d(gone, inside)
+    names, heard_s = service.roster.arrays.names, service.heard["received_s"]
     since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
-    gone = [names[array] for array in np.flatnonzero(absent[: len(arrays)] & (arrays["boot"] >= 0)).tolist()]
-    return Condition(len(np.setdiff1d(calibrated, silent)), since, all_quiet, gone, [])
+    return Condition(found.working, since, found.all_quiet, [names[array] for array in gone.tolist()], past)

@@ -57,6 +57,7 @@ async def end_streams(app: web.Application) -> None:
     query={
         "after": "Resume after this cursor; 0 is the start. The header Last-Event-ID overrides it.",
         **params.FILTER,
+        "regions": "`all` (the default), or `near` for those with ground in the `bbox` or the sections.",
         "marks": "With `true`, an empty event named `marks` says that `/v1/marks` may have new ones.",
         "keepalive": f"Seconds of silence before a comment is sent: {MIN_KEEPALIVE_S} to 60; 1 by default.",
     },
@@ -79,6 +80,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
         cursor,
         params.choice_of(request, "marks", ("false", "true")) == "true",
     )
+    stream.wants_far_regions = params.choice_of(request, "regions", ("all", "near")) == "all"
     response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
     response.force_close()
     hub.streams.add(stream)

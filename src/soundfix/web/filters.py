@@ -16,7 +16,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.jit import brief
 from soundfix.model.kinds import kind_key
-from soundfix.model.location import Location
+from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import widened
 from soundfix.site.feed.packed.layout import DELAYED, RETRACTED
 from soundfix.site.feed.packed.lines import NO_LINES
@@ -50,6 +50,15 @@ class FeedFilter(NamedTuple):
     box: Box | None = None
     frame: str | None = None
     sections: tuple[Section, ...] = ()
+
+    def covers(self, region: RegionState) -> bool:
+        """Return whether a region may have ground that it wants. One of unknown extent may."""
+        extent = region.bbox_m if self.frame else region.bbox
+        if self.box and extent and not (self.frame in (None, region.frame) and overlap(extent, self.box)):
+            return False
+        return not (self.sections and region.bbox) or any(
+            each.overlaps(region.bbox) for each in self.sections
+        )
 
 
 _EVERYTHING = FeedFilter()

@@ -10,7 +10,8 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Gauge
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
-from soundfix.model.calibration import Calibration, State
+from soundfix.districts.overview import Overview
+from soundfix.model.calibration import State
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
@@ -33,6 +34,8 @@ class Status(msgspec.Struct):
     """That of the caller's token, which signs its marks."""
     now: float
     epoch: int
+    frames: list[str]
+    """The names of that epoch's."""
     cursor: str
     arrays: dict[str, int]
     """How many are in each state. One that has reported but is in no epoch yet is `calibrating`."""
@@ -74,8 +77,8 @@ async def metrics(request: web.Request) -> web.Response:
     service, site = request.app[SERVICE], CollectorRegistry()
     states = Gauge("soundfix_arrays_by_state", "Absent while the node is not ready", ["state"], registry=site)
     with contextlib.suppress(Unavailable):
-        if service.ready and (epoch := await service.calibration()):
-            for state, count in _count_states(epoch.calibration, service).items():
+        if service.ready:
+            for state, count in _count_states(await service.epochs.overview(), service).items():
                 states.labels(state).set(count)
     text = generate_latest(service.registry) + generate_latest(site)
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
@@ -91,8 +94,7 @@ async def get_nodes(request: web.Request) -> web.Response:
 async def get_status(request: web.Request) -> web.Response:
     """Get the epoch, the end of the feed, the number of arrays in each state, and the nodes' health."""
     service = request.app[SERVICE]
-    epoch = await service.calibration()
-    assert epoch is not None
+    epoch = await service.epochs.overview()
     alert_kinds = [service.roster.kinds.index[kind] for kind in ALERT_KINDS]
     status = Status(
         node=service.name,
@@ -100,19 +102,20 @@ async def get_status(request: web.Request) -> web.Response:
         label=request[TOKEN].label,
         now=service.now_s(),
         epoch=epoch.number,
+        frames=[frame.name for frame in epoch.frames],
         cursor=str(service.cursor),
-        arrays=_count_states(epoch.calibration, service),
-        hearing_range_m=round(float(epoch.calibration.noise.half_range_m[alert_kinds].min())),
+        arrays=_count_states(epoch, service),
+        hearing_range_m=round(float(epoch.noise.half_range_m[alert_kinds].min())),
         nodes=service.health(),
         urls=request.app[ORIGINS],
     )
     return reply(status)
 
 
-def _count_states(calibration: Calibration, service: Service) -> dict[str, int]:
+def _count_states(overview: Overview, service: Service) -> dict[str, int]:
     """An array that is retired, or a name that came to nothing, is in no state."""
     present = ~service.census.absent()
-    states = calibration.arrays["state"][: len(present)]
+    states = overview.arrays["state"][: len(present)]
     counts = np.bincount(states[present[: len(states)]], minlength=len(State)).tolist()
     counts[State.CALIBRATING] += int(present.sum()) - sum(counts)
     return {state.name.lower(): counts[state] for state in State}

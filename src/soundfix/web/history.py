@@ -12,7 +12,7 @@ from aiohttp import web
 
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.field_notes import Choice
-from soundfix.connectors.sections import is_in_any
+from soundfix.connectors.sections import area_round, is_in_any
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
@@ -157,19 +157,35 @@ async def get_marks(request: web.Request) -> web.Response:
     return reply(Marks(marks))
 
 
-@calls.add("GET /v1/restated", "viewer", gives=Restated, query={"epoch": "That of the caller's copy."})
+@calls.add(
+    "GET /v1/restated", "viewer", gives=Restated, query={"epoch": "That of the caller's copy.", **params.AREA}
+)
 async def get_restated(request: web.Request) -> web.Response:
     """Ask whether new ties or a new map have moved earlier positions since an epoch."""
     epoch = params.count_of(request, "epoch") or 0
-    return reply(Restated(*await request.app[SERVICE].restated_since(epoch)))
+    return reply(
+        Restated(
+            *await request.app[SERVICE].restated_since(
+                epoch, params.area_of(request) or area_round(wanted_sections(request))
+            )
+        )
+    )
 
 
-@calls.add("GET /v1/regions", "viewer", gives=Regions)
+@calls.add(
+    "GET /v1/regions",
+    "viewer",
+    gives=Regions,
+    query=params.AREA | {"section": "Only this section's regions."},
+)
 async def get_regions(request: web.Request) -> web.Response:
     """Get each region's state and its share of reachable arrays."""
     service = request.app[SERVICE]
     await service.barrier()
-    return reply(Regions(service.regions))
+    wanted = params.feed_filter(request)
+    if "section" not in request.query:
+        wanted = wanted._replace(sections=())
+    return reply(Regions(list(filter(wanted.covers, service.regions))))
 
 
 def _choice_of(request: web.Request) -> Choice | None:
@@ -251,8 +267,7 @@ async def _check_tied(service: Service) -> None:
     await service.barrier()
     if any(region.bbox for region in service.regions):
         return
-    epoch = await service.calibration()
-    if not (epoch and any(frame.origin_lat_lon for frame in epoch.calibration.frames)):
+    if not any(frame.origin_lat_lon for frame in (await service.epochs.overview()).frames):
         raise InputError(
             "GPX needs latitude and longitude, and the map is not tied yet: add ties, or use CSV"
         )

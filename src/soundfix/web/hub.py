@@ -64,10 +64,17 @@ class Stream:
         self.region_bytes = 0
         """Their changes since it last took a batch. Past a limit, only the sum is sent, with the next."""
         self.wants_marks = False
+        self.wants_far_regions = True
         self.wrote_s = 0.0
         self.ended = False
         self.left = asyncio.Event()
         """Set when it stops being live."""
+
+    def share_of(self, news: list["RegionNews"]) -> bytes:
+        """Return the events of the regions that it wants."""
+        return b"".join(
+            each.event for each in news if self.wants_far_regions or any(map(self.wanted.covers, each.states))
+        )
 
     def write(self, events: bytes, now_s: float) -> None:
         """Send whole Server-Sent Events."""
@@ -84,23 +91,34 @@ def location_events(stretch: Stretch, rows: list[int], role: Role) -> list[bytes
     ]
 
 
-def region_events(before: dict[str, RegionState], after: dict[str, RegionState]) -> bytes:
-    """Return an event for each region that changed. One that has ceased to exist is sent with no arrays."""
+class RegionNews(NamedTuple):
+    """A change of a region, which concerns the ground that it had and that it has."""
+
+    states: tuple[RegionState, ...]
+    event: bytes
+
+
+def region_news(before: dict[str, RegionState], after: dict[str, RegionState]) -> list[RegionNews]:
+    """Return the news of each region that changed. One that has ceased to exist is sent with no arrays."""
     replace = msgspec.structs.replace
     changed = [
-        new
+        RegionNews((new,) if old is None else (new, old), _region_event(new))
         for name, new in after.items()
-        if name not in before or replace(before[name], published=new.published) != new
+        if (old := before.get(name)) is not new
+        and (old is None or replace(old, published=new.published) != new)
     ]
-    now_s = max((region.published for region in after.values()), default=0.0)
-    changed += [
-        RegionState(
-            region=name, state="healthy", reachable=1.0, arrays=0, published=max(now_s, old.published)
+    ended = [old for name, old in before.items() if name not in after]
+    now_s = max((region.published for region in after.values()), default=0.0) if ended else 0.0
+    for old in ended:
+        last = RegionState(
+            region=old.region, state="healthy", reachable=1.0, arrays=0, published=max(now_s, old.published)
         )
-        for name, old in before.items()
-        if name not in after
-    ]
-    return b"".join(b"event: region\ndata: %b\n\n" % msgspec.json.encode(region) for region in changed)
+        changed.append(RegionNews((old,), _region_event(last)))
+    return changed
+
+
+def _region_event(region: RegionState) -> bytes:
+    return b"event: region\ndata: %b\n\n" % msgspec.json.encode(region)
 
 
 class Hub:
@@ -143,10 +161,10 @@ class Hub:
         """Send the changes to every stream. One that is catching up hears of them ahead of its lines."""
         self.check_tokens()
         before, self.region_states = self.region_states, {region.region: region for region in regions}
-        events, now_s = region_events(before, self.region_states), self._loop.time()
+        news, now_s = region_news(before, self.region_states), self._loop.time()
         for stream in (each for each in self.streams if not each.ended):
             live = stream in self._live.get(stream.wanted, ())
-            stream.region_bytes += len(events)
+            stream.region_bytes += len(events := stream.share_of(news))
             if live or (stream.regions is before and stream.region_bytes <= _BEHIND_BYTES):
                 stream.write(events, now_s)
                 stream.regions = self.region_states
@@ -155,7 +173,7 @@ class Hub:
         """Send what a stream has not heard of the regions: all at first, then what it had no room for."""
         stream.region_bytes = 0
         if stream.regions is not self.region_states:
-            stream.write(region_events(stream.regions, self.region_states), self._loop.time())
+            stream.write(stream.share_of(region_news(stream.regions, self.region_states)), self._loop.time())
             stream.regions = self.region_states
 
     def cut_off(self) -> None:

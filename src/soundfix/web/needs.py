@@ -8,8 +8,8 @@ from typing import NoReturn
 from aiohttp import web
 
 from soundfix.cluster.service import Service
-from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.needs import Needs, find_needs
+from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import SERVICE, Calls, reply
 
 _LOOK_EVERY_S = 60.0
@@ -48,8 +48,6 @@ def is_news(needs: Needs, logged: Needs) -> bool:
 
 
 async def _look(service: Service) -> Needs:
-    stored = await service.calibration()
-    assert stored is not None
-    ties, made = await service.ties.in_force(), await service.test_sounds.in_force()
-    epoch, present = Epoch(stored.number, stored.calibration), ~service.census.absent()
-    return await asyncio.to_thread(find_needs, epoch, service.roster, present, ties.rows, made.rows)
+    overview, ties = await service.epochs.overview(), await newest_ties(service)
+    made, present = await service.test_sounds.in_force(), ~service.census.absent()
+    return await asyncio.to_thread(find_needs, overview, service.roster, present, ties, made.rows)

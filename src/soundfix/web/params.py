@@ -5,9 +5,11 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from soundfix.connectors.sections import box_of
 from soundfix.formats.times import day_start_s, parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
+from soundfix.store.areas import Area
 from soundfix.store.queries import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
 from soundfix.web.sections import LOCALE, wanted_sections
@@ -18,6 +20,7 @@ FILTER = {
     "frame": "The frame whose metres `bbox` is in.",
     "section": "Only sounds that may be in this section. Repeat it for more. Pages may then be short.",
 }
+AREA = {name: FILTER[name] for name in ("bbox", "frame")}
 SPAN = {
     "since": "From this time, inclusive: Unix seconds, ISO 8601 with a zone, or a date in the site's zone.",
     "until": "Up to this time, exclusive.",
@@ -76,13 +79,16 @@ def choices_of(request: web.Request, name: str, choices: tuple[str, ...]) -> fro
 
 def feed_filter(request: web.Request) -> FeedFilter:
     """Return the filter given by `kind`, `bbox`, `frame` and `section`, and by the token's sections."""
-    kinds = _kinds_of(request, "kind")
+    kinds, (box, frame) = _kinds_of(request, "kind"), area_of(request) or (None, None)
+    return FeedFilter(kinds, box, frame, wanted_sections(request))
+
+
+def area_of(request: web.Request) -> Area | None:
+    """Return the ground that is given by `bbox` and `frame`, if any."""
     bbox, frame = request.query.get("bbox"), request.query.get("frame") or None
     if frame and not bbox:
         raise InputError("`frame` only says whose metres `bbox` is in: give `bbox` too")
-    return FeedFilter(
-        kinds, _box(bbox, in_degrees=frame is None) if bbox else None, frame, wanted_sections(request)
-    )
+    return Area(_box(bbox, in_degrees=frame is None), frame) if bbox else None
 
 
 def _kinds_of(request: web.Request, name: str) -> frozenset[str]:
@@ -105,6 +111,7 @@ def history_query(request: web.Request) -> Query:
         except_kinds=tuple(sorted(_kinds_of(request, "except_kind"))),
         bbox=wanted.box,
         frame=wanted.frame,
+        near=box_of(wanted.sections),
         newest_first=choice_of(request, "order", ("oldest", "newest")) == "newest",
         limit=100 if limit is None else limit,
         page=request.query.get("page"),

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import ParamSpec, TypeVar
+from typing import ParamSpec, Self, TypeVar
 from uuid import UUID, uuid4
 
 import msgspec
@@ -139,7 +139,7 @@ class ArchiveHistory:
     def news(self, after: int | None, batch: Batch | None) -> News | None:
         return self.inbox.news(after, batch)
 
-    def of(self, arrays: Ints) -> SiteHistory:
+    def of(self, arrays: Ints) -> Self:
         view = copy.copy(self)
         view._arrays, view._whole, view._epochs = arrays, self._whole or self, LRUCache(_CACHED_EPOCHS)
         view._mask = np.append(np.bincount(arrays) > 0, False)

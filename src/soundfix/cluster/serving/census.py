@@ -22,8 +22,8 @@ import numpy as np
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.withdrawal_exemptions import WithdrawalExemptions
+from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Ints, Mask
-from soundfix.model.calibration import Calibration
 from soundfix.model.tables import widened
 from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.store.archive import Archive
@@ -71,7 +71,7 @@ class Census:
         self._revoked = np.zeros(1, np.bool_)
         """By sender."""
         self._epoch, self._epoch_read_s = self._ledger.state.stored_epoch, -math.inf
-        self._note_placed(archive.calibration(self._epoch))
+        self._note_placed(archive.overview(self._epoch))
         self._read_settings()
         replica.observers.append(self._observe)
 
@@ -123,7 +123,7 @@ class Census:
         epoch = archiver.stored.stored_epoch
         if epoch != self._epoch and np.count_nonzero(self._placed) < len(self._ledger.roster.arrays):
             self._epoch_read_s = time.monotonic()
-            self._note_placed(await archiver.read(Archive.calibration, epoch, slow=True))
+            self._note_placed(await archiver.read(Archive.overview, epoch, slow=True))
             self._epoch = epoch
 
     def retired(self, arrays: Ints | None = None) -> Mask:
@@ -189,8 +189,8 @@ class Census:
         ]
         return now_s - min(_LAG_MARGIN * max(lags_s) + _LAG_SLACK_S, longest_s) if lags_s else math.inf
 
-    def _note_placed(self, calibration: Calibration) -> None:
-        num_arrays, arrays = len(self._ledger.roster.arrays), calibration.placements["array"]
+    def _note_placed(self, overview: Overview) -> None:
+        num_arrays, arrays = len(self._ledger.roster.arrays), np.flatnonzero(overview.arrays["was_placed"])
         self._placed = widened(self._placed, num_arrays + 1)
         self._placed[arrays[arrays < num_arrays]] = True
 

@@ -4,6 +4,8 @@ import re
 from collections.abc import Sequence
 from typing import Protocol
 
+from cachetools import LRUCache
+
 from soundfix.cluster.errors import CursorGone
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
@@ -22,6 +24,7 @@ from soundfix.store.settings import TOKEN_PREFIX
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
 _RECENT_LINES, _RECENT_S = 32_768, 12.0
 _CURSOR = re.compile(r"[0-9]{1,19}")
+_SHARED_STRETCHES = 16  # Readers that are within a second of each other work out a stretch's columns once.
 
 
 class Listener(Protocol):
@@ -49,6 +52,7 @@ class FeedTail:
         self._presence = presence
         self._feed = replica.ledger.feed
         self._array_names = replica.ledger.roster.arrays.names
+        self._shared: LRUCache[tuple[int, int], Stretch] = LRUCache(_SHARED_STRETCHES)
         replica.observers.append(self._observe)
 
     def resolve(self, text: str) -> int:
@@ -77,7 +81,9 @@ class FeedTail:
                 last = min(last, start)
         last = min(last, cursor + limit)
         if cursor >= min(last, self._feed.lines.forgotten):
-            return self._stretch(self._feed.lines.between(cursor, last))
+            if (cursor, last) not in self._shared:
+                self._shared[cursor, last] = self._stretch(self._feed.lines.between(cursor, last))
+            return self._shared[cursor, last]
         archiver = self._replica.archiver
         return await archiver.read(lines_between, cursor, min(last, archiver.stored.cursor))
 

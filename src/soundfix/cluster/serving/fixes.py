@@ -7,7 +7,7 @@ edits never cross, and one takes away only what it names. A request that is repe
 import asyncio
 import functools
 from collections.abc import Callable, Iterator, Sequence
-from typing import Generic, NamedTuple, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
 
@@ -21,6 +21,8 @@ from soundfix.store.records import PART_BYTES
 
 _Result = TypeVar("_Result")
 _encode = msgspec.msgpack.encode
+
+_Digest = TypeVar("_Digest")
 
 
 class FixSet(NamedTuple, Generic[Row]):
@@ -63,11 +65,21 @@ class Fixes(Generic[Row]):
     def __init__(self, register: Register[Row], replica: Replica, clock: Callable[[], float]) -> None:
         self._register: Register[Row] = register
         self._replica, self._settings, self._clock = replica, replica.ledger.settings, clock
+        self._digests: dict[object, tuple[int, Any]] = {}
+        self._last_difference: tuple[tuple[int | None, int], Difference[Row]] | None = None
 
     async def in_force(self) -> FixSet[Row]:
         """Return the present set."""
         await self._replica.barrier()
         return await self.opened(self._register.in_force(self._settings))
+
+    async def digest(self, make: Callable[[list[Row]], _Digest]) -> _Digest:
+        """Return what a function makes of the present rows. It is kept until they change."""
+        await self._replica.barrier()
+        if self._digests.get(make, (None,))[0] != (kept := self._register.in_force(self._settings)).version:
+            self._digests[make] = kept.version, await asyncio.to_thread(make, (await self.opened(kept)).rows)
+        made: _Digest = self._digests[make][1]
+        return made
 
     async def history(self) -> list[KeptSet[Row]]:
         """Return every set, newest first."""
@@ -79,9 +91,12 @@ class Fixes(Generic[Row]):
         return FixSet(kept, await asyncio.to_thread(self._register.rows, self._settings, kept.pieces))
 
     async def difference(self, version: int | None, new: KeptSet[Row]) -> Difference[Row]:
-        """Return what a set changed of an earlier version."""
-        old = None if version is None else self._register.kept(self._settings, version)
-        return await asyncio.to_thread(self._register.difference, self._settings, old, new)
+        """Return what a set changed of an earlier version. An open page asks the same every few seconds."""
+        if self._last_difference is None or self._last_difference[0] != (version, new.version):
+            old = None if version is None else self._register.kept(self._settings, version)
+            found = await asyncio.to_thread(self._register.difference, self._settings, old, new)
+            self._last_difference = (version, new.version), found
+        return self._last_difference[1]
 
     async def edit(
         self,

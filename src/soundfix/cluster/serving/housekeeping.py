@@ -114,6 +114,7 @@ def delete_files(archive: Archive) -> None:
     with archive.snapshot():
         horizon, listed = archive.horizon(), catalogue_of(archive.blocks)
     stops, folder = {Series.REPORTS: horizon.report_id, Series.EPOCHS: horizon.epoch}, folder_of(archive.path)
+    stops[Series.VERSIONS] = horizon.version_block
     for name in names_in(folder).difference(listed):
         series, _, stop = span_of(name)
         if stop <= stops.get(series, 0):

@@ -27,6 +27,7 @@ from soundfix.store.records import GuardedPut
 from soundfix.store.retention import (
     DAYS_KEY,
     DELETED_EPOCHS_PREFIX,
+    DELETED_VERSIONS_PREFIX,
     HORIZON_KEY,
     KEPT_PREFIX,
     Horizon,
@@ -119,9 +120,8 @@ class Retention:
         for start in range(0, len(deletion.kept), CHUNK_REPORTS):
             block = pack_table(rows := deletion.kept[start : start + CHUNK_REPORTS])
             await write_once(replica, f"{KEPT_PREFIX}{rows['id'][0]}-{zlib.crc32(block):08x}", block)
-        beside = (
-            {f"{DELETED_EPOCHS_PREFIX}{version + 1}": _encode(deletion.epochs)} if deletion.epochs else {}
-        )
+        spans = {DELETED_EPOCHS_PREFIX: deletion.epochs, DELETED_VERSIONS_PREFIX: deletion.versions}
+        beside = {f"{prefix}{version + 1}": _encode(own) for prefix, own in spans.items() if own}
         guards, value = {DAYS_KEY: limit_version}, _encode(deletion.horizon)
         put = GuardedPut(HORIZON_KEY, version, value, guards=guards, beside=beside, counts=counts)
         if (await replica.commit(put)).taken:

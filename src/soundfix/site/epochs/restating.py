@@ -12,7 +12,7 @@ Horizontal positions are complex numbers here, which makes a turn with a scale o
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -59,8 +59,33 @@ class EpochPlacements:
         self.frame: Ints = regions["frame"][region]
         self.region: Ints = regions["number"][region]
 
+    @classmethod
+    def joined(cls, parts: Sequence["EpochPlacements"]) -> "EpochPlacements":
+        """Return those of different arrays together, with only the frames in use. Later parts' are newer."""
+        whole, frames = cls(Calibration()), dict[str, Frame]()
+        for part in parts:
+            whole.strayed_m = whole.strayed_m | part.strayed_m
+            for frame in map(part.frames.__getitem__, np.unique(part.frame).tolist()):
+                regions = {*frame.surveyed_regions, *frames.get(frame.name, frame).surveyed_regions}
+                frames[frame.name] = replace(frame, surveyed_regions=tuple(sorted(regions)))
+        rows = {name: row for row, name in enumerate(frames)}
+        order = np.argsort(np.concatenate([each.keys for each in (whole, *parts)]))
+        for name in ("keys", "until_s", "xy_m", "z_m", "shared_m2", "region"):
+            setattr(whole, name, np.concatenate([getattr(each, name) for each in (whole, *parts)])[order])
+        renumbered = (
+            np.array([rows.get(at.name, NO_ROW) for at in each.frames], np.int32)[each.frame]
+            for each in parts
+        )
+        whole.frames, whole.frame = tuple(frames.values()), np.concatenate([whole.frame, *renumbered])[order]
+        return whole
+
     def __len__(self) -> int:
         return len(self.keys)
+
+    @property
+    def arrays(self) -> Ints:
+        """The array of each placement."""
+        return (self.keys / _KEY_STEP_S).astype(np.int64)
 
     def rows_of_frame(self, name: str) -> Ints:
         """Return the placements of a frame: none if this epoch does not have it."""
@@ -162,6 +187,11 @@ class Passage:
     def __len__(self) -> int:
         """The number of the frame's placements that the later epoch has too."""
         return len(self._partners)
+
+    @property
+    def most_shared_m(self) -> float:
+        """The root of the largest trace among the later epoch's shared errors."""
+        return float(np.sqrt(np.trace(self._new.shared_m2, axis1=1, axis2=2).max(initial=0)))
 
     def pairs(self) -> list[tuple[Frame, Points, Points]]:
         """Return each later frame that has some of the placements, with where they were and are."""

@@ -4,27 +4,23 @@ Both are read from an epoch and the ties, whichever calibrator made it. The spot
 are, so they are for admins only.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.districts.overview import Overview
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Mask
-from soundfix.model.calibration import NO_ROW, Calibration, State, clock_sigma_s
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.calibration import NO_ROW, Frame, State
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
-from soundfix.model.tables import widened
 from soundfix.model.tie import Tie
-from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.epochs.places import Places
 
 Lack = Literal["reports", "map", "places", "headings", "clocks", "confirmation", "joining", "ties"]
 
-_VAGUE_HEADING_RAD = 0.1  # twice a report's own error
-_VAGUE_CLOCK_S = 0.05  # 17 m of path, which is more than a phone's error
 _WEIGHTS: dict[Lack, float] = {"places": 1.0, "headings": 1.0, "clocks": 0.5, "confirmation": 0.3}
 _HALF_RANGE_M = 700.0  # half the arrays hear a horn or a shot from this far
 _FALL_OFF = 6.0  # the chance of hearing is taken as 1 / (1 + (range / half range)^this)
@@ -87,54 +83,40 @@ class Needs(msgspec.Struct, frozen=True):
 
 
 def find_needs(
-    epoch: Epoch, roster: Roster, present: Mask, ties: Sequence[Tie], made: Sequence[KnownSound]
+    epoch: Overview, roster: Roster, present: Mask, ties: Mapping[str, Tie], made: Sequence[KnownSound]
 ) -> Needs:
-    """`present` says by array whether it counts. `made` are the test sounds that have been entered."""
-    calibration, places = epoch.calibration, Places(roster)
-    lacking = {
-        lack: widened(mask, len(present)) & present
-        for lack, mask in _lacking(calibration, len(present)).items()
-    }
+    """`present` says by array whether it counts, `ties` has its newest, and `made` are the test sounds."""
+    arrays = epoch.padded(len(present))
+    lacking = {lack: mask & present for lack, mask in _lacking(arrays, epoch.frames).items()}
     counts = {lack: int(mask.sum()) for lack, mask in lacking.items() if mask.any()}
-    if not len(epoch.placed):
+    if not len(placed := np.flatnonzero(arrays["frame"] != NO_ROW)):
         counts = {"map": int(present.sum())} if present.any() else {"reports": 0}
     waiting_for = [Need(lack, count, _ADVICE[lack].format(f"{count:,}")) for lack, count in counts.items()]
     weights = np.max([weight * lacking[lack] for lack, weight in _WEIGHTS.items()], axis=0)
-    places.set_ties(lambda: ties)
-    places.update(epoch)
-    lat_lon = places.lat_lon[: len(present)]
+    lat_lon = np.full((len(present), 2), np.nan)
+    lat_lon[placed] = epoch.lat_lon(placed)
+    for array in np.flatnonzero(np.isnan(lat_lon[:, 0])).tolist():
+        if tie := ties.get(roster.arrays.names[array]):
+            lat_lon[array] = tie.lat, tie.lon
     if (known := ~np.isnan(lat_lon[:, 0])).any() and not counts.get("ties", 0) > known.sum():
         spots = _spots_on_earth(lat_lon[known], weights[known], lacking["places"][known], made)
     else:
-        spots = _spots_in_frame(epoch, weights)
+        spots = _spots_in_frame(arrays[placed], epoch.frames, weights[placed])
     best = [f"A test sound would help most at {'; then at '.join(map(Spot.words, spots))}."] if spots else []
     return Needs(epoch.number, waiting_for, spots, [need.advice for need in waiting_for] + best)
 
 
-def _lacking(calibration: Calibration, num_arrays: int) -> dict[Lack, Mask]:
-    """Return, for each lack in order of urgency, which arrays have it."""
-    arrays = calibration.arrays[:num_arrays]
-    placed, timed = arrays["placement"] != NO_ROW, arrays["clock"] != NO_ROW
-    own, clocks = (
-        calibration.placements[arrays["placement"][placed]],
-        calibration.clocks[arrays["clock"][timed]],
-    )
-    frames = calibration.regions["frame"][own["region"]]
-    tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)[frames]
-    vague = clocks["rough"] | (clock_sigma_s(clocks, clocks["reference_array_time_s"]) > _VAGUE_CLOCK_S)
-
-    def among(rows: Mask, chosen: Mask) -> Mask:
-        mask = np.zeros(len(arrays), bool)
-        mask[rows] = chosen
-        return mask
-
+def _lacking(arrays: Table, frames: Sequence[Frame]) -> dict[Lack, Mask]:
+    """Return, for each lack in order of urgency, which `BRIEF` rows have it."""
+    placed = arrays["frame"] != NO_ROW
+    untied = np.array([*(frame.origin_lat_lon is None for frame in frames), False])[arrays["frame"]]
     return {
-        "places": ~widened(placed, num_arrays),
-        "joining": among(placed, ~tied & (frames != np.bincount(frames, minlength=1).argmax())),
-        "ties": among(placed, ~tied),
-        "headings": among(placed, own["heading_sigma_rad"] > _VAGUE_HEADING_RAD),
-        "clocks": among(timed, vague) | (placed & ~timed),
-        "confirmation": among(placed, own["provisional"]) | (arrays["state"] == State.UNCONFIRMED),
+        "places": ~placed,
+        "joining": untied & (arrays["frame"] != np.bincount(arrays["frame"][placed], minlength=1).argmax()),
+        "ties": untied,
+        "headings": arrays["vague_heading"],
+        "clocks": arrays["vague_clock"],
+        "confirmation": arrays["provisional"] | (arrays["state"] == State.UNCONFIRMED),
     }
 
 
@@ -153,17 +135,12 @@ def _spots_on_earth(
     return [Spot(lat=round(lat, 4), lon=round(lon, 4), helps=helps) for (lon, lat), helps in found]
 
 
-def _spots_in_frame(epoch: Epoch, weights: Floats) -> list[Spot]:
-    calibration, placed = epoch.calibration, epoch.placed[epoch.placed < len(weights)]
+def _spots_in_frame(placed: Table, frames: Sequence[Frame], weights: Floats) -> list[Spot]:
     if not len(placed):
         return []
-    own = calibration.placements[calibration.arrays["placement"][placed]]
-    frames = calibration.regions["frame"][own["region"]]
-    largest = int(np.bincount(frames).argmax())
-    found = _best_spots(own["position_m"][frames == largest, :2], weights[placed[frames == largest]])
-    return [
-        Spot(frame=calibration.frames[largest].name, x=x_m, y=y_m, helps=helps) for x_m, y_m, helps in found
-    ]
+    in_largest = placed["frame"] == (largest := int(np.bincount(placed["frame"]).argmax()))
+    found = _best_spots(placed["position_m"][in_largest, :2].astype(np.float64), weights[in_largest])
+    return [Spot(frame=frames[largest].name, x=x_m, y=y_m, helps=helps) for x_m, y_m, helps in found]
 
 
 def _best_spots(xy_m: Floats, weights: Floats) -> list[tuple[float, float, int]]:

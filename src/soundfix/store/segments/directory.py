@@ -65,6 +65,7 @@ class Column(enum.IntEnum):
     """The log's, when a segment was sealed. It is 0 for one that is older than the log."""
     ARRAY = 14
     """Arrays are numbered as they first report, so this rules out the history from before an array."""
+    SEMI_MAJOR_M = 15
 
 
 ENTRY = np.dtype(

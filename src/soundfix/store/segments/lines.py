@@ -65,7 +65,14 @@ LINE = np.dtype(
     ],
     align=True,
 )
-BOUNDS = {"frame": Column.FRAME, "x": Column.X, "y": Column.Y, "lat": Column.LAT, "lon": Column.LON}
+BOUNDS = {
+    "frame": Column.FRAME,
+    "x": Column.X,
+    "y": Column.Y,
+    "lat": Column.LAT,
+    "lon": Column.LON,
+    "semi_major_m": Column.SEMI_MAJOR_M,
+}
 """The fields of which a tile has one range, unless none of its rows has a value."""
 
 _TILE_LINES = 2048  # A full segment then has 128 tiles.

@@ -13,7 +13,7 @@ from soundfix.store.segments.writer import BlockWriter
 SEGMENT_VERSIONS = 512
 """That is about 40 MB, which another node can fetch while a client waits."""
 
-_decode_link = msgspec.msgpack.Decoder(Link).decode
+decode_link = msgspec.msgpack.Decoder(Link).decode
 
 
 def add_link(writer: BlockWriter, number: int, link: Link, stored_s: float) -> None:
@@ -27,5 +27,5 @@ def read_link(reader: BlockReader, number: int) -> Link:
     """Return the block with this number."""
     for directory, read in reader.segments(Series.VERSIONS, lambda each: each.between(number, number + 1)):
         for unit in directory.chosen(directory.between(number, number + 1)):
-            return _decode_link(read(unit))
+            return decode_link(read(unit))
     raise ArchiveDamaged(f"block {number} of the districts' versions is missing")

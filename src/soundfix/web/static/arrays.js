@@ -80,7 +80,7 @@ export class ArrayList {
   }
 
   /**
-   * `numNew` have reported, but are in no epoch yet; it is null while the arrays are being loaded.
+   * `numNew` have reported, but are in no epoch yet; it is null unless the page has all the arrays.
    * `condition` says which are silent, and since when.
    */
   render(arrays, numNew, condition) {
@@ -107,7 +107,7 @@ export class ArrayList {
     const title = plural(numUnlisted, "new array");
     if (numUnlisted) rows.push(item({ tone: "calibrating", title, aside: "calibrating", text: WHY.unlinked }));
     const count = found?.total ?? listed.length + numUnlisted;
-    byId("trouble-count").textContent = count ? plural(count, "array") : this.#hasAll ? "none" : "loading…";
+    byId("trouble-count").textContent = count ? plural(count, "array") : this.#hasAll || this.#page.focus.isLarge ? "none" : "loading…";
     byId("more-arrays").hidden = listed.length <= this.#rows;
     fill(byId("trouble"), rows);
     say(byId("array-name"), this.#line?.array);

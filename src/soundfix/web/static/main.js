@@ -1,6 +1,7 @@
 // Signs in, joins the feed to the panels and the map, and says when what is on show is no longer live.
 
 import * as api from "./api.js";
+import { Focus } from "./focus.js";
 import { ENOUGH_ARRAYS } from "./coverage.js";
 import { byId, capital, duration, element, fill, plural, say } from "./dom.js";
 import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
@@ -25,15 +26,17 @@ const SIGN_OUT_MS = 3000;
 class Page {
   #map = new SiteMap(byId("map"), (thing) => this.#tapped(thing));
   #ranger = new Ranger(this);
-  #summary = new Summary(this, () => ({ ...this.#ranger.kinds, section: this.#ranger.section }));
+  #summary = new Summary(this, () => ({ ...this.#ranger.kinds, ...this.#ranger.ground }));
   #operator = new Operator(this);
   #regions = new Map();
+  focus = new Focus();
   #status = null;
   #sections = null;
   #feed = null;
   #openedS = Date.now() / 1000;
   #loads = 0;
   #loadDue = true;
+  #loadedBox;
   /** The epoch by which the incidents were loaded, and the last one that was found to leave them as they are. */
   #epochs = { loaded: 0, checked: 0 };
   #chosenSpace = null;
@@ -115,11 +118,12 @@ class Page {
   render() {
     const operating = !byId("operator").hidden;
     const [ranger, operator] = [this.#ranger, this.#operator];
-    const regions = [...this.#regions.values()].filter((region) => region.frame);
+    const regions = this.focus.withFarRegions(this.#regions).filter((region) => region.frame);
     ranger.render();
     if (operating) operator.render();
     this.#map.scene = {
       regions,
+      focus: this.#ranger.ground.bbox || operating ? this.focus.area : null,
       incidents: ranger.shown,
       selected: ranger.selected,
       live: ranger.live,
@@ -132,7 +136,8 @@ class Page {
       overlay: operating ? operator.overlay : null,
     };
     this.#renderSpace(regions);
-    this.#renderBanners(regions);
+    if (this.focus.follow(this.#map)) this.#hurry();
+    this.#renderBanners(regions.filter((region) => this.#regions.has(region.region)));
     this.#renderLegend(operating);
     this.#map.repaint();
   }
@@ -147,10 +152,12 @@ class Page {
         });
         if (first) this.#welcome(firstTab);
         this.#sections ??= await this.#loadSections();
+        if (await this.focus.refresh(this.#status)) this.render();
         if (this.#feed) {
           this.#feed.end = Number(this.#status.cursor);
           this.#loadDue ||= this.#feed.isConnected && api.nowS() - this.#feed.heardS > RELOAD_BEHIND_S;
         }
+        this.#loadDue ||= this.#loadedBox !== this.#ranger.ground.bbox;
         if (this.#loadDue || (await this.#restated())) await this.#load();
         await this.#ranger.refresh();
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
@@ -169,7 +176,7 @@ class Page {
   async #restated() {
     const epochs = this.#epochs;
     if (this.#status.epoch <= epochs.checked) return false;
-    const { epoch, restated } = await api.get("restated", { epoch: epochs.loaded });
+    const { epoch, restated } = await api.get("restated", { epoch: epochs.loaded, ...this.#ranger.ground });
     epochs.checked = epoch;
     return restated;
   }
@@ -184,7 +191,7 @@ class Page {
     const sections = await api.get("sections");
     this.#map.setSections(sections);
     const own = sections.features.filter(({ properties }) => properties.own);
-    this.#ranger.offerSections(own.map(({ properties }) => properties.name));
+    this.#ranger.offerSections(own.map(({ properties }) => properties.name), own.length < sections.features.length);
     return sections;
   }
 
@@ -192,12 +199,15 @@ class Page {
     const load = ++this.#loads;
     this.#loadDue = true;
     const { cursor, epoch } = await api.status();
+    const { ground } = this.#ranger;
     const show = await this.#ranger.load();
     if (load !== this.#loads) return;
     show();
     [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
+    this.#loadedBox = ground.bbox;
     this.#feed?.stop();
-    this.#feed = new api.Feed(cursor, { kind: this.#ranger.kinds.kind, section: this.#ranger.section }, {
+    const regions = this.focus.isLarge ? "near" : undefined;
+    this.#feed = new api.Feed(cursor, { kind: this.#ranger.kinds.kind, ...ground, regions }, {
       connected: () => (this.#regions.clear(), this.#marksDue()),
       marks: () => this.#marksDue(),
       location: (line) => this.#ranger.take(line),
@@ -296,7 +306,11 @@ class Page {
     if (calibrating > calibrated)
       return `Still learning where the microphones are, so sounds may come late: ${calibrated} of ${calibrated + calibrating} so far.`;
     const untied = this.#map.space !== null && this.#map.space !== EARTH;
-    return untied ? `Up is not north: map ${this.#map.space} has no GPS fixes yet.` : "";
+    const notices = [
+      this.#map.scene.focus && "Only what is inside the dashed square is shown. Move the map to look elsewhere.",
+      untied && `Up is not north: map ${this.#map.space} has no GPS fixes yet.`,
+    ];
+    return notices.filter(Boolean).join(" ");
   }
 
   #renderLegend(operating) {

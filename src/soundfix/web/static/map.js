@@ -36,6 +36,7 @@ export class SiteMap {
   /** What to paint. Each part has `space`, or holds places that know theirs. */
   scene = {
     regions: [],
+    focus: null,
     incidents: [],
     selected: null,
     arrays: [],
@@ -111,6 +112,10 @@ export class SiteMap {
     else this.#basemap.remove();
   }
 
+  get centre() {
+    return this.#map.getCenter().wrap();
+  }
+
   /** Return the view as plain data, if the user has chosen it. */
   save() {
     return this.moved ? { space: this.space, centre: this.#map.getCenter(), zoom: this.#map.getZoom() } : null;
@@ -171,6 +176,7 @@ export class SiteMap {
     this.#paintCoverage();
     this.#paintGrid();
     this.#paintRegions();
+    this.#paintFocus();
     this.#paintHotSpots();
     this.#paintOverlay();
     this.#paintArrays();
@@ -227,6 +233,14 @@ export class SiteMap {
       pen.stroke();
       pen.fillText(`${region.region}: ${labelOf(region)}`, left + 10, top + 20);
     }
+  }
+
+  #paintFocus() {
+    if (!this.scene.focus) return;
+    const pen = this.#begin("text", 0.7, 1.5);
+    pen.setLineDash([4, 4]);
+    pen.strokeRect(...this.#box(this.scene.focus));
+    pen.setLineDash([]);
   }
 
   #box(region) {

@@ -43,7 +43,7 @@ export class Operator {
   #numLoaded = null;
   #page;
 
-  /** `page` has goTo(place) and render(). */
+  /** `page` has focus, goTo(place) and render(). */
   constructor(page) {
     this.#page = page;
     byId("coverage").onchange = () => page.render();
@@ -51,8 +51,9 @@ export class Operator {
   }
 
   async refresh(status) {
+    const { isLarge: isFocused, query } = this.#page.focus;
     const [condition, overlay] = await Promise.all([
-      get("condition"),
+      get("condition", query),
       get("overlay"),
       this.#ties.refresh(),
       this.#list.refresh(),
@@ -60,7 +61,8 @@ export class Operator {
     // The lines are as of when they were fetched. Any of these changes them.
     const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
     const version = `${status.epoch} ${Object.values(status.arrays)} ${this.#ties.version} ${silent(condition)}`;
-    const isDue = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
+    const isOutdated = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
+    const isDue = (isOutdated || query.bbox !== this.#fetched.bbox) && isFocused === Boolean(query.bbox);
     const isSlowDue = (isDue && this.#numLoaded === null) || nowS() > this.#needsS + NEEDS_EVERY_S;
     const isLarge = totalOf(status) > MOST_AWAITED_ARRAYS;
     if (isDue && isLarge && this.#numLoaded === null) this.#page.report(this.#loadLines(version));
@@ -88,8 +90,9 @@ export class Operator {
   async #loadLines(version) {
     this.#numLoaded = 0;
     try {
-      const lines = await calibration((count) => (this.#numLoaded = count));
-      this.#fetched = { version, atS: nowS(), lines };
+      const { query } = this.#page.focus;
+      const lines = await calibration(query, (count) => (this.#numLoaded = count));
+      this.#fetched = { version, atS: nowS(), lines, bbox: query.bbox };
     } finally {
       this.#numLoaded = null;
     }
@@ -105,7 +108,8 @@ export class Operator {
     if (this.#status === null) return;
     const total = totalOf(this.#status);
     const numLoaded = (this.#numLoaded ?? this.#fetched.lines.length).toLocaleString();
-    const isLoading = total > MOST_AWAITED_ARRAYS && !this.#lines.length;
+    const isFocused = this.#page.focus.isLarge;
+    const isLoading = !isFocused && total > MOST_AWAITED_ARRAYS && !this.#lines.length;
     say(byId("loading"), isLoading && `Loading the arrays: ${numLoaded} of ${total.toLocaleString()}. You can search meanwhile.`);
     const ageS = nowS() - this.#status.now;
     const isStale = this.failure !== null || ageS > STALE_S;
@@ -116,7 +120,7 @@ export class Operator {
     this.#renderProgress(total);
     fill(byId("nodes"), this.#status.nodes.map(isStale ? unknownNodeRow : nodeRow));
     // An array that has just reported has no line until they are next fetched.
-    this.#list.render(this.#arrays, isLoading ? null : Math.max(0, total - this.#arrays.length), this.#condition);
+    this.#list.render(this.#arrays, isLoading || isFocused ? null : Math.max(0, total - this.#arrays.length), this.#condition);
     fill(byId("problems"), this.#problems.map(({ title }) => item({ tone: "warn", title })));
     fill(byId("needs"), (this.needs?.summary ?? []).map((text) => element("li", "", text)));
     this.#renderChanges();
@@ -180,8 +184,8 @@ export class Operator {
 const totalOf = (status) => Object.values(status.arrays).reduce((a, b) => a + b);
 
 /** Return the live lines, telling `onProgress` how many have come. */
-async function calibration(onProgress) {
-  const reader = (await call("calibration", { live: true })).body.pipeThrough(new TextDecoderStream()).getReader();
+async function calibration(ground, onProgress) {
+  const reader = (await call("calibration", { live: true, ...ground })).body.pipeThrough(new TextDecoderStream()).getReader();
   const lines = [];
   for (let rest = "", piece; !(piece = await reader.read()).done; ) {
     const texts = (rest + piece.value).split("\n");

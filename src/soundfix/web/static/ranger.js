@@ -37,6 +37,8 @@ export class Ranger {
   #alarm;
   #isAwaitedWanted = false;
   #isFilterNew = false;
+  #isLimited = false;
+  #loadedBox;
   /** An incident that was opened by its id, until the service has said what it is. */
   #awaited = null;
   #marksSinceS = 0;
@@ -68,7 +70,8 @@ export class Ranger {
   }
 
   /** Offer the sections that this token may see, and choose the one that this tab last had. */
-  offerSections(names) {
+  offerSections(names, isLimited) {
+    this.#isLimited = isLimited;
     byId("section").append(...names.map((name) => new Option(name)));
     const kept = recall("section");
     Object.assign(byId("section"), { hidden: names.length < 2, value: names.includes(kept) ? kept : "" });
@@ -76,6 +79,12 @@ export class Ranger {
 
   get section() {
     return byId("section").value || undefined;
+  }
+
+  /** The service's filters for the ground on show. */
+  get ground() {
+    const [{ focus }, { section }] = [this.#page, this];
+    return focus.isBusy && !this.#isLimited && !section ? focus.query : { section };
   }
 
   #filter() {
@@ -110,17 +119,17 @@ export class Ranger {
   /** Fetch the history that the filters ask for. Call the result to put it on show. */
   async load() {
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
-    const query = { ...timesOf(span), ...this.kinds, section: this.section, order: "newest", limit: PAGE };
+    const query = { ...timesOf(span), ...this.kinds, ...this.ground, order: "newest", limit: PAGE };
     const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
     for (const summary of page.incidents) store.addSummary(summary);
     for (const line of events) if (line.status === "delayed") store.addLine(line);
     return () => {
       store.carryOver(this.selected, this.store);
-      if (this.#isFilterNew) this.#list.release();
+      if (this.#isFilterNew || query.bbox !== this.#loadedBox) this.#list.release();
       // What came while the page was cut off is news too.
       else if (this.#marksSinceS) for (const each of store.incidents.values()) this.#tellIfNew(each);
       [this.#span, this.store, this.#rows, this.#marksSinceS] = [span, store, ROWS, askedS];
-      this.#isFilterNew = false;
+      [this.#isFilterNew, this.#loadedBox] = [false, query.bbox];
       this.#next = page.next && { ...query, page: page.next };
     };
   }
@@ -283,7 +292,7 @@ export class Ranger {
     const format = byId("export").value;
     byId("export").value = "";
     const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
-    await save("incidents", { ...timesOf(this.#span), ...this.kinds, section: this.section, verdict, format });
+    await save("incidents", { ...timesOf(this.#span), ...this.kinds, ...this.ground, verdict, format });
   }
 }
 

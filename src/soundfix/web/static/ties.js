@@ -89,6 +89,7 @@ export class Ties {
     // An epoch of a release up to 0.4.0 has only one cause for all of an array's ties.
     const cause = array?.ties ? judged?.rejected : array?.tie_rejected;
     let [tone, state] = judged ? ["good", "in use"] : ["calibrating", "waiting for the calibration"];
+    if (!array && this.#page.focus.isLarge) state = "not inside the dashed square";
     if (judged && movedSince(tie, array)) [tone, state] = ["silent", "in use for a place that the array has left"];
     if (cause) [tone, state] = ["bad", `set aside: ${cause}`];
     if (this.#set.unheard.includes(tie.array)) [tone, state] = ["warn", "no array of this name has reported"];
