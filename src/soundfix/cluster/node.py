@@ -97,6 +97,7 @@ async def run_node(
                     options,
                     rest=backing.rest,
                     relay=backing.relay,
+                    searches=backing.searches,
                     vote_fault=backing.vote_fault,
                     unlisted_voters=backing.unlisted_voters,
                     damage=lambda: folder.damage,

@@ -40,6 +40,7 @@ from soundfix.cluster.serving.presence import AskClocks, Presence
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
+from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.serving.seats import Seats, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.serving.usage import Hardware, Usages
@@ -102,6 +103,7 @@ class ServiceOptions:
     hardware: Hardware | None = None
     rest: Rest = field(default_factory=Rest)
     relay: Relay | None = None
+    searches: SearchPort | None = None
     wall_clock: Callable[[], float] = time.time
     ask_clocks: AskClocks | None = None
     start_worker: StartWorker = start_process
@@ -159,7 +161,7 @@ class Service(SendersDesk):
             str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
         )
         self._calibrator = calibrator = CalibratorRole(
-            HostNode(replica, presence, census, metrics, prepare), options.start_worker
+            HostNode(replica, presence, census, metrics, prepare), options.start_worker, options.searches
         )
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: calibrator})
         self._leader_work = self._core.leader_work
@@ -176,7 +178,7 @@ class Service(SendersDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
-        parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.processes.run]
+        parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.run]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
         try:

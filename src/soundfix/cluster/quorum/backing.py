@@ -27,6 +27,7 @@ from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
 from soundfix.cluster.serving.relay import Relay
+from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
@@ -68,6 +69,10 @@ class Backing(Protocol):
         """The way to pass records to other nodes, if there are any."""
 
     @property
+    def searches(self) -> SearchPort | None:
+        """The same for the planner's searches."""
+
+    @property
     def waiting_for(self) -> str:
         """What holds the node up, while it does."""
 
@@ -101,7 +106,7 @@ def open_backing(
 
 
 class Embedded:
-    relay = None
+    relay = searches = None
     waiting_for = "starting"
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
@@ -163,6 +168,7 @@ class Replicated:
         self._histories = histories
         self.rest = Rest()
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
+        self.searches = SearchPort(settings, identity_of(settings.keys, node.name))
         self.seats: Seats = lambda: None
         self._settings = settings
         self._disk = DiskTimer(node.dir)

@@ -23,6 +23,7 @@ from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.raft_port import RaftPorts
 from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
+from soundfix.cluster.serving.search_port import SEARCH_PATH, SearchPort
 from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_quorum import Identity
@@ -85,6 +86,7 @@ class Histories(Protocol):
 
 class Answers(Protocol):
     relay: Relay
+    searches: SearchPort
 
     def progress(self) -> Progress: ...
 
@@ -142,6 +144,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get(SEGMENTS_PATH + "/{name}", segment),
             web.put("/v1/without", without),
             web.get(RELAY_PATH, answers.relay.answer),
+            web.post(SEARCH_PATH, answers.searches.answer),
         ]
     )
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)

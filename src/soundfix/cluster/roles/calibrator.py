@@ -6,15 +6,21 @@ plans and epochs. Those two are processes of their own, so no epoch waits for th
 """
 
 import asyncio
+import contextlib
 import functools
+import time
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.roles.calibration.dealing import Dealer
 from soundfix.cluster.roles.calibration.shared_processes import SharedProcesses
 from soundfix.cluster.roles.calibration.supervisor import STUCK_S, HostNode, Supervisor
-from soundfix.cluster.roles.messages import Calibrated, Stitch, Stitched
-from soundfix.cluster.roles.worker import CALIBRATOR, StartWorker
+from soundfix.cluster.roles.messages import Calibrated, Searches, Seek, Stitch, Stitched
+from soundfix.cluster.roles.worker import CALIBRATOR, StartWorker, Worker, WorkerEnded
+from soundfix.cluster.serving.search_port import Searcher, SearchPort
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
 from soundfix.store.ledger import Outcome
@@ -25,6 +31,8 @@ from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 DISTRICTS = "calibration.districts_process"
 PLANNER = "calibration.planner_process"
 STITCHER = "calibration.stitcher_process"
+
+_SEARCHES_A_NODE = 3  # So many at once leave one of the advised four cores to the node itself.
 
 
 @dataclass(slots=True)
@@ -39,9 +47,10 @@ class _Proposal:
 class CalibratorRole:
     """A child runs only while this node holds its seat."""
 
-    def __init__(self, node: HostNode, start: StartWorker) -> None:
+    def __init__(self, node: HostNode, start: StartWorker, port: SearchPort | None) -> None:
         self._node, self._start, self._state = node, start, node.replica.ledger.state
-        self.processes = SharedProcesses(functools.partial(start, DISTRICTS), node.prepare)
+        self._port = port
+        self._processes = SharedProcesses(functools.partial(start, DISTRICTS), node.prepare)
         self._calibrator = Supervisor(node, "calibrator")
         self._planner = Supervisor(node, "planner", may_yield=False)
         self._stitcher = Supervisor(node, "stitcher")
@@ -49,6 +58,14 @@ class CalibratorRole:
         self._cpu_s = defaultdict[SeatName, float](float)
         self._districts = self._state.districts
         node.replica.observers.append(self._observe)
+
+    async def run(self) -> NoReturn:
+        """Keep the districts' processes, and answer other nodes' searches, until cancelled."""
+        with contextlib.ExitStack() as stack:
+            if self._port:
+                self._port.searcher = self._search
+                stack.callback(setattr, self._port, "searcher", None)
+            await self._processes.run()
 
     def able(self, seat: SeatName) -> bool:
         """Return whether this node could work in a seat now."""
@@ -86,7 +103,7 @@ class CalibratorRole:
 
         new = Supervisor(self._node, f"calibrator of district {district}")
         (supervisor,) = self._supervisors.setdefault(tenure.seat, [new])
-        await supervisor.run_rounds(lambda: self.processes.thread(is_district=True), take, district)
+        await supervisor.run_rounds(lambda: self._processes.thread(is_district=True), take, district)
 
     async def _calibrate_until(self, end: asyncio.Event, tenure: Tenure, outgrown: asyncio.Event) -> None:
         """Calibrate the uncut site. It never stops between two pieces of an epoch."""
@@ -118,7 +135,32 @@ class CalibratorRole:
 
         if not self._state.districts.plan:
             await outgrown.wait()
-        await self._planner.run_rounds(lambda: self._start(PLANNER), take)
+        await self._planner.run_rounds(self._start_planner, take)
+
+    @contextlib.asynccontextmanager
+    async def _start_planner(self) -> AsyncIterator[Worker]:
+        async with self._start(PLANNER) as planner:
+            yield Dealer(planner, self._searchers)
+
+    def _searchers(self) -> list[Searcher]:
+        """Return a few for each node that can calibrate, with every node's first before any node's second."""
+        presence, searchers = self._node.presence, list[Searcher]([self._search])
+        for beat in presence.peers.beats(time.monotonic()):
+            if self._port and SEAT in beat.able and beat.node != presence.name:
+                searchers.append(functools.partial(self._port.ask, beat.node))
+        return searchers * _SEARCHES_A_NODE
+
+    async def _search(self, search: bytes) -> bytes | None:
+        node = self._node
+        with contextlib.suppress(Unavailable, WorkerEnded):
+            await node.replica.barrier()
+            await node.replica.archiver.flush()
+            async with self._processes.thread(is_district=False) as worker:
+                worker.send(Seek(node.prepare.archive, node.census.withdrawals, search))
+                answer = await worker.receive(STUCK_S)
+            assert isinstance(answer, Searches)
+            return answer.blocks[0]
+        return None
 
     async def _stitch(self, tenure: Tenure, proposal: _Proposal) -> None:
         """Return only if the first plan is refused, so that the site stays uncut."""

@@ -230,6 +230,20 @@ class Stitched(_Message):
     has_answered: bool = False
 
 
+class Searches(_Message):
+    """From the planner, within a round: packed searches. To it, and from a thread that searched: answers."""
+
+    blocks: list[bytes]
+
+
+class Seek(_Message):
+    """To a thread of a process that districts share: answer a search from the archive."""
+
+    archive: str
+    withdrawals: list[Withdrawn]
+    search: bytes
+
+
 class Addressed(_Message):
     """To or from one thread of a process that districts share."""
 
@@ -263,6 +277,8 @@ Message = (
     | Calibrated
     | Stitch
     | Stitched
+    | Searches
+    | Seek
     | Addressed
     | Failed
 )

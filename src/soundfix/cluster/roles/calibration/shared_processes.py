@@ -1,7 +1,7 @@
 """The processes that a node's districts share, from the node's end. Each district has a thread in one.
 
 A thread looks like a child process of its own to its caller. One that fails ends alone, and one that is in a
-long solve leaves the others their share of the processor. Jobs of another node's planner run here too.
+long solve leaves the others their share of the processor. The planner's searches run here too.
 """
 
 import asyncio
@@ -84,10 +84,13 @@ class _Process:
                 thread.deliver(cause)
 
     async def run(self, start: Start) -> None:
-        async with start() as self._worker, running(self._keep_receiving(self._worker)):
-            while self._unsent:
-                self._worker.send(self._unsent.pop(0))
-            await asyncio.shield(self.ending)
+        try:
+            async with start() as self._worker, running(self._keep_receiving(self._worker)):
+                while self._unsent:
+                    self._worker.send(self._unsent.pop(0))
+                await asyncio.shield(self.ending)
+        finally:
+            self.end(WorkerEnded("the node is stopping", crashed=False))
 
     async def _keep_receiving(self, worker: Worker) -> None:
         """A child that is waited for must keep running, so it is waited for only while it owes an answer."""
