@@ -13,6 +13,7 @@ from soundfix.cluster.files.settings import LOOPBACK, NodeSettings, Settings
 from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.serving.relay import Relay
+from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import check_archive, read_state
 from soundfix.store.archive_writer import create_archive
@@ -79,6 +80,7 @@ def test_a_slow_copy_of_an_archive_is_waited_for_and_a_dead_one_is_not(tmp_path,
         certify(tmp_path, [node])
         identity, answers = identity_of(tmp_path, node.name), Answers()
         answers.relay = Relay(Settings(nodes=[node], keys=tmp_path), identity)
+        answers.searches = SearchPort(Settings(nodes=[node], keys=tmp_path), identity)
         async with (
             channel.answering(node, identity, answers),
             contextlib.aclosing(channel.Peers(identity)) as peers,

@@ -28,8 +28,8 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.backing import open_backing
-from soundfix.cluster.serving.post import Post
 from soundfix.cluster.serving.relay import Relay
+from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
@@ -234,7 +234,9 @@ def test_nothing_begins_anew_while_a_node_runs_on_another_machine(four):
 
     async def ask():
         answers = SimpleNamespace(
-            progress=lambda: progress, relay=Relay(settings, identity), post=Post(settings, identity)
+            progress=lambda: progress,
+            relay=Relay(settings, identity),
+            searches=SearchPort(settings, identity),
         )
         async with channel.answering(settings.node("n2"), identity, answers):
             for command in ((*four.restore, "--replace"), (*four.recover, "n1")):
