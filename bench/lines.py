@@ -3,13 +3,16 @@
     python -m bench.lines --arrays 3000 --step-s 0.033
 
 A leader locates a tied, uneven park with the true calibration. Its batches go through a ledger into an
-archive, which a standby's view of the feed follows. A step of 0.033 s gives the batches of 9,000 arrays.
+archive, and to a standby's view of the feed. A step of 0.033 s gives the batches of 9,000 arrays.
+With `--overtaken`, another part writes before each batch, so every line is renumbered, as on a large site.
 """
 
 import argparse
 import contextlib
+import copy
 import gc
 import hashlib
+import itertools
 import tempfile
 import time
 from collections import Counter
@@ -18,23 +21,30 @@ from pathlib import Path
 from unittest import mock
 
 import msgspec
+import numpy as np
 
 from bench.core_ceiling import Never, make_park
-from soundfix.cluster.roles.history import ArchiveHistory
+from soundfix.model.ids import make_id
+from soundfix.model.location import Location
 from soundfix.simulator.truth import true_calibration
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.leader import Leader
 from soundfix.site.site import Site
+from soundfix.site.storage.history import Batch, Revision
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import ArchiveWriter, create_archive
+from soundfix.store.feed.following import Follower, Inbox
+from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.ledger import Ledger
 from soundfix.store.records import Feed
 
 WRITE_EVERY_S = 0.5
+STANDBY_GAPS_S = (0.125, 0.25)
+"""Between the messages to a standby, and between its readings of them."""
 ORIGIN = (-24.0, 31.5)
 spent_s = Counter()
 
@@ -46,64 +56,89 @@ def timing(name):
     spent_s[name] += time.thread_time() - spent_s.total() - before_s
 
 
-def lead(reports, roster, calibration, step_s):
-    """Return a leader's batches."""
-    history, batches = MemoryHistory(reports), []
-    site = Site(roster, history, Never(), names_reports=False)
+class NodeHistory(MemoryHistory):
+    """It has the reports in memory, and the lines as a node's core has them."""
+
+    def __init__(self, reports, path, ledger, arrays):
+        super().__init__(reports)
+        self.inbox, self.follower = Inbox(), Follower(ledger.feed)
+        self.news, self.events_between = self.inbox.news, GroundLines(Archive(path)).events_between
+        self.follower.follow(arrays)
+        self.inbox.add(self.follower.take(ledger.state))
+
+
+def play(reports, roster, calibration, step_s, overtaken, path):
+    """Return the number of batches, the bytes of their lines in the log, and those lines as archived."""
+    create_archive(path)
+    writer, ledger, sequence = ArchiveWriter(path), Ledger(Archive(path)), itertools.count()
+    stored, ledger.state.stored_epoch = copy.copy(ledger.state), 1
+    arrays = np.arange(len(roster.arrays) + 1) < len(roster.arrays) if overtaken else None
+    histories = [NodeHistory(reports, path, ledger, arrays) for _ in range(2)]
+    site, standby = Site(roster, histories[0], Never(), names_reports=False), Published(histories[1])
     frames = tuple(replace(frame, origin_lat_lon=ORIGIN) for frame in calibration.frames)
     site.adopt(1, replace(calibration, frames=frames))
     site.lead()
-    now_s, end_s = reports["received_s"][[0, -1]].tolist()
-    date = timing("leader: date and label")(FeedWriter._date)
-    with (
-        mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
-        mock.patch.object(FeedWriter, "_date", lambda writer: writer._undated and date(writer)),
-    ):
-        while now_s < end_s:
-            site.receive(history.receive_until(now_s))
-            if batch := site.decide(now_s):
-                history.commit(batch)
-                batches.append(batch)
-            now_s += step_s
-    return batches
-
-
-def commit(batches, roster, path):
-    """Return the bytes that the batches' lines take in the log, and the lines as the archive gives them."""
-    create_archive(path)
-    writer, ledger = ArchiveWriter(path), Ledger(Archive(path))
-    ledger.state.stored_epoch = 1
-    standby, written_s, num_writes, size = Published(ArchiveHistory(path, Archive(path), 0, 0)), 0.0, 0, 0
-    for sequence, batch in enumerate(batches):
-        with timing("leader: encode"):
-            steps = list(encode_steps(msgspec.structs.replace(batch, regions=None, checkpoint=None), roster))
-        with timing("node: apply"):
-            assert ledger.apply(sequence, Feed(0, sequence, steps)).taken
-        size += sum(map(len, steps))
-        if batch.published_s >= written_s + WRITE_EVERY_S:
-            written_s, num_writes = batch.published_s, num_writes + 1
+    cursors, size, num_batches = [], 0, 0
+    for step, now_s in enumerate(np.arange(*reports["received_s"][[0, -1]], step_s).tolist()):
+        site.receive(histories[0].receive_until(now_s))
+        if batch := site.decide(now_s):
+            with timing("leader: encode"):
+                steps = list(
+                    encode_steps(msgspec.structs.replace(batch, regions=None, checkpoint=None), roster)
+                )
+            if overtaken:
+                ledger.apply(step, Feed(0, next(sequence), foreign_steps(ledger.state.cursor + 1, now_s)))
+            with timing("node: apply"):
+                outcome = ledger.apply(step, Feed(0, next(sequence), steps))
+            histories[0].follower.hear(outcome.verdicts)
+            cursors += outcome.lines.heads["cursor"].tolist()
+            size, num_batches = size + sum(map(len, steps)), num_batches + 1
+        is_due = [step % round(gap_s / step_s) == 0 for gap_s in (*STANDBY_GAPS_S, WRITE_EVERY_S, 1.0)]
+        for name, history in zip(
+            ("leader: settle", "standby: follow"), histories[: 1 + is_due[0]], strict=False
+        ):
+            with timing("node: tell both cores"):
+                news = history.follower.take(stored)
+            with timing(name):
+                news and history.inbox.add(news)
+        if is_due[2]:
             with timing("node: archive"):
-                writer.write(ledger.take_changes())
-            with timing("standby: follow"):
+                writer.write(changes := ledger.take_changes())
+                stored = changes.state
+        with timing("standby: follow"):
+            if is_due[1]:
                 standby.follow()
-                if num_writes % 2:
-                    standby.age()
-                    standby.recall(written_s)
+            if is_due[3]:
+                standby.age()
+                standby.recall(now_s)
     writer.write(ledger.take_changes())
     writer.close()
-    return size, Archive(path).lines(range(1, ledger.state.cursor + 1)).json(roster.arrays.names)
+    return num_batches, size, Archive(path).lines(cursors).json(roster.arrays.names)
 
 
-def report(reports, roster, calibration, step_s):
+def foreign_steps(cursor, now_s):
+    fields = {"revision": 1, "epoch": 0, "status": "retracted", "published": now_s}
+    line = Location(event=make_id("e", cursor), cursor=str(cursor), **fields)
+    return list(encode_steps(Batch(0, now_s, [Revision(line, [])])))
+
+
+def report(reports, roster, calibration, step_s, overtaken):
     warm_up()
     gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
-    batches = lead(reports, roster, calibration, step_s)
-    with tempfile.TemporaryDirectory() as folder:
-        size, lines = commit(batches, roster, Path(folder) / "archive")
-    print(f"{len(lines)} lines in {len(batches)} batches, with the digest", end=" ")
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
+        mock.patch.object(FeedWriter, "finish", timing("leader: date and label")(FeedWriter.finish)),
+        mock.patch.object(Leader, "begin", timing("leader: settle")(Leader.begin)),
+    ):
+        num_batches, size, lines = play(
+            reports, roster, calibration, step_s, overtaken, Path(folder, "archive")
+        )
+    spent_s["leader, in all"] = sum(each for name, each in spent_s.items() if name.startswith("leader"))
+    print(f"{len(lines)} lines in {num_batches} batches, with the digest", end=" ")
     print(hashlib.sha256(b"".join(lines)).hexdigest()[:12])
     print(f"{size / len(lines):6.0f} bytes a line in the log")
-    for name, total_s in spent_s.items():
+    for name, total_s in sorted(spent_s.items()):
         print(f"{1e6 * total_s / len(lines):6.1f} µs a line  {name}")
 
 
@@ -113,10 +148,11 @@ def main():
     parser.add_argument("--step-s", type=float, default=0.033, help="seconds between the leader's steps")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=60.0, help="seconds of sound")
+    parser.add_argument("--overtaken", action="store_true")
     parser.set_defaults(crowd_at=None)
     world = make_park((options := parser.parse_args()).arrays, options)
     reports = world.reports[world.reports["received_s"] < world.header.end]
-    report(reports, world.roster, true_calibration(world), options.step_s)
+    report(reports, world.roster, true_calibration(world), options.step_s, options.overtaken)
 
 
 if __name__ == "__main__":

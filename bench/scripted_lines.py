@@ -26,22 +26,27 @@ class Script:
         for place_m in draw.uniform(0, self.side_m, (_EVENTS, 2)):
             kind = str(draw.choice(["other", "gunshot", "chainsaw"], p=(0.8, 0.1, 0.1)))
             for revision, count in enumerate(NUM_REPORTS, 1):
-                ids = np.sort(10**9 + draw.choice(num_arrays, count, replace=False)).tolist()
+                ids = np.sort(
+                    10**9 + len(lines) * num_arrays + draw.choice(num_arrays, count, replace=False)
+                ).tolist()
                 labels = draw.integers(1, (num_arrays, 6, 50_000), (count, 3)).tobytes()
                 lines.append(Revision(_line(draw, place_m, kind, revision, count), ids, labels))
         self._lines = pack(lines, (), 0, _WRITTEN_S)
         self._first = None
 
-    def step(self, cursor, count, now_s, epoch=0):
-        """Return a step of a `Feed` record, with so many lines to follow a cursor."""
+    def step(self, cursor, count, now_s, epoch=0, missed=0):
+        """Return a step of a `Feed` record, with so many lines to follow a cursor.
+
+        Its writer has `missed` some lines, which must be fewer than REVISED_AFTER.
+        """
         self._first = self._first or cursor + 1
         places = np.arange(count) + (cursor + 1 - self._first)
         is_second = (places % 2 == 1) & (places >= REVISED_AFTER)
         events = places - REVISED_AFTER * is_second
         lines = self._lines.take(2 * (events // 2 % _EVENTS) + is_second)
-        lines.heads["cursor"] = self._first + places
-        lines.heads["event"] = lines.heads["incident"] = self._first + events
-        (step,) = PackedBatch(epoch, now_s, cursor, *lines.encode()).steps()
+        lines.heads["cursor"] = self._first + places - missed
+        lines.heads["event"] = lines.heads["incident"] = self._first + events - missed * ~is_second
+        (step,) = PackedBatch(epoch, now_s, cursor - missed, *lines.encode()).steps()
         return step
 
 
