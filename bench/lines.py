@@ -109,7 +109,7 @@ def play(reports, roster, calibration, step_s, overtaken, path):
             if is_due[1]:
                 standby.follow()
             if is_due[3]:
-                standby.age()
+                standby.age(now_s)
                 standby.recall(now_s)
     writer.write(ledger.take_changes())
     writer.close()
@@ -125,10 +125,12 @@ def foreign_steps(cursor, now_s):
 def report(reports, roster, calibration, step_s, overtaken):
     warm_up()
     gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)  # as in the core's process
+    date = timing("leader: date and label")(FeedWriter._date)
     with (
         tempfile.TemporaryDirectory() as folder,
         mock.patch.object(Leader, "publish", timing("leader: arbitrate")(Leader.publish)),
         mock.patch.object(FeedWriter, "finish", timing("leader: date and label")(FeedWriter.finish)),
+        mock.patch.object(FeedWriter, "_date", lambda writer: writer._undated and date(writer)),
         mock.patch.object(Leader, "begin", timing("leader: settle")(Leader.begin)),
     ):
         num_batches, size, lines = play(

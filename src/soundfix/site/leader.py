@@ -238,7 +238,7 @@ class Leader:
         self._owe_reports(self._lone_pairs.take(heard_s))
         self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
         epoch, self._chores_s = self._epoch, heard_s
-        self._published.age()
+        self._published.age(heard_s)
         self._live_arbiter.age()
         self._feed_writer.degraded = {state.region for state in in_force if state.state == "degraded"}
         self._feed_writer.outages = Outages(epoch, verdicts.unreachable)

@@ -389,9 +389,9 @@ class Site:
             verdicts = self._reachability.verdicts(self.next_report_id)
             self._leader.do_chores(self._heard_s, own, states, verdicts, self.next_report_id)
         else:
-            self._published.age()
+            self._published.age(self._heard_s)
             if self._tracks.recent or self.is_cold:
-                self._published.recall(self._heard_s)
+                self._published.recall(self._heard_s, thoroughly=False)
 
     def _divide(self, judged: list[RegionState], now_s: float) -> tuple[list[RegionState], list[RegionState]]:
         """Return the states that this part would publish, and those in force on its ground."""

@@ -16,6 +16,8 @@ from soundfix.site.feed import grouping
 from soundfix.site.feed.packed import packing, rendering
 from soundfix.site.feed.packed.lines import warm_up_reading
 from soundfix.site.health.reachability import Reachability
+from soundfix.site.storage.labels import Labels
+from soundfix.site.storage.memory import MemoryHistory
 
 ENTRY_POINTS = {
     entry.__name__: entry
@@ -53,6 +55,7 @@ def warm_up() -> None:
     incidents.sweep()
     spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
     time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)
+    Labels(Roster(), MemoryHistory(reports)).reports([])
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))

@@ -130,8 +130,8 @@ class Arbiter:
     def _recall(self, proposal: Proposal) -> bool:
         """Make sure of the events that may hold its reports. That fails unless all arrays are followed."""
         published, ids = self._published, proposal.report_ids
-        if published.followed.arrays is None and not published.is_partial:
-            published.recall(proposal.time_s)
+        if not ids or ids[0] >= published.followed.steady_from_id:
+            published.recall(proposal.time_s, thoroughly=False)
             return True
         from_ids = published.followed.from_ids(self._feed_writer.labels.arrays(ids)).tolist()
         if NEVER not in from_ids:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask
-from soundfix.site.storage.history import LABEL_BYTES, Revision
+from soundfix.site.storage.history import LABEL_BYTES, Following, Revision
 
 NEVER = np.iinfo(np.int64).max
 
@@ -16,17 +16,21 @@ class Followed:
         """None stands for all."""
         self.mask = np.ones(1, np.bool_)
         """The same, but never None."""
+        self.steady_from_id = 0
+        """The core has been told of all the lines of every report that it has read from this one on."""
         self._from_ids = np.zeros(1, np.int64)
 
-    def change(self, arrays: Mask | None, from_report_id: int) -> tuple[bool, bool]:
-        """Take a `Following`. Return whether any array has been gained, and whether any has been lost."""
-        self.arrays = arrays
+    def change(self, change: Following, next_report_id: int) -> tuple[bool, bool]:
+        """Return whether any array has been gained, and whether any has been lost."""
+        self.arrays = arrays = change.arrays
         self.mask = mask = np.ones(1, np.bool_) if arrays is None else arrays
         numbers = np.arange(max(len(mask), len(self._from_ids)))
         from_ids, mask = self.from_ids(numbers), mask.take(numbers, mode="clip")
         gained, lost = mask & (from_ids == NEVER), ~mask & (from_ids != NEVER)
-        from_ids[gained], from_ids[lost] = from_report_id, NEVER
+        from_ids[gained], from_ids[lost] = change.from_report_id, NEVER
         self._from_ids = from_ids
+        if (gained | lost).any():
+            self.steady_from_id = max(change.from_report_id, next_report_id)
         return bool(gained.any()), bool(lost.any())
 
     def from_ids(self, arrays: Ints) -> Ints:

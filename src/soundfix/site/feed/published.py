@@ -20,7 +20,8 @@ from msgspec.structs import force_setattr
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.followed import Followed
-from soundfix.site.feed.grouping import LONGEST_GAP_S, Incidents
+from soundfix.site.feed.grouping import Incidents
+from soundfix.site.feed.past_incidents import INCIDENT_AGES, PastIncidents
 from soundfix.site.storage.history import Batch, Following, History, Revision, Verdict
 
 # Live reports wait while a bucket is loaded or dropped. At the largest part's peak this is 400 events.
@@ -33,13 +34,9 @@ _IDLE_AGES = 50
 _CROWDED_EVENTS = 60_000  # Each takes 2 kB. Past so many, a bucket goes after the next number of calls.
 _CROWDED_IDLE_AGES = 15
 _EVENTS_A_STEP = 200
-# An incident reaches further than the buckets do. Its events are read in stretches of this length, nearest
-# first, and only so many in one age: the largest part has a hundred thousand within reach.
-_STRETCH_S, _STRETCH_EVENTS_AN_AGE = 4.0, 2000
-_STRETCH_STEPS = sorted(
-    range(-math.ceil(LONGEST_GAP_S / _STRETCH_S) - 1, math.ceil(LONGEST_GAP_S / _STRETCH_S) + 2), key=abs
-)
-_INCIDENT_AGES = round(1.25 * LONGEST_GAP_S)  # an incident is remembered for at least this long
+# History sifts the whole feed for a part's lines. It gets through so many in 15 ms.
+_SIFTED_LINES_A_STEP = 8000
+_LONGEST_STEP_S = 1000.0  # This is more than any one sound needs.
 
 
 @dataclass(slots=True)
@@ -72,11 +69,10 @@ class Published:
         self._buckets = defaultdict[int, _Bucket](_Bucket)
         self._partial: set[int] = set()
         """The buckets that were loaded before some arrays came to be followed."""
-        self._age = self._stored_cursor = 0
-        self._newest_s = history.head().published_s
-        self._stretches: dict[int, int] = {}
-        """Those whose lines `incidents` knows, each with the age at which it was read."""
-        self._num_stretch_events = 0
+        self._age = self._stored_cursor = self._aged_cursor = 0
+        self._past_incidents = PastIncidents(history.head().published_s)
+        self.step_s = _LONGEST_STEP_S
+        """So many seconds of the past can be read without holding up live sounds, by the feed's pace."""
         self.draft: list[Revision] = []
         """Their cursors, and the ids made from those, are provisional. The verdict corrects them in place."""
         self.replaced: list[Revision | None] = []
@@ -91,11 +87,6 @@ class Published:
         self.incidents = Incidents()
         self.follow()
 
-    @property
-    def is_partial(self) -> bool:
-        """Whether it may lack events of reports from before their arrays were followed."""
-        return bool(self._partial)
-
     def recall(self, time_s: float, *, thoroughly: bool = True) -> None:
         """Make sure of the events around this sound time. Unless `thoroughly`, it may stay partial."""
         centre, thoroughly = math.floor(time_s / _BUCKET_S), thoroughly and bool(self._partial)
@@ -107,12 +98,13 @@ class Published:
 
     def prepare(self, time_s: float) -> Iterator[None]:
         """Load what `recall` will need, pausing now and then."""
-        centre, count = math.floor(time_s / _BUCKET_S), 0
+        centre, num_events, read_s = math.floor(time_s / _BUCKET_S), len(self.events), 0.0
         if self._partial or self._buckets[centre].recalled_age != self._age:
             for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
-                if (count := count + self._load(number)) >= _EVENTS_A_STEP:
+                read_s += _BUCKET_S * self._load(number)
+                if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
                     yield
-                    count = 0
+                    num_events, read_s = len(self.events), 0.0
 
     def owning(self, report_ids: Iterable[int]) -> list[tuple[Revision, int]]:
         """Return the events that own any of these reports, and how many, most first."""
@@ -150,7 +142,8 @@ class Published:
             return None
         if not self.has_begun:
             self._buckets.clear()
-            self._stretches.clear()
+            self._past_incidents.forget()
+            self._aged_cursor = news.cursor
         lines, ended = self._settle(news.verdict) if news.verdict else [], list[Revision]()
         self.has_begun, self.cursor, self.epoch = True, news.cursor, news.epoch
         self._stored_cursor = news.stored_cursor
@@ -164,7 +157,7 @@ class Published:
         """Undo the draft. Whatever the ledger takes of it will come like any other writer's lines."""
         self._settle(Verdict(0.0, [0] * len(self.draft)))
 
-    def age(self) -> None:
+    def age(self, now_s: float) -> None:
         """Drop what has gone unused. Call it at most once a second."""
         self._age += 1
         for number, bucket in list(self._buckets.items()):
@@ -175,13 +168,20 @@ class Published:
                     self._drop(revision)
                 del self._buckets[number]
                 self._partial.discard(number)
-        self._stretches = {n: age for n, age in self._stretches.items() if self._age - age < _INCIDENT_AGES}
-        self._num_stretch_events = 0
-        if self._age % _INCIDENT_AGES == 0:
+        num_sifted = 0 if self.followed.arrays is None else self.cursor - self._aged_cursor
+        self.step_s, self._aged_cursor = (
+            min(_SIFTED_LINES_A_STEP / (num_sifted + 1), _LONGEST_STEP_S),
+            self.cursor,
+        )
+        if self.step_s < _REACH_BUCKETS * _BUCKET_S:
+            # A quiet part of a busy site would otherwise have all this to read at its next sound.
+            self.recall(now_s, thoroughly=False)
+        self._past_incidents.age()
+        if self._age % INCIDENT_AGES == 0:
             self.incidents.sweep()
 
     def _settle(self, verdict: Verdict) -> list[Revision]:
-        """Undo the draft, and take its standing lines again as they were committed. Return those."""
+        """Undo the draft's void lines, and give the others their final numbers. Return those."""
         draft, replaced, seen, cursors = self.draft, self.replaced, self.cursor, verdict.cursors
         self.draft, self.replaced = [], []
         for row in verdict.marked:
@@ -189,15 +189,23 @@ class Published:
         if cursors == list(range(seen + 1, seen + 1 + len(draft))):
             self.incidents.settle(seen, None)
             return draft
-        for line, old in zip(reversed(draft), reversed(replaced), strict=True):
-            self._drop(line)
-            if old:
-                self._keep(old)
         self.incidents.settle(seen, cursors)
+        for row in reversed(range(len(draft))) if 0 in cursors else ():
+            if not cursors[row]:
+                self._drop(draft[row])
+                if old := replaced[row]:
+                    self._keep(old)
+        # One event's final id may be another's provisional one, so all are taken out before any is put back.
+        newest = [line for line in draft if self.events.get(line.location.event) is line]
+        renamed = [line for line in newest if number_of(line.location.event) > seen]
+        for line in renamed:
+            del self.events[line.location.event], self._bucket_of(line).events[line.location.event]
         for line, cursor in zip(draft, cursors, strict=True):
             _renumber(line.location, cursor, seen, cursors)
-            if cursor:
-                self._replace(line)
+            bucket = self._bucket_of(line)
+            bucket.changed_cursor = max(bucket.changed_cursor, cursor)
+        for line in renamed:
+            self._keep(line)
         return [line for line, cursor in zip(draft, cursors, strict=True) if cursor]
 
     def _take(self, lines: list[Revision], ended: list[Revision]) -> list[Revision]:
@@ -221,39 +229,32 @@ class Published:
         return taken
 
     def _follow_anew(self, change: Following) -> None:
-        has_gained, has_lost = self.followed.change(change.arrays, change.from_report_id)
+        has_gained, has_lost = self.followed.change(change, self._history.head().next_report_id)
         for line in self.followed.narrowed(list(self.events.values())) if has_lost else ():
             if line is not self.events[line.location.event]:
                 self._replace(line)
         if has_gained:
             self._partial = {number for number, bucket in self._buckets.items() if bucket.is_loaded}
-            self._stretches = {}
+            self._past_incidents.forget()
 
     def _recall_incidents(self, time_s: float) -> None:
         """Learn of the incidents that a sound at this time may join, whoever published them."""
-        self._newest_s = max(self._newest_s, time_s)
-        for step in _STRETCH_STEPS:
-            number = math.floor(time_s / _STRETCH_S) + step
-            if self._num_stretch_events >= _STRETCH_EVENTS_AN_AGE:
-                return
-            if number not in self._stretches and number * _STRETCH_S <= self._newest_s:
-                self._stretches[number] = self._age
-                for revision in self._read(number, _STRETCH_S):
-                    if revision.location.event not in self.events:
-                        self.incidents.learn(revision.location)
-                        self._num_stretch_events += 1
+        for span_s in self._past_incidents.near(time_s, self.step_s):
+            for revision in self._read(*span_s):
+                if revision.location.event not in self.events:
+                    self.incidents.learn(revision.location)
+                    self._past_incidents.num_events += 1
 
-    def _read(self, number: int, span_s: float) -> list[Revision]:
-        since_s, until_s = number * span_s, (number + 1) * span_s
+    def _read(self, since_s: float, until_s: float) -> list[Revision]:
         return self._history.events_between(since_s, until_s, self.cursor, self.followed.mask)
 
-    def _load(self, number: int, thoroughly: bool = True) -> int:
-        """Make sure of a bucket, and return how many events were read for that."""
+    def _load(self, number: int, thoroughly: bool = True) -> bool:
+        """Make sure of a bucket, and return whether it had to be read."""
         bucket = self._buckets[number]
         bucket.used_age = self._age
         if bucket.is_loaded and not (thoroughly and number in self._partial):
-            return 0
-        lines, bucket.is_loaded = self._read(number, _BUCKET_S), True
+            return False
+        lines, bucket.is_loaded = self._read(number * _BUCKET_S, (number + 1) * _BUCKET_S), True
         if number in self._partial:
             self._partial.remove(number)
             # A line that does not number its arrays goes to every core, but the next of its event may not.
@@ -261,24 +262,26 @@ class Published:
                 if not line.labels and int(line.location.cursor) <= self._stored_cursor:
                     self._drop(line)
         self._take(lines, [])
-        return len(lines)
+        return True
 
     def _replace(self, revision: Revision) -> None:
         if old := self.events.get(revision.location.event):
             self._drop(old)
         self._keep(revision)
 
+    def _bucket_of(self, revision: Revision) -> _Bucket:
+        return self._buckets[math.floor((revision.location.time or 0.0) / _BUCKET_S)]
+
     def _keep(self, revision: Revision) -> None:
         at = revision.location
-        bucket = self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)]
+        bucket = self._bucket_of(revision)
         self.events[at.event] = bucket.events[at.event] = revision
         bucket.changed_cursor = max(bucket.changed_cursor, int(at.cursor))
         self.owners.update(dict.fromkeys(revision.report_ids, at.event))
 
     def _drop(self, revision: Revision) -> None:
-        at, owners = revision.location, self.owners
-        event = at.event
-        del self.events[event], self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)].events[event]
+        event, owners = revision.location.event, self.owners
+        del self.events[event], self._bucket_of(revision).events[event]
         for report_id in revision.report_ids:
             if owners.get(report_id) == event:
                 del owners[report_id]

@@ -20,6 +20,7 @@ _BACKLOG_WAIT_S = 60.0
 _UNPLACED_WAIT_S = 7 * 86_400.0
 _UNPLACED_WAIT_LINES = 50_000
 _RETRACTIONS_A_SECOND, _RETRACT_SPAN_S = 200, 30.0  # and the span of sound time that they may lie in
+_RETRACT_STEPS = 4  # On a large site that span is so many of `Published.step_s`, which is over a second.
 
 
 class _Open(NamedTuple):
@@ -86,7 +87,7 @@ class Unsettled:
             (self._open[event].time_s, event) for event, each in self._due.items() if each <= stop_id
         )
         for time_s, event in ready[:_RETRACTIONS_A_SECOND]:
-            if time_s > ready[0][0] + _RETRACT_SPAN_S:
+            if time_s > ready[0][0] + min(_RETRACT_SPAN_S, _RETRACT_STEPS * self._published.step_s):
                 break
             self._feed_writer.dealer.deal(partial(self._retract, event, time_s))
 

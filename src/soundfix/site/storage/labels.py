@@ -8,8 +8,9 @@ from collections import deque
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
+from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import rows_of
+from soundfix.model.tables import joined, rows_of
 from soundfix.site.parts.ground import Ground
 from soundfix.site.storage.history import History, Revision
 
@@ -36,7 +37,7 @@ class Labels:
         self._first = self._next = 0
         """The reports are counted as they come, and the ring has those from the first up to the next."""
         self._marks: deque[tuple[float, int]] = deque()
-        self._recalled = deque[Table](maxlen=_KEPT_RECALLS)
+        self._recalled = deque[tuple[Table, Ints]](maxlen=_KEPT_RECALLS)
 
     def extend(self, reports: Table) -> None:
         """Take the next reports, whose ids rise."""
@@ -63,19 +64,18 @@ class Labels:
     def recall(self, reports: Table) -> None:
         """Have these older reports at hand for a while. Their ids rise."""
         if len(reports):
-            self._recalled.appendleft(reports)
+            self._recalled.appendleft((joined(reports), reports["id"].copy()))
 
     def reports(self, report_ids: list[int]) -> Table:
         """Return the `REPORT` rows of these ids, which may be in any order."""
         ids, start = np.array(report_ids, np.int64), self._first % len(self._ring)
-        places = self._ids[start : start + self._next - self._first].searchsorted(ids)
-        reports = rows_of(self._ring, (places + start) % len(self._ring))
-        lacking = np.flatnonzero((reports["id"] != ids) | (places == self._next - self._first))
-        for older in self._recalled if len(lacking) else ():
-            found = rows_of(older, older["id"].searchsorted(ids[lacking]) % len(older))
-            reports[lacking], lacking = found, lacking[found["id"] != ids[lacking]]
-            if not len(lacking):
-                break
+        reports, lacking = _look_up(
+            self._ring, self._ids[start : start + self._next - self._first], start, ids
+        )
+        for older, older_ids in self._recalled:
+            if len(lacking):
+                reports[lacking], still_lacking = _look_up(older, older_ids, 0, ids[lacking])
+                lacking = lacking[still_lacking]
         if len(lacking):
             wanted, rows = np.unique(ids[lacking], return_inverse=True)
             reports[lacking] = rows_of(self._history.reports_with_ids(wanted), rows)
@@ -99,3 +99,21 @@ class Labels:
         """Return the labels of some `REPORT` rows as `Revision.labels` has them."""
         columns = self.ground.in_site(reports["array"]), reports["boot"], reports["seq"]
         return np.array(columns, np.int64).T.tobytes()
+
+
+@brief
+def _look_up(ring: Table, held_ids: Ints, start: int, ids: Ints) -> tuple[Table, Ints]:
+    """Return a row for each id, and the places of those that are not among a ring's from `start` on."""
+    reports, lacking, num_lacking = np.empty(len(ids), ring.dtype), np.empty(len(ids), np.int64), 0
+    for row in range(len(ids)):
+        # Ids rise by at least one, which rules out all but the newest rows for a live report.
+        first = (
+            min(max(len(held_ids) - 1 - (held_ids[-1] - ids[row]), 0), len(held_ids)) if len(held_ids) else 0
+        )
+        is_first = first < len(held_ids) and held_ids[first] == ids[row]
+        place = first if is_first else first + np.searchsorted(held_ids[first:], ids[row])
+        if place < len(held_ids) and held_ids[place] == ids[row]:
+            reports[row] = ring[(start + place) % len(ring)]
+        else:
+            lacking[num_lacking], num_lacking = row, num_lacking + 1
+    return reports, lacking[:num_lacking]
