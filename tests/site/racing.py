@@ -1,7 +1,7 @@
 """Many small parts write one feed in virtual time, with the real cores, ledger, followers and archive.
 
-A seed draws a world, a backlog, withdrawals, epochs, plans and faults. `trial` plays that to several parts,
-and again to one part that nothing disturbs. Times are seconds from the world's start.
+A seed draws a world, a backlog, steps of clocks, withdrawals, epochs, plans and faults. `trial` plays that to
+several parts, and again to one part that nothing disturbs. Times are seconds from the world's start.
 """
 
 import contextlib
@@ -20,8 +20,10 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.assignment import share_of
 from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.model.calibration import CHANGE, ClockIndex, Reason
 from soundfix.model.ids import make_id
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.feed.withdrawals import DONE, Withdrawn, is_withdrawn
 from soundfix.site.parts.checkpoint import withdrawals_progress
@@ -43,6 +45,9 @@ CALM_S = 110.0
 """After the last sound and the last fault, the parts get this long to finish their work."""
 WITHDRAWN_AT_S = 45.0
 RENAMED_AT_S = 30.0
+STEPPED_AT_S = 12.0
+"""In every other seed, a third of the clocks step then. Epochs show it from the next time on."""
+STEP_KNOWN_AT_S = 19.0
 
 
 class Script:
@@ -68,10 +73,29 @@ class Script:
         arrays = draw.choice(len(self.xy_m), 3, replace=False).tolist()
         self.withdrawals = [Withdrawn(f"w{each}", "array", each, 0.0, math.inf, 0) for each in arrays]
         self.is_withdrawn = is_withdrawn(self.reports, self.withdrawals)
+        is_stepped = (draw.random(len(self.xy_m)) < 1 / 3) & (seed % 2 == 0)
+        self.mended = self._step_clocks(np.flatnonzero(is_stepped), draw.uniform(0.8, 1.5))
+
+    def _step_clocks(self, arrays, step_s):
+        """Return the calibration that shows the step."""
+        reports, before = self.reports, self.calibration.clocks.copy()
+        rows, times_s = ClockIndex(before).read(reports)
+        is_after = np.isin(reports["array"], arrays) & (times_s >= self.start_s + STEPPED_AT_S)
+        reports["array_time_s"][is_after] += step_s
+        rows, firsts = np.unique(rows[is_after], return_index=True)
+        after, changes = before[rows], np.zeros(len(rows), CHANGE)
+        shown_s = self.start_s + STEPPED_AT_S + before["offset_s"][rows] + step_s / 2
+        before["until_array_time_s"][rows] = after["from_array_time_s"] = shown_s
+        after["offset_s"] += step_s
+        after["first_id"] = changes["first_id"] = reports["id"][is_after][firsts]
+        changes["number"], changes["array"] = np.arange(len(rows)) + 1, after["array"]
+        changes[["what", "time_s", "step_s"]] = Reason.CLOCK_STEPPED, self.start_s + STEPPED_AT_S, step_s
+        return replace(self.calibration, clocks=joined(before, after), changes=changes)
 
     def calibration_at(self, time_s):
-        frames = tuple(replace(each, name=f"{each.name}0") for each in self.calibration.frames)
-        return self.calibration if time_s < RENAMED_AT_S else replace(self.calibration, frames=frames)
+        calibration = self.calibration if time_s < STEP_KNOWN_AT_S else self.mended
+        frames = tuple(replace(each, name=f"{each.name}0") for each in calibration.frames)
+        return calibration if time_s < RENAMED_AT_S else replace(calibration, frames=frames)
 
     def plan_of(self, centres_m, earlier=None):
         """Each part has the arrays nearest to its centre. With an `earlier` plan, it only reads them."""

@@ -35,7 +35,7 @@ from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.refit import read_reports, refit
+from soundfix.site.feed.refit import in_place_of, read_reports, refit
 from soundfix.site.feed.unplaced import Unplaced
 from soundfix.site.feed.unsettled import Unsettled
 from soundfix.site.feed.withdrawals import DONE, ScreenedArbiter, Withdrawals, Withdrawn
@@ -303,9 +303,7 @@ class Leader:
         """Return the array of each one's first report, and which are its own and have been heard whole."""
         if not proposals:
             return np.zeros(0, np.int64), np.zeros(0, np.bool_)
-        ids = [each.report_ids[0] for each in proposals]
-        firsts = self._labels.reports(sorted(set(ids)))
-        arrays = firsts["array"][firsts["id"].searchsorted(ids)]
+        arrays = self._labels.reports([each.report_ids[0] for each in proposals])["array"]
         is_whole = self._tracks.whole_from_s(arrays) <= [each.time_s for each in proposals]
         return arrays, self._owns(arrays) & is_whole
 
@@ -379,8 +377,9 @@ class Leader:
         ):
             # A position in a frame that has since been replaced is worked out again in the new one.
             if (again := self._refit(proposal.report_ids, proposal.sort)) is None:
+                self._owe_reports(proposal.report_ids)
                 return
-            proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
+            proposal, solved = in_place_of(proposal, again)
         # A core that was paused or cut off may have taken that for an outage. Only the leader's word counts.
         is_pair = bool(proposal.report_ids) and proposal.fix is None
         is_stray = is_pair and solved.region_names[proposal.region] not in self._feed_writer.degraded
@@ -400,7 +399,7 @@ class Leader:
             if not (is_read := self._ground.reads(reports["array"])).all():
                 # The core no longer learns of the events that hold the other reports.
                 if again := self._refit(reports["id"][is_read].tolist(), proposal.sort):
-                    proposal, solved = msgspec.structs.replace(again[0], track=proposal.track), again[1]
+                    proposal, solved = in_place_of(proposal, again)
                 else:
                     proposal = msgspec.structs.replace(proposal, report_ids=[], fix=None)
         return self.withdrawals.screen(proposal, solved)

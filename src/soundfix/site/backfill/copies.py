@@ -23,6 +23,7 @@ from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.handling import with_doubts
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.noise import with_defaults
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.corrections import Corrections
@@ -42,6 +43,7 @@ _MOST_APART_M, _SLACK_M = 300.0, 20.0  # two copies' own ellipses meet, to withi
 # Where more events than this are so near in place and time, a vague one may well be a sound of its own.
 _MOST_NEAR, _NEAR_M, _NEAR_S = 3, 1000.0, 6.0
 _MOST_LOG_ODDS, _NUM_SPOTS = 5.0, 11  # of two spots by the directions, against the best of those between them
+_READ_SHARE = 0.8  # A part that reads fewer of two events' arrays leaves them to its neighbour.
 _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
@@ -186,7 +188,8 @@ def _are_of_one_sound(parts: list[_Part]) -> bool:
     """Return whether two events are at one spot, and have many arrays between them but none in common."""
     arrays = np.concatenate([own["array"] for _, own, _ in parts])
     disjoint = _LEAST_ARRAYS <= len(arrays) == len(np.unique(arrays))
-    return disjoint and _at_one_spot(parts) and _own_ellipses_meet(parts)
+    is_known = np.mean(arrays < UNNUMBERED) >= _READ_SHARE
+    return disjoint and bool(is_known) and _at_one_spot(parts) and _own_ellipses_meet(parts)
 
 
 def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
@@ -330,4 +333,4 @@ def _share_heard_twice(parts: list[_Part], history: History, is_across_step: boo
         alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (not is_across_step)
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
-    return float(both.mean())
+    return float(both[reports["array"] < UNNUMBERED].mean())

@@ -13,14 +13,13 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from operator import attrgetter
 
-import msgspec
-
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.refit import in_place_of
 from soundfix.site.storage.history import Revision
 
 Refit = Callable[[list[int], Sort], tuple[Proposal, Epoch] | None]
@@ -77,7 +76,7 @@ class Arbiter:
             return
         if swapped := self._swapped(proposal, twins):
             if rest := self._refit(sorted(set(proposal.report_ids) - swapped), proposal.sort):
-                self.offer(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1])
+                self.offer(*in_place_of(proposal, rest))
             return
         if len(twins) != 1 or _is_news(proposal, twins[0]) or _is_sharper(proposal, twins[0], solved):
             self._publish(proposal, solved, twins[0] if twins else None)
@@ -195,7 +194,7 @@ class Arbiter:
             )
             if rest is None or not self._recall(rest[0]):
                 return own.location if own else None
-            return self._publish(msgspec.structs.replace(rest[0], kin_ids=proposal.kin_ids), rest[1], own)
+            return self._publish(*in_place_of(proposal, rest), own)
         for rival, shared in rivals:
             if _is_twin(proposal, rival, shared):
                 self._feed_writer.retract(rival, merged_into=event)

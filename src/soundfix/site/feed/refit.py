@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from soundfix.locate.batch import BATCH_OPTIONS, associate
@@ -38,6 +39,11 @@ def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = So
         return fit_again(reports, narrow, sort)
     sounds = associate(reports, narrow, options=_OPTIONS).proposals()
     return max(sounds, key=lambda sound: len(sound.report_ids), default=None)
+
+
+def in_place_of(proposal: Proposal, found: tuple[Proposal, Epoch]) -> tuple[Proposal, Epoch]:
+    """Return what a refit has found as a step of a proposal's track, and with its kin."""
+    return msgspec.structs.replace(found[0], track=proposal.track, kin_ids=proposal.kin_ids), found[1]
 
 
 def read_reports(report_ids: list[int], history: History) -> Table:

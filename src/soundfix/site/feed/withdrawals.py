@@ -21,7 +21,7 @@ from soundfix.site.feed.arbiter import Arbiter, Refit
 from soundfix.site.feed.dealer import Bookmark
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.refit import read_reports
+from soundfix.site.feed.refit import in_place_of, read_reports
 from soundfix.site.jobs import Steps
 from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
@@ -223,7 +223,7 @@ class Withdrawals:
         if len(kept := self.kept(report_ids)) == len(report_ids):
             return proposal, solved
         if again := self._refit(kept, proposal.sort):
-            return msgspec.structs.replace(again[0], track=proposal.track), again[1]
+            return in_place_of(proposal, again)
         return msgspec.structs.replace(proposal, report_ids=[], fix=None), solved
 
     def kept(self, report_ids: list[int]) -> list[int]:
