@@ -10,7 +10,7 @@ def check_order(revisions):
             assert int(line.cursor) == int(last.cursor) + 1
             assert line.epoch >= last.epoch and line.published >= last.published
         if old := newest.get(line.event):
-            assert line.revision > old.location.revision
+            assert line.revision > old.location.revision, f"{line.event} repeats a revision"
             assert old.location.status != "retracted"
             for report_id in old.report_ids:
                 del owners[report_id]

@@ -257,6 +257,10 @@ class Run:
                 self.after(wait_s + later_s, self._apply, core, record)
 
     def _apply(self, core, record):
+        state = self.store.state
+        if self.num_parts > 1 and self.draw.random() < 0.05:
+            # True races are rare. This voids every batch that has missed a line, whatever wrote its deals.
+            state.moments = ((state.cursor, state.published_s),)
         outcome = self.store.apply(record, core.origin)
         core.follower.hear(outcome.verdicts)
         self.feed += as_revisions(outcome.lines)
@@ -277,7 +281,8 @@ class Run:
         self.store.calibrate(self.epochs[-1][0])
         self._archive()
         for core in self.cores:
-            self.after(self.draw.uniform(0, 2), core.send, core.enter, len(self.epochs))
+            is_stuck = core.part == 1 and RENAMED_AT_S <= self.now_s < RENAMED_AT_S + 8
+            self.after(self.draw.uniform(0, 2) + 8 * is_stuck, core.send, core.enter, len(self.epochs))
         if self.now_s < SOUND_S:
             self.after(4.0, self._new_epoch)
 
@@ -339,7 +344,7 @@ class Run:
             incidents |= {own_incident} & {at.incident}
             assert at.incident in incidents or at.incident is None, "an incident has no first line"
             assert old or at.event == make_id("e", int(at.cursor)), "an id is not its first line's cursor"
-            assert at.revision == (old.revision + 1 if old else 1)
+            assert at.revision == (old.revision + 1 if old else 1), "a revision is skipped"
             assert at.merged_into is None or known[at.merged_into].status != "retracted"
             if at.status != "retracted":
                 assert at.frame in {frame.name for frame in self.epochs[at.epoch - 1][0].frames}
