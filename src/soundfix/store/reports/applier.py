@@ -63,8 +63,6 @@ class ReportsOutcome:
     """By sender and array: why its token did not let those reports in."""
     over_quota: set[tuple[str, str]] = field(default_factory=set)
     """The senders and new arrays for which a quota had no room."""
-    gateways: dict[int, str] = field(default_factory=dict)
-    """By array: those that it changed."""
 
 
 class ReportsApplier:
@@ -129,7 +127,7 @@ class ReportsApplier:
         if record.hints and places is not None:
             array_at = np.full(record.num_rows, -1)
             array_at[places[verdicts == NEW]] = outcome.reports["array"]
-            outcome.gateways = self.heard.note_hints(record.hints, array_at)
+            self.heard.note_hints(record.hints, array_at)
         if self.heard.note(outcome.reports):
             self._note_returns(outcome.reports["array"], guarded)
         if copies or (repeats is not None and not is_unguarded and len(roster.senders) > 2):

@@ -90,15 +90,14 @@ class LastHeard:
             if array >= len(known) or not abs(value - known.item(array)) < least
         }
 
-    def note_hints(self, by_row: DeviceHints, array_at: Ints) -> dict[int, str]:
-        """Take a record's hints, and return the gateways by array. `array_at` is -1 for a row not stored."""
+    def note_hints(self, by_row: DeviceHints, array_at: Ints) -> None:
+        """Take a record's hints. `array_at` is -1 for a row not stored."""
         hints = DeviceHints()
         for name in DeviceHints.__struct_fields__:
             given = getattr(by_row, name).items()
             setattr(hints, name, {array: value for row, value in given if (array := array_at.item(row)) >= 0})
             getattr(self._unstored, name).update(getattr(hints, name))
         self._set(hints)
-        return hints.gateway
 
     def take_unstored(self) -> tuple[DeviceHints, int | None]:
         """Return the hints for the archive, and now and then how many of its last blocks it still needs."""
