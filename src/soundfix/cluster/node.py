@@ -158,7 +158,7 @@ class _Node:
                     await asyncio.sleep(self.copy_after_s)
                     await self.backing.until_replaceable()
                 finally:
-                    await service.hand_over()
+                    await asyncio.gather(self.backing.step_back(), service.hand_over())
         raise _Replaceable(self.folder.damage)
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:

@@ -22,7 +22,7 @@ from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.cluster.quorum.placing import Burden, DiskTimer, better_place
+from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
@@ -52,6 +52,7 @@ _PLACE_EVERY_S = 0.5
 _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
 _PLACE_REST_S = 5.0
+_STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
 # Gives the seats that the node's service holds, or None while it is not ready.
 Seats = Callable[[], list[SeatName] | None]
@@ -94,6 +95,9 @@ class Backing(Protocol):
     async def until_replaceable(self) -> None:
         """Returns once the archive is known to be damaged, and a sound copy is at hand for `refill`."""
 
+    async def step_back(self) -> None:
+        """Sees to it that the log's writes no longer pass through this node, which is about to stop."""
+
 
 def open_backing(
     settings: Settings, node: NodeSettings, folder: NodeFolder, histories: Histories | None = None
@@ -133,6 +137,9 @@ class Embedded:
 
     async def until_replaceable(self) -> None:
         await asyncio.Event().wait()
+
+    async def step_back(self) -> None:
+        """There is no other node."""
 
 
 @contextlib.asynccontextmanager
@@ -423,12 +430,23 @@ class Replicated:
         while True:
             await self.rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
             if self._names.get(log.leader) == self._name and (own := self.progress().burden):
-                others = {
-                    name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden
-                }
-                if name := better_place(own, others):
+                name = better_place(own, await self._burdens())
+                if name:
                     await self._hand_lead_to(name)
                     await asyncio.sleep(_PLACE_REST_S)
+
+    async def step_back(self) -> None:
+        self.seats = lambda: None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STEP_BACK_S):
+                leads = self.relay.gatherer() == self._name
+                if leads and (name := better_place(LEAVING, await self._burdens())):
+                    await self._hand_lead_to(name)
+                    # The other nodes relay their records through this one until they have learned of it.
+                    await asyncio.sleep(2 * self._settings.log.election_timeout_s)
+
+    async def _burdens(self) -> dict[str, Burden]:
+        return {name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden}
 
     async def _hand_lead_to(self, name: str) -> None:
         timeout_s = self._settings.log.election_timeout_s

@@ -5,6 +5,7 @@ takeover can only begin once the election is over, so that the two stalls add up
 """
 
 import asyncio
+import math
 import os
 import statistics
 import time
@@ -15,7 +16,7 @@ from typing import NoReturn
 
 import msgspec
 
-from soundfix.store.records import CALIBRATOR, LEADER, SeatName, seat_kind
+from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.rest import Rest
 
 _PROBE_FILE = "disk-probe"
@@ -38,12 +39,16 @@ class Burden(msgspec.Struct, frozen=True):
     seats: list[SeatName]
 
 
+LEAVING = Burden(math.inf, [])
+"""That of a replica which is about to stop."""
+
+
 def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
     """Returns the replica that should take over from the one that leads, if any."""
     slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in (own, *others.values())))
 
     def weight(burden: Burden) -> tuple[bool, ...]:
-        return burden.sync_s > slow_s, LEADER in map(seat_kind, burden.seats), CALIBRATOR in burden.seats
+        return burden.sync_s > slow_s, LEADER in burden.seats, CALIBRATOR in burden.seats
 
     better = [name for name, other in others.items() if weight(other) < weight(own)]
     return min(better, key=lambda name: (weight(others[name]), others[name].sync_s), default=None)

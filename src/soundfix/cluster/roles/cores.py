@@ -210,7 +210,9 @@ class CoreRole:
         beats = self._presence.peers.beats(now_s)
         ready = {beat.node for beat in beats if seat in beat.ready or seat in beat.holds}
         is_over = seat not in self._state.seats or now_s - self._wanted_s[seat] > _LINGER_S
-        return is_over or ready.issuperset(self._state.placing.get(seat, ()))
+        # A node with no process that has loaded its code would say that it can hold no part.
+        is_last = len(self.cores) == 1 and not self._idle()
+        return is_over or (ready.issuperset(self._state.placing.get(seat, ())) and not is_last)
 
     async def _keep_process(self, process: _Process) -> None:
         while True:

@@ -21,6 +21,7 @@ RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 1.0
 _RETRY_S = 1.0
 _PING_S = 10.0  # A record that does not come back shows a dead link sooner than any ping.
+_CLOSING = aiohttp.ClientWSTimeout(ws_close=0.1)  # A link is mostly closed because its far end is silent.
 _MAX_WAITING = 64
 _MAX_MESSAGE_BYTES = 8 * 2**20  # That is far more than etcd would take.
 
@@ -76,9 +77,9 @@ class Relay:
     async def _carry(self, url: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CONNECT_TIMEOUT_S)) as session:
-                socket = await session.ws_connect(url, ssl=self._tls, autoping=False)
+                socket = await session.ws_connect(url, ssl=self._tls, autoping=False, timeout=_CLOSING)
                 self._waiting = waiting = asyncio.Queue[bytes](_MAX_WAITING)
-                async with running(self._keep_pinging(socket)):
+                async with socket, running(self._keep_pinging(socket)):
                     while True:
                         await socket.send_bytes(await waiting.get())
         self._waiting = None
