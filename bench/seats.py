@@ -17,6 +17,7 @@ import sys
 import time
 from collections import defaultdict
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import numpy as np
 
@@ -27,6 +28,7 @@ from bench.park.local import BENCH, end
 from bench.promises.faults import DOWN_S, Machine
 from bench.promises.site import Site
 from soundfix.cli.main import main as run_command
+from soundfix.cluster.ports import Ports
 from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import LEADER, Claim, Feed, seat_kind
 
@@ -67,6 +69,10 @@ def play(options, stack):
     with (folder / "cluster/soundfix.toml").open("a") as settings:
         settings.write(f"[parts]\nload_hz = {options.part_hz}\n")
     site, machines = Site.load(folder / "cluster"), {}
+    # Another site must not take a port while its node is down, or this one's clients would reach that site.
+    ports = Ports()
+    for url in map(urlsplit, site.urls.values()):
+        ports.claim_first(url.hostname, [url.port])
     duration_s = SETTLE_S + CALM_S + options.every * len(options.faults)
     world = [f"--arrays={options.arrays}", f"--seed={options.seed}", f"--duration={duration_s}", "--uneven"]
     cache = folder.with_name(f"{options.arrays}-{options.seed}-{duration_s:.0f}.calibration")
