@@ -27,8 +27,9 @@ from soundfix.store.feed.steps import encode_steps
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
 from soundfix.store.records import LEADER, Beat, Claim, Feed
-from soundfix.store.segments.ground import pieces_of
+from soundfix.store.segments.ground import cells_of
 from soundfix.store.state import Changes
+from tests.districts.sites import bisected, with_margins
 
 BASE, START_S = 2**48, 1.8e9
 REPORTS_HZ, LINES_HZ = 0.75, 0.081  # of one array
@@ -41,6 +42,7 @@ class Load:
     def __init__(self, ledger, num_arrays):
         self.ledger, self.draw = ledger, np.random.default_rng(1)
         self.places_m = self.draw.uniform(0, SPACING_M * num_arrays**0.5, (num_arrays, 2))
+        self.plan = with_margins(bisected(self.places_m, num_arrays // 2000 or 1), self.places_m, 1400.0)
         self.sample = make_world("fernmoor", 1, duration_s=60).reports.copy()
         for field in ("doa", "reliability", "level_db", "temperature_c", "duration_s"):
             self.sample[field].view(np.uint32)[:] &= 0xFFFFFF00
@@ -109,10 +111,7 @@ def write(path, series, num_arrays, seconds):
     with contextlib.closing(ArchiveWriter(path)) as writer, contextlib.closing(Archive(path)) as archive:
         load, spent = Load(Ledger(archive), num_arrays), Counter()
         writer.write(load.ledger.take_changes())
-        cells = np.zeros(num_arrays, np.uint8)
-        for cell, rows in enumerate(pieces_of(cells.copy(), load.places_m, num_arrays // 256 + 1)):
-            cells[rows] = cell
-        writer.sort_by(cells)
+        writer.sort_by(cells_of(load.plan))
         for step in range(round(seconds / WRITE_EVERY_S)):
             changes = getattr(load, series)(START_S + step * WRITE_EVERY_S)
             spent.subtract(cpu_s=time.process_time(), bytes=written_bytes())
@@ -141,9 +140,11 @@ def time_read(path, name, read):
 
 
 def read_reports(path, load):
-    district, stop_id = np.argsort(np.abs(load.places_m - load.places_m[0]).max(axis=1))[:2000], 2**62
-    time_read(path, "all", lambda archive: archive.reports_of(None, 0, stop_id))
-    time_read(path, "those of 2,000 arrays", lambda archive: archive.reports_of(district, 0, stop_id))
+    plan, count, stop_id = load.plan, len(load.places_m), 2**62
+    by_distance = np.argsort(np.abs(load.places_m - load.places_m.mean(axis=0)).max(axis=1))
+    district = plan.read(plan.home[by_distance[0]], count)
+    for name, arrays in (("all", None), ("a part's", by_distance[:12_000]), ("a district's", district)):
+        time_read(path, name, lambda archive, arrays=arrays: archive.reports_of(arrays, 0, stop_id))
     time_read(path, "one", lambda archive: archive.reports_by_id(7, 8))
 
 

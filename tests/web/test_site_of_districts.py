@@ -11,7 +11,7 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
-from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibrator import CalibratorRole
@@ -29,13 +29,14 @@ from soundfix.store.atlas import moved_since
 from soundfix.store.district_reader import DistrictReader
 from soundfix.store.outlines import find_outlines
 from soundfix.store.queries import Query, holds
+from soundfix.store.records import LEADER
 from tests.connectors.test_alerts import places, site, stored_pages, until_placed, until_served  # noqa: F401
-from tests.connectors.test_waking_the_right_ranger import geojson
+from tests.connectors.test_waking_the_right_ranger import RINGS, geojson
 from tests.districts.drawn import NOW_S, DrawnSite
 from tests.store.cut_sites import CutStore
 from tests.store.histories import all_pages
 from tests.store.ledgers import report
-from tests.web.scripted import Node, region
+from tests.web.scripted import Node, region, wait_for
 
 NUM_ARRAYS = 1200
 SOUNDS = np.arange(0, NUM_ARRAYS, 7)
@@ -134,9 +135,9 @@ def test_epochs_that_change_only_clocks_cost_restating_no_map(store, monkeypatch
     assert moved_since(store.archive, 1) == (9, False)
 
 
-def serve(store):
+def serve(store, **connectors):
     store.close()
-    return Node(store.path.parent, log_base=store.state.position)
+    return Node(store.path.parent, log_base=store.state.position, **connectors)
 
 
 def lines_of(node, path):
@@ -194,15 +195,16 @@ def test_a_stream_may_ask_for_only_the_regions_near_it(node):
     ] == ["r1"]
 
 
-def test_a_tool_for_one_section_keeps_no_record_of_far_sounds_and_takes_a_burst(store, site):  # noqa: F811
-    store.close()
-    (site.folder / "beats.geojson").write_text(geojson())
+def one_tool(site, rings):  # noqa: F811
+    (site.folder / "beats.geojson").write_text(geojson(rings=rings))
     site.edit("alerts = [", 'site = {sections = "beats.geojson"}\nalerts = [')
     site.edit('name = "first",', 'name = "first", sections = ["North"],')
     settings = load_settings(site.folder / "soundfix.toml")
-    with Node(
-        site.folder, log_base=store.state.position, tools=settings.alerts[:1], site=settings.site
-    ) as node:
+    return {"tools": settings.alerts[:1], "site": settings.site}
+
+
+def test_a_tool_for_one_section_keeps_no_record_of_far_sounds_and_takes_a_burst(store, site):  # noqa: F811
+    with serve(store, **one_tool(site, RINGS)) as node:
         node.epoch = 1
         until_placed(node)
         lines = node.publish(*(node.line(x, 1500) for _ in range(300) for x in (500, 9000)))
@@ -215,3 +217,35 @@ def test_a_tool_for_one_section_keeps_no_record_of_far_sounds_and_takes_a_burst(
         node.publish(node.line(revises=lines[0], status="retracted"))
         until_served(node)
         assert site.first.all[-1]["type"] == "incident.retracted"
+
+
+def test_a_tool_is_told_of_a_shot_that_corrected_ties_bring_from_far_away(store, site):  # noqa: F811
+    ties, (west, south, east, north) = store.site.ties, box_round(store.site, 5)
+    store.retie({array: msgspec.structs.replace(tie, lat=tie.lat + 1) for array, tie in ties.items()})
+    store.add_epoch()
+    rings = {"North": [[west, south], [east, south], [east, north], [west, north], [west, south]]}
+    with serve(store, **one_tool(site, rings)) as node:
+        until_placed(node)
+    (site.folder / EMBEDDED_LOG_FILE).unlink()
+    store._open()
+    store.claim(LEADER)
+    (shot,) = store.shoot([5])
+    store.retie(ties)
+    store.add_epoch()
+    with serve(store, **node._connectors):
+        wait_for(lambda: site.first.all)
+    assert shot.lat > north and south < site.first.all[0]["data"]["lat"] < north
+
+
+@pytest.mark.xfail(strict=True, reason="a search by area allows for moves of up to 1 km within a frame")
+def test_a_box_finds_a_sound_that_has_moved_kilometres_within_its_frame(store):
+    patch = np.setdiff1d(middle_of(store.site, 0)[:12], list(store.site.ties))
+    store.shoot(patch)
+    store.add_version(store.shifted(0, patch, [3000.0, 0.0, 0.0]))
+    store.now_s += 60
+    store.add_epoch()
+    for line in all_pages(find_events, store.archive):
+        lon, lat = line.location.lon, line.location.lat
+        assert line in all_pages(
+            find_events, store.archive, bbox=(lon - 1e-4, lat - 1e-4, lon + 1e-4, lat + 1e-4)
+        )

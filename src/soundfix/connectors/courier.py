@@ -8,7 +8,7 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -21,10 +21,12 @@ from soundfix.connectors.floods import PERIOD_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
-from soundfix.connectors.sections import area_round
+from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records, pages_of
+from soundfix.connectors.told import Place, Records, page_of, pages_of
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.atlas import have_tied_frames_changed
+from soundfix.store.queries import MAX_PAGE, Query
 from soundfix.store.settings import VALUE_PREFIX
 from soundfix.store.state import PAGE_PREFIX
 
@@ -32,10 +34,15 @@ PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)
 _LOOK_EVERY_S = 0.05
 _AT_ONCE = 8  # So many calls to one tool may be open.
-# A round reads its incidents and stores their records once. It grows while they are sent within this time.
+# A round reads its incidents and stores their records once. It grows while sending them takes less
+# than that did, or less than this.
 _QUICK_S = 0.25
 _MOST_IN_A_ROUND = 128  # Drafting so many holds the event loop for 10 ms.
 _PAGE_LINES = 1024  # Reads end at multiples of this, so that couriers share them.
+_PAGES_A_ROUND = 64  # That is 3 s of the largest site's feed, which is longer than a round takes.
+_ROUND_GAP_S = (
+    0.25  # On a large site a round costs the node 20 ms, so a tool that keeps up waits between them.
+)
 _FLOOD_SAMPLE = 100  # The ground of a flood is that of so many of its newest incidents.
 _STORED_AT_ONCE = 32  # pages
 _READ_AT_ONCE = 256  # Decoding so many pages holds the event loop for 20 ms at the most.
@@ -143,14 +150,12 @@ class Courier:
         while True:
             # Wrong ties may put a small site's sounds anywhere, and it can afford a record of each.
             sections = destination.sections if service.epochs.is_cut else ()
-            lines = await service.lines_after(place.cursor, _PAGE_LINES - place.cursor % _PAGE_LINES)
-            fetched = await self._shelf.read(records, pages_of(lines.revisions.heads["incident"]))
-            if outbox.unread_pages:
-                outbox.correct_also(fetched)
-            outbox.read_stretch(lines, service.now_s(), sections)
+            has_read = await self._read_feed(outbox, sections)
             if epoch != service.epoch:
                 epoch, has_moved = await service.restated_since(outbox.place.epoch, area_round(sections))
                 if has_moved:
+                    if sections:
+                        await self._look_for_arrivals(outbox, sections)
                     outbox.correct(epoch)
                     outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
             if outbox.wants_pages:
@@ -176,15 +181,42 @@ class Courier:
                     most_pages = records.num_pages + _KEPT_PAGES
                 if (failure := self._failure if len(outbox) else None) != shared_failure:
                     await service.put_value(self._failing_key, shared_failure := failure)
-            if due or lines or len(outbox) or outbox.unread_pages or has_changed:
-                is_behind = service.cursor // _PAGE_LINES > place.cursor // _PAGE_LINES
-                await asyncio.sleep(0 if due or (lines and is_behind) else _LOOK_EVERY_S)
+            if due or has_read or len(outbox) or outbox.unread_pages or has_changed:
+                await asyncio.sleep(0 if due or (has_read and self._is_behind(place)) else _LOOK_EVERY_S)
             else:
                 await service.rest.sleep(_LOOK_EVERY_S)
 
+    async def _read_feed(self, outbox: Outbox, sections: Sequence[Section]) -> bool:
+        """Give the outbox the next lines, and return whether there were any."""
+        place, began = outbox.place, outbox.place.cursor
+        for _ in range(_PAGES_A_ROUND):
+            lines = await self._service.lines_after(place.cursor, _PAGE_LINES - place.cursor % _PAGE_LINES)
+            fetched = await self._shelf.read(outbox.records, pages_of(lines.revisions.heads["incident"]))
+            if outbox.unread_pages:
+                outbox.correct_also(fetched)
+            outbox.read_stretch(lines, self._service.now_s(), sections)
+            if not self._is_behind(place):
+                break
+            await asyncio.sleep(0)  # The live feed comes first.
+        return place.cursor != began
+
+    async def _look_for_arrivals(self, outbox: Outbox, sections: Sequence[Section]) -> None:
+        """Make records for the newest sounds that were published far away, but that new ties put here."""
+        service, kinds = self._service, tuple(outbox.place.since)
+        if not await service.epochs.read(have_tied_frames_changed, outbox.place.epoch):
+            return
+        since_s = service.now_s() - RECENT_S
+        query = Query(since_s=since_s, kinds=kinds, bbox=box_of(sections), newest_first=True, limit=MAX_PAGE)
+        lines = [line for line in (await service.events(query)).items if line.location.as_published]
+        await self._shelf.read(outbox.records, {page_of(line.location.incident or "") for line in lines})
+        outbox.read_restated(lines, service.now_s())
+
+    def _is_behind(self, place: Place) -> bool:
+        return self._service.cursor // _PAGE_LINES > place.cursor // _PAGE_LINES
+
     async def _send_round(self, outbox: Outbox, flood: Flood, names: list[str], epoch: int) -> None:
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
-        now_s = service.now_s()
+        now_s, asked_s = service.now_s(), time.monotonic()
         revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever)
         if service.epoch != epoch:
             # Were that epoch undone before it was noticed, nothing would correct what had been sent by it.
@@ -200,7 +232,9 @@ class Courier:
         arrived = [sending.result() for sending in sendings]
         if drafts and not any(arrived):
             self._rest(_REST_AFTER_FAILURE_S)
-        is_quick = all(arrived) and time.monotonic() < began_s + _QUICK_S
+        elif service.epochs.is_cut and len(names) < self._round_size:
+            self._rest(_ROUND_GAP_S)
+        is_quick = all(arrived) and time.monotonic() < began_s + max(_QUICK_S, began_s - asked_s)
         self._round_size = min(
             max(2 * len(names) if is_quick else len(names) // 2, _AT_ONCE), _MOST_IN_A_ROUND
         )

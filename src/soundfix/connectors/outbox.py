@@ -121,6 +121,20 @@ class Outbox:
                 if told := self.records.get(at.incident or ""):
                     self._owe_line(at.incident or "", told, self._is_same_sound(at, new), now_s)
 
+    def read_restated(self, lines: Iterable[Line], now_s: float) -> None:
+        """Take events' newest lines, which `read_stretch` may have passed over as too far away."""
+        for at in (line.location for line in lines if line.cursor <= self._place.cursor):
+            is_news = number_of(at.event) > self._place.since.get(kind_key(at.kind), self._place.cursor)
+            if (
+                is_news
+                and at.incident
+                and at.kind
+                and at.incident not in self.records
+                and at.published >= self._place.resumed_s
+            ):
+                self.records[at.incident] = Told(at.kind, at.published)
+                self._owe(at.incident, now_s, Rank.OPENING)
+
     def _inherit(self, at: Location) -> None:
         """The upgrade made no record of an incident that was retracted then, or that had not been read."""
         name, since = at.incident, self._place.since.get(kind_key(at.kind))

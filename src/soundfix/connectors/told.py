@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 import msgspec
+import numpy as np
 
 from soundfix.connectors.alert import Area
 from soundfix.model.arrays import Ints
@@ -165,7 +166,7 @@ def page_of(name: str) -> int:
 
 def pages_of(incidents: Ints) -> set[int]:
     """Return the same for many incidents, given by number. The number 0 stands for none."""
-    return set((incidents[incidents > 0] // _PAGE_CURSORS).tolist())
+    return set(np.unique(incidents[incidents > 0] // _PAGE_CURSORS).tolist())
 
 
 class Records(dict[str, Told]):

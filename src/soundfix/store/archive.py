@@ -11,7 +11,7 @@ import math
 import operator
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -78,9 +78,10 @@ class Archive(Database):
     def __init__(self, path: Path, patience_s: float = math.inf, segments_of: Path | None = None) -> None:
         super().__init__(path)
         self.blocks = BlockReader(self, SegmentFiles(segments_of or path, patience_s))
+        self._unseal_state = lru_cache(1)(lambda block: unseal(block, State))
         own = weakref.proxy(self)
         self.districts = DistrictReader(
-            self.blocks, partial(Archive.state, own), partial(Archive._uncut, own)
+            self.blocks, partial(Archive.shared_state, own), partial(Archive._uncut, own)
         )
         self._lines: LRUCache[int, dict[int, PackedLines]] = LRUCache(_CACHED_LINE_CHUNKS)
         """By chunk, and by the cursor of its first line: each block that has been read."""
@@ -111,10 +112,18 @@ class Archive(Database):
 
     def state(self) -> State:
         """Return the ledger's state."""
+        return unseal(self._state_block(), State)
+
+    def shared_state(self) -> State:
+        """Do the same for a caller that will not change it. A large site's takes 5 ms to unpack again."""
+        return self._unseal_state(self._state_block())
+
+    def _state_block(self) -> bytes:
         rows = self.essential("state")
         if len(rows) != 1:
             raise ArchiveDamaged("the state is missing")
-        return unseal(rows[0][0], State)
+        block: bytes = rows[0][0]
+        return block
 
     def roster(self) -> Roster:
         """Return the names of the arrays and kinds, and the arrays' gateways."""

@@ -91,7 +91,7 @@ def read_incidents_of_kinds(
     archive: Archive, names: list[str], kinds: Collection[str]
 ) -> tuple[int, list[Incident]]:
     """Return the feed's end plus the epoch, and the incidents. Only events of `kinds` keep one located."""
-    state, numbers, incidents = archive.state(), list(map(number_of, names)), list[Incident]()
+    state, numbers, incidents = archive.shared_state(), list(map(number_of, names)), list[Incident]()
     stored = _incidents_of(archive, numbers, rows := rows_of_incidents(archive, numbers))
     live = (last := newest(rows)).compress(~last["retracted"])
     is_wanted = np.isin(live["kind"], list(map(kind_code, kinds)))

@@ -55,6 +55,15 @@ def moved_since(archive: Archive, epoch: int, area: Area | None = None) -> tuple
     return atlas.epoch, epoch < atlas.epoch and atlas.has_moved_since(epoch, area)
 
 
+def have_tied_frames_changed(archive: Archive, epoch: int) -> bool:
+    """Return whether the site has tied frames, and not just those that it had in an epoch."""
+    atlas = atlas_of(archive)
+    old, new = (
+        {at.name for at in atlas.surveys.frames(each) if at.origin_lat_lon} for each in (epoch, atlas.epoch)
+    )
+    return bool(new and new != old)
+
+
 class Atlas:
     """It belongs to its archive's thread."""
 

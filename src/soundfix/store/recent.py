@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive import Archive, around
 from soundfix.store.blocks import join
@@ -28,9 +28,9 @@ class AllReports(ABC):
     def by_id(self, first_id: int, stop_id: int) -> Table:
         """Return the reports with first_id <= id < stop_id."""
 
-    def around(self, since_s: float, until_s: float) -> Table:
-        """Return the reports whose `received_s` or `array_time_s` is in [since_s, until_s)."""
-        older = self._archive.reports_around(since_s, until_s, self.first_id)
+    def around(self, since_s: float, until_s: float, arrays: Ints | None = None) -> Table:
+        """Do as `Archive.reports_around`, but give the newest reports of other arrays too."""
+        older = self._archive.reports_around(since_s, until_s, self.first_id, arrays)
         return join([older, around(self.by_id(self.first_id, self.next_id), since_s, until_s)], REPORT)
 
 

@@ -116,8 +116,8 @@ def _judge(service: Service, overview: Overview) -> _Look:
 def _named(found: _Look, service: Service, area: Area | None, past: list[_Sample]) -> Condition:
     silent, gone = np.flatnonzero(found.silent), np.flatnonzero(found.absent)
     if area is not None:
-        inside = np.flatnonzero(area.arrays_in(found.overview))
-        silent, gone = np.intersect1d(silent, inside), np.intersect1d(gone, inside)
+        inside = np.append(area.arrays_in(found.overview), False)
+        silent, gone = (each[inside.take(each, mode="clip")] for each in (silent, gone))
     names, heard_s = service.roster.arrays.names, service.heard["received_s"]
     since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
     return Condition(found.working, since, found.all_quiet, [names[array] for array in gone.tolist()], past)

@@ -33,7 +33,7 @@ from soundfix.site.storage.history import (
     SiteHistory,
     showing,
 )
-from soundfix.store.archive import Archive, around
+from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.feed.following import Inbox
 from soundfix.store.feed.ground import GroundLines
@@ -110,10 +110,7 @@ class ArchiveHistory:
         return self._without_withdrawn(join(parts, REPORT)), next_id
 
     def reports_around(self, since_s: float, until_s: float) -> Table:
-        archived_id = self.reports.first_id
-        older = self._archive.reports_around(since_s, until_s, archived_id, self._arrays)
-        newer = around(self.reports.by_id(archived_id, self.reports.next_id), since_s, until_s)
-        return self.mask(self._without_withdrawn(join([older, newer], REPORT)))
+        return self.mask(self._without_withdrawn(self.reports.around(since_s, until_s, self._arrays)))
 
     def reports_showing(self, spans_s: Floats, first_id: int, stop_id: int) -> Table:
         archived_id = self.reports.first_id

@@ -11,7 +11,7 @@ from soundfix.store.segments.reader import BlockReader
 from soundfix.store.segments.writer import BlockWriter
 
 SEGMENT_VERSIONS = 512
-"""That is about 40 MB, which another node can fetch while a client waits."""
+"""That is 15 to 60 MB, which another node can fetch while a client waits."""
 
 decode_link = msgspec.msgpack.Decoder(Link).decode
 
