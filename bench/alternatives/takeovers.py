@@ -79,7 +79,7 @@ def play(world, calibration, way, losses_s):
 def inherit(held, elder):
     def resume(from_s):
         tracks.Tracks.resume(held, from_s)
-        held.locator.learn(elder.site_habits(), elder.crags())
+        held.locator.learn(elder.site_habits(), *elder.crags(np.arange(len(held.setting.usable))))
 
     held.resume = resume
 

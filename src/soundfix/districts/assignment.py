@@ -65,10 +65,11 @@ def assign(plan: Plan, number: int) -> list[Assignment]:
 
 
 def share_of(plan: Plan, number: int, member: int) -> Assignment:
-    """Return one member's share of a plan whose members are not stitched, such as the parts' plan."""
+    """Return one part's share of the parts' plan. Its `compared` are those of its own that others read."""
     owns_from = len(plan.home) if member == plan.default_home else UNNUMBERED
     own = np.flatnonzero(plan.home == member)
-    return Assignment(member, number, own, plan.margins.get(member, own[:0]), own[:0], owns_from)
+    shared = own[np.isin(own, np.concatenate([own[:0], *plan.margins.values()]), kind="table")]
+    return Assignment(member, number, own, plan.margins.get(member, own[:0]), shared, owns_from)
 
 
 def in_drawn_order(arrays: Ints) -> Ints:

@@ -8,8 +8,9 @@ import numpy as np
 from soundfix.locate.state.memory import DIRECTIONS, RADIO_LAW, RIFLES, Memory
 from soundfix.model.arrays import Ints
 
-NUM_CRAGS = 3
-"""So many of the bearings from which an array's strays come are kept. The rest are spread evenly."""
+_NUM_BINS = 5  # So many of an array's bins of bearings are kept. A crag often lies between two.
+CRAG_BYTES = 1 + 2 * _NUM_BINS
+"""For one array: its number of strays, the bins that most come from, and their shares."""
 _WEIGHT_STEPS = 255  # A bearing's share of the strays is stored in one byte.
 
 
@@ -29,20 +30,20 @@ def learn_site_habits(memory: Memory, habits: dict[str, bytes]) -> None:
 
 
 def crags(memory: Memory, arrays: Ints) -> Ints:
-    """Return (1 + 2 NUM_CRAGS, arrays) bytes: each one's number of strays, and bearings and shares."""
+    """Return (arrays, CRAG_BYTES)."""
     strays, totals = memory.listeners["strays"][arrays], memory.listeners["num_strays"][arrays]
-    bins = np.argpartition(-strays, NUM_CRAGS)[:, :NUM_CRAGS]
+    bins = np.argpartition(-strays, _NUM_BINS)[:, :_NUM_BINS]
     shares = _WEIGHT_STEPS * np.take_along_axis(strays, bins, 1).T / np.maximum(totals, 1)
-    return np.asarray(np.vstack([totals, bins.T, shares]).round().clip(0, _WEIGHT_STEPS), np.int64)
+    return np.asarray(np.vstack([totals, bins.T, shares]).T.round().clip(0, _WEIGHT_STEPS), np.int64)
 
 
 def learn_crags(memory: Memory, arrays: Ints, codes: Ints) -> None:
     """Take another locator's `crags`, for the arrays of which it has heard far more."""
     listeners = memory.listeners
-    new = codes[0] > 2 * listeners["num_strays"][arrays]
-    totals, bins, shares = (each.T for each in np.split(codes[:, new], [1, 1 + NUM_CRAGS]))
+    new = codes[:, 0] > 2 * listeners["num_strays"][arrays]
+    totals, bins, shares = np.hsplit(codes[new], [1, 1 + _NUM_BINS])
     weights, num_bins = totals * shares / _WEIGHT_STEPS, listeners["strays"].shape[1]
-    rest = (totals - weights.sum(axis=1, keepdims=True)).clip(0) / (num_bins - NUM_CRAGS)
+    rest = (totals - weights.sum(axis=1, keepdims=True)).clip(0) / (num_bins - _NUM_BINS)
     strays = np.repeat(rest, num_bins, axis=1)
     np.put_along_axis(strays, bins, weights, 1)
     listeners["strays"][arrays[new]], listeners["num_strays"][arrays[new]] = strays, strays.sum(axis=1)

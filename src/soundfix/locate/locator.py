@@ -118,22 +118,16 @@ class Locator:
         """Return what it has learned of the radio and of the site's sounds, for another's `learn`."""
         return habits.site_habits(self._memory)
 
-    def crags(self) -> list[bytes]:
-        """Return where strays come from, for another's `learn`. Each item has a byte for each array."""
-        arrays = self._numbering.arrays[: len(self._memory.listeners)]
-        codes = np.zeros((1 + 2 * habits.NUM_CRAGS, arrays.max(initial=0) + 1), np.uint8)
-        codes[:, arrays] = habits.crags(self._memory, np.arange(len(arrays)))
-        return [each.tobytes() for each in codes]
+    def crags(self, arrays: Ints) -> tuple[Ints, Ints]:
+        """Return those of some arrays that it knows, and where their strays come from."""
+        known = (numbers := self._numbering.of(arrays)) != UNNUMBERED
+        return arrays[known], habits.crags(self._memory, numbers[known])
 
-    def learn(self, site_habits: dict[str, bytes], crags: list[bytes]) -> None:
-        """Take what another has learned, where it has heard far more."""
+    def learn(self, site_habits: dict[str, bytes], arrays: Ints, crags: Ints) -> None:
+        """Take another's `site_habits` and `crags`, where it has heard far more."""
+        known = (numbers := self._numbering.of(arrays)) != UNNUMBERED
         habits.learn_site_habits(self._memory, site_habits)
-        if len(crags) == 1 + 2 * habits.NUM_CRAGS:
-            size = max(map(len, crags))
-            codes = np.array([np.frombuffer(each.ljust(size, b"\0"), np.uint8) for each in crags], np.int64)
-            numbers = self._numbering.of(np.arange(size))
-            known = numbers != UNNUMBERED
-            habits.learn_crags(self._memory, numbers[known], codes[:, known])
+        habits.learn_crags(self._memory, numbers[known], crags[known])
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
         """Say which arrays can deliver and which regions are degraded. Any left out are well."""

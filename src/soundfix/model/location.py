@@ -125,6 +125,8 @@ class RegionReason(StrEnum):
     """Sounds came out double along a crack in its map."""
     UNEXPLAINED = "unexplained"
     """Its map does not explain what a district of its arrays reports."""
+    OVERLOADED = "overloaded"
+    """Its sounds come faster than they can be located, so some are located only afterwards."""
     UNSERVED = "unserved"
     """No node is able to locate its sounds."""
 

@@ -57,6 +57,8 @@ _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
 _BACKFILL_GAP_S = 0.015
+_MOVING_S = 30.0  # Ground that a plan lets another part read may become that part's within this.
+_FORGETFUL_HZ = 0.1  # With more reports than this from each array, a new locator learns its crags in minutes.
 _MOST_BACKFILL_STEPS = 3  # Those that fall due while a verdict is awaited are made up for, but only so many.
 
 
@@ -114,7 +116,7 @@ class Leader:
         self._progress: deque[tuple[float, int]] = deque()
         self._num_refits = self._num_backfill_steps = 0
         self._now_s: float | None = None
-        self._chores_s = self._backfilled_s = -math.inf
+        self._chores_s = self._backfilled_s = self._moving_until_s = -math.inf
 
     @property
     def settled(self) -> bool:
@@ -151,8 +153,7 @@ class Leader:
     def begin(self, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
         self._feed_writer.epoch, self._now_s = self._epoch.number, now_s
-        if now_s is not None:
-            self._feed_writer.advance(now_s)
+        self._feed_writer.advance(self._history.head().published_s if now_s is None else now_s)
         if taken := self._dealer.follow():
             self._unsettled.note(taken.lines)
             self._lone_pairs.note(taken.lines)
@@ -180,7 +181,7 @@ class Leader:
         own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
         self.backfill.release(np.flatnonzero(was_own & ~own | ~ground.reads(arrays)))
         self._ground, self._covered, self._own, self._checkpoint_s = ground, covered, own, -math.inf
-        self._invalidations.share = ground.share
+        self._invalidations.share, self._moving_until_s = ground.share, self._chores_s + _MOVING_S
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
         if np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
@@ -217,6 +218,12 @@ class Leader:
             reports = rows_of(reports, np.flatnonzero(self._ground.owns(reports["array"])))
         if len(reports):
             self.backfill.note(reports, self._epoch, read_s)
+
+    def skip(self, next_report_id: int) -> None:
+        """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
+        self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id)
+        # It will take the gap for silence and withdraw those tracks, whose events must stand.
+        self._live_arbiter = self._new_arbiter()
 
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
@@ -266,6 +273,12 @@ class Leader:
         while self._num_backfill_steps:
             self._num_backfill_steps -= 1
             self._work_on_the_past(heard_s)
+        return self.close()
+
+    def close(self) -> Batch | None:
+        """End a step, and return the batch if there is anything to commit."""
+        if not self._dealer.is_open:
+            return None
         self._dealer.close(batch := self._next_batch())
         return batch
 
@@ -340,8 +353,20 @@ class Leader:
             raised_s=self._spans.raised_s,
             **msgspec.structs.asdict(verdicts),
         ).naming(self._own, self._ground, self._plan_number)
-        stored = self._history.head().checkpoints
+        # The cores of a site's only part stay where they are, and each learns for itself.
+        if len(stored := self._history.head().checkpoints) > 1 or len(self._ground.assignment.compared):
+            habits = self._tracks.locator.site_habits()
+            checkpoint = checkpoint.with_habits(habits, *self._tracks.locator.crags(self._worth_telling()))
         return checkpoint.succeeding(self._checkpoint, stored, self._ground.num_site_arrays)
+
+    def _worth_telling(self) -> Ints:
+        """Return the arrays whose crags are stored: all if they are quiet, or else any that may leave."""
+        (since_s, since_id), (now_s, next_id), ground = self._progress[0], self._progress[-1], self._ground
+        if since_s == -math.inf:
+            return np.zeros(0, np.int64)
+        if (next_id - since_id) * ground.share < _FORGETFUL_HZ * (now_s - since_s) * len(self._roster.arrays):
+            return self._own_arrays()
+        return ground.local(ground.assignment.compared[: None if now_s < self._moving_until_s else 0])
 
     def _new_arbiter(self) -> Arbiter:
         return ScreenedArbiter(self._published, self._feed_writer, self._refit, self._screen)

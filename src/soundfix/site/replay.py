@@ -11,19 +11,22 @@ a node would have woken for it, and heartbeats and lone strays are handed over i
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from typing import Any, ParamSpec, TypeVar
+from typing import ParamSpec, TypeVar
 
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.signs import Sign
 from soundfix.calibrate.workers import Workers
+from soundfix.districts.assignment import Assignment
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
+from soundfix.site.balancing.loads import PartOptions
+from soundfix.site.parts.all_parts import AllParts, Run
 from soundfix.site.recording import Recording
 from soundfix.site.replaying.calibration_run import Adopted, CalibrationRun, Hosting, MakePlanner
 from soundfix.site.replaying.cursor import LAST_WAIT_S, Cursor
 from soundfix.site.site import Site
-from soundfix.site.storage.history import Batch
-from soundfix.site.storage.memory import MemoryHistory, Shelf
+from soundfix.site.storage.history import Batch, History
+from soundfix.site.storage.memory import Shelf
 
 __all__ = ["Adopted", "Inline", "calibrate", "replay"]
 
@@ -34,8 +37,8 @@ _BUSY_STEP_S = 0.05
 _IDLE_S = 20.0  # after this long with no sound, every track has closed, and the core's clock may take strides
 _STRIDE_S = (30.0, 1800.0)  # within these bounds, a stride is as long as the site has been quiet
 
-Run = Callable[..., Iterator[Any]]
-"""Works like `map`, and may share the calls among threads."""
+_PART_OPTIONS = PartOptions()
+
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
 
@@ -82,22 +85,26 @@ def replay(
     The feed is kept on the `shelf`, or else in memory. The `ties` give sounds with no position their areas.
     """
     cursor = Cursor(recording, shelf)
-    site = Site(cursor.roster, cursor.history, executor, workers=workers, instant=True)
-    site.set_ties(lambda: ties)
-    site.lead()
+
+    def new_core(history: History, assignment: Assignment) -> Site:
+        core = Site(cursor.roster, history, executor, assignment, workers=workers, instant=True)
+        core.set_ties(lambda: ties)
+        return core
+
+    site = AllParts(cursor.roster, cursor.history, new_core, run, _PART_OPTIONS)
     now_s, sounded_s, pending = cursor.start_s, cursor.start_s, next(rounds, None)
     while now_s < math.inf:
         if len(reports := cursor.receive_until(now_s)):
             site.receive(reports)
         if cursor.next_sign_s() <= now_s and (cursor.signs_until(now_s)["sign"] == Sign.SOUND).any():
             sounded_s = now_s
-        yield from _decide(site, cursor.history, now_s)
+        yield from site.decide(now_s)
         if pending and now_s >= pending.published_s:
             if pending.round.calibration is not None:
                 cursor.history.store(pending.epoch, pending.round.calibration, now_s)
                 site.adopt(pending.epoch, pending.round.calibration)
             yield pending
-            yield from _decide(site, cursor.history, now_s)
+            yield from site.decide(now_s)
             pending = next(rounds, None)
         if now_s - sounded_s < _IDLE_S or site.busy:
             now_s += _BUSY_STEP_S if site.busy else _STEP_S
@@ -111,16 +118,10 @@ def replay(
         now_s = min(now_s, pending.published_s if pending else math.inf)
 
 
-def _stride_end_s(cursor: Cursor, site: Site, now_s: float, quiet_s: float) -> float:
+def _stride_end_s(cursor: Cursor, site: AllParts, now_s: float, quiet_s: float) -> float:
     steady_until_s, awaited = site.outlook()
     if steady_until_s <= now_s:
         return now_s
     until_s = min(now_s + max(_STRIDE_S[0], min(quiet_s, _STRIDE_S[1])), cursor.end_s + LAST_WAIT_S)
     until_s = min(until_s, steady_until_s, cursor.next_sign_s())
     return cursor.next_receipt_s(awaited, until_s) if awaited.any() else until_s
-
-
-def _decide(site: Site, history: MemoryHistory, now_s: float) -> Iterator[Batch]:
-    if batch := site.decide(now_s):
-        history.commit(batch)
-        yield batch

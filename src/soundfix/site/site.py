@@ -5,9 +5,11 @@ others stand by, and one that is not needed for that may go cold, and locate not
 arrays by the site's numbers. A core has no sockets, disks or clocks: a node and a replay drive it alike.
 """
 
+import bisect
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -30,17 +32,18 @@ from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
 from soundfix.site.health.deafness import Deafness
-from soundfix.site.health.own_regions import OwnRegions, keepers
-from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability
+from soundfix.site.health.own_regions import OwnRegions, keepers, overloaded
+from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability, Survey
 from soundfix.site.health.regions import Regions
 from soundfix.site.jobs import Jobs
 from soundfix.site.leader import OPEN_S, Leader
 from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.duty import Duty
 from soundfix.site.parts.ground import WHOLE, Ground
+from soundfix.site.parts.lateness import Lateness
 from soundfix.site.parts.local_history import LocalHistory
 from soundfix.site.parts.tracks import CUT_SHORT_S, Tracks
-from soundfix.site.storage.history import Batch, History, SiteHistory
+from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.labels import Labels
 
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
@@ -53,6 +56,7 @@ _STANDBY_REPLAY_S = (4.0, 30.0)
 _STANDBY_REPLAY_REPORTS = 20_000
 _CHORES_S = 1.0
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
+_NO_EPOCH = Epoch(0, Calibration())
 _NO_REPORTS = np.zeros(0, REPORT)
 
 
@@ -63,7 +67,10 @@ class Prepared(NamedTuple):
     ground: Ground
     regions: Regions
     keepers: dict[str, int]
+    survey: Survey | None
     setting: Setting
+    renewed: Tracks | None
+    """If the ground has new local numbers: the locator with which the core begins again."""
 
 
 class Site:
@@ -72,7 +79,7 @@ class Site:
     def __init__(
         self,
         roster: Roster,
-        history: SiteHistory,
+        history: History,
         executor: Executor,
         assignment: Assignment = WHOLE,
         *,
@@ -88,33 +95,43 @@ class Site:
         self._site_roster = roster
         self._executor = executor
         self._workers = workers or InProcess()
-        self._instant = instant
+        self._instant, self._names_reports = instant, names_reports
         self.next_report_id = history.head().next_report_id
         self.is_spare = False
         """Whether enough other cores stand by to take over from the leader. The caller sets it."""
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
-        self._duty = Duty()
+        self._duty, self._lateness = Duty(), Lateness()
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
         self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
         self._chores_s = self._followed_s = -math.inf
         self.ground = Ground(assignment, len(roster.arrays))
-        self._roster = Roster(kinds=roster.kinds)
         self._history = LocalHistory(history, self.ground)
         self._tracks = Tracks()
-        self._prepared = self.prepare(0, Calibration())
+        self._prepared = Prepared(
+            _NO_EPOCH, self.ground, Regions(_NO_EPOCH), {}, None, self._tracks.setting, None
+        )
         self._published = Published(self._history)
-        self._labels = Labels(self._roster, self._history, are_named=names_reports)
-        self._spans, self._reachability = LiveSpans(self._roster), Reachability()
-        self._bursts, self._places = Bursts(), Places(self._roster)
         self._own_regions = OwnRegions(self.ground.part)
+        self._read_ties: Callable[[], Sequence[Tie]] = tuple
         self._checkpoint: bytes | None = None
         self._leader: Leader | None = None
         self._deafness: Deafness | None = None
+        self._proposals: list[Proposal] = []
+        """Those that the leader has yet to be given."""
+        self._begin(_REREAD_S)
+
+    def _begin(self, reread_s: float) -> None:
+        """Make all that goes by local numbers, and queue the last reports."""
+        self._roster = Roster(kinds=self._site_roster.kinds)
+        self._labels = Labels(self._roster, self._history, are_named=self._names_reports)
+        self._spans, self._reachability = LiveSpans(self._roster), Reachability()
+        self._bursts, self._places = Bursts(), Places(self._roster)
+        self._places.set_ties(self._read_ties)
         self._name_arrays()
         self._begin_reading(np.arange(len(self._roster.arrays)))
-        recent = _recent_past(self._history, self.next_report_id, _REREAD_S)
+        recent = _recent_past(self._history, self.next_report_id, reread_s)
         self._unread, self._read_id = [recent], 0
         if len(recent):
             self._tracks.begin_at(float(recent["received_s"][0]))
@@ -147,6 +164,11 @@ class Site:
         return self._prepared.ground is not self.ground
 
     @property
+    def proposed_s(self) -> float:
+        """When the first proposal that waits for `publish_until` was made; infinite if none waits."""
+        return self._proposals[0].decided_s if self._proposals else math.inf
+
+    @property
     def _epoch(self) -> Epoch:
         return self._prepared.epoch
 
@@ -176,22 +198,34 @@ class Site:
 
         That thread must be given the `ground` as it was when the calibration's districts were chosen.
         """
-        ground = ground or self.ground
+        ground, renewed = ground or self.ground, None
+        if ground.is_wasteful:
+            ground, renewed = Ground(ground.assignment, ground.num_site_arrays), Tracks()
         epoch = Epoch(number, ground.narrow(calibration))
-        setting = self._tracks.locator.prepare(epoch.calibration)
-        return Prepared(epoch, ground, Regions(epoch), keepers(calibration), setting)
+        setting, survey = (
+            (renewed or self._tracks).locator.prepare(epoch.calibration),
+            self._reachability.survey(epoch),
+        )
+        return Prepared(epoch, ground, Regions(epoch), keepers(calibration), survey, setting, renewed)
 
     def enter(self, prepared: Prepared) -> None:
         """Do the rest of `adopt`, for the calibration that was last prepared."""
-        arrays = np.arange(len(self._roster.arrays))
-        uncovered = arrays[prepared.ground.reads(arrays) & ~self._prepared.ground.reads(arrays)]
-        self._prepared, self._chores_s = prepared, -math.inf
+        earlier, self._prepared, self._chores_s = self._prepared.ground, prepared, -math.inf
+        was_leading = self._leader is not None
+        if prepared.renewed:
+            self._renumber(earlier := prepared.ground, prepared.renewed)
         self._spans.adopt(prepared.epoch.calibration)
         self._tracks.enter(prepared.epoch, prepared.setting)
-        self._tracks.begin_at(self._heard_s, uncovered)
+        self._reachability.surveyed = prepared.survey
+        if prepared.ground is not earlier:
+            arrays = np.arange(len(prepared.epoch.calibration.arrays))
+            new = prepared.ground.reads(arrays) & ~earlier.reads(arrays)
+            self._tracks.begin_beside(self._heard_s, new, ~earlier.owns(arrays))
         if self._leader:
             self._leader.enter(prepared.epoch)
             self._take_over(self._leader)
+        elif was_leading:
+            self.lead()
 
     def receive(self, reports: Table, stop_id: int = 0, heard_s: float = -math.inf) -> None:
         """Take the next `REPORT` rows, which must be durable and in history. `decide` reads them.
@@ -216,6 +250,7 @@ class Site:
 
     def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
         """Replace the ties. Until an epoch places their arrays, they give a sound its rough area."""
+        self._read_ties = read_ties
         self._places.set_ties(read_ties)
 
     def lead(self) -> None:
@@ -241,6 +276,31 @@ class Site:
         self._leader = self._deafness = self._checkpoint = None
         self._published.abandon_draft()
 
+    def locate(self, now_s: float) -> None:
+        """Do the share of `decide` that writes nothing, so that several cores may do it side by side."""
+        self._keep_duty(now_s)
+        read_s, reports = self._heard_s, self._take_unread()
+        self._keep_time(reports, now_s)
+        # The node of a site's only part refuses reports instead.
+        may_skip = len(reports) and not (self.ground.is_whole or self._instant)
+        if may_skip and self._lateness.must_skip(now_s, float(reports["received_s"][0])):
+            self._tracks.begin_at(self._heard_s)
+            if self._leader:
+                self._leader.skip(self.next_report_id)
+        elif (proposals := self._locate(reports)) and self._leader:
+            self._proposals += proposals
+        if self._leader:
+            self._leader.note(reports, read_s)
+
+    def publish_until(self, time_s: float) -> Batch | None:
+        """Return the lines of what `locate` has proposed up to a time. It is for an `instant` leader."""
+        assert self._leader and self._instant
+        count = bisect.bisect_right(self._proposals, time_s, key=attrgetter("decided_s"))
+        self._leader.begin(None)
+        self._leader.publish(self._proposals[:count])
+        del self._proposals[:count]
+        return self._leader.close()
+
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
         leader = self._leader
@@ -249,16 +309,22 @@ class Site:
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s
             self._follow_leader()
-        self._keep_duty(now_s)
-        read_s, reports = self._heard_s, self._take_unread()
-        self._keep_time(reports, now_s)
-        proposals = self._locate(reports)
+        self.locate(now_s)
         if leader:
-            leader.publish(proposals)
-            leader.note(reports, read_s)
+            leader.publish(self._proposals)
+            self._proposals = []
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
         return leader.finish(now_s, self._heard_s) if leader else None
+
+    def _renumber(self, ground: Ground, tracks: Tracks) -> None:
+        self.stand_by()
+        now = self.ground
+        is_current = now.assignment is ground.assignment and now.num_site_arrays == ground.num_site_arrays
+        self.ground = ground if is_current else Ground(now.assignment, now.num_site_arrays, ground)
+        self._tracks = tracks
+        self._history.cover(self.ground)
+        self._begin(_REPLAY_S)
 
     def _cover(self, ground: Ground) -> None:
         earlier, self.ground = self.ground, ground
@@ -292,6 +358,7 @@ class Site:
     def _believe(self, arrays: Ints, checkpoint: Checkpoint) -> None:
         self._reachability.believe(arrays, checkpoint)
         self._spans.believe(arrays, checkpoint.lags_s, checkpoint.unseen_s, checkpoint.raised_s)
+        self._tracks.locator.learn(checkpoint.site_habits, *checkpoint.crags())
 
     def _own_arrays(self) -> Ints:
         return np.flatnonzero(self.ground.owns(np.arange(len(self._roster.arrays))))
@@ -379,6 +446,8 @@ class Site:
         states = self._prepared.regions.states(reachable, overdue, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, epoch)
+        if self._lateness.has_skipped(now_s):
+            states = overloaded(states)
         own, states = self._divide(states, now_s)
         cut_off = {state.region for state in states if state.reason == RegionReason.UNREACHABLE}
         self._tracks.set_reachable(

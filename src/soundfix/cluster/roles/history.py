@@ -27,10 +27,10 @@ from soundfix.site.storage.history import (
     SCAN_REPORTS,
     Batch,
     Head,
+    History,
     News,
     Page,
     Revision,
-    SiteHistory,
     showing,
 )
 from soundfix.store.archive import Archive
@@ -142,7 +142,7 @@ class ArchiveHistory:
         view._mask = np.append(np.bincount(arrays) > 0, False)
         return view
 
-    def opener(self) -> Callable[[], SiteHistory]:
+    def opener(self) -> Callable[[], History]:
         recent = range(self.reports.first_id, self.reports.next_id)
         reopen = partial(_reopen, self._path, self.reports.tail, recent, (self._whole or self).withdrawals)
         return reopen if self._arrays is None else partial(_reopen_view, reopen, self._run, self._arrays)
@@ -235,14 +235,14 @@ def _reopen(
     recent: range,
     withdrawals: Sequence[Withdrawn],
     open_archive: Callable[[Path], Archive] = Archive,
-) -> SiteHistory:
+) -> History:
     history = ArchiveHistory(path, open_archive(path), recent.start, masked_id=0, tail=tail)
     history.reports.next_id = recent.stop
     history.withdrawals = withdrawals
     return history
 
 
-def _reopen_view(reopen: Callable[..., SiteHistory], run: UUID, arrays: Ints) -> SiteHistory:
+def _reopen_view(reopen: Callable[..., History], run: UUID, arrays: Ints) -> History:
     return reopen(open_archive=partial(_lasting_archive, run)).of(arrays)
 
 

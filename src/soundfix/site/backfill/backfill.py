@@ -56,7 +56,7 @@ from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.storage.labels import Labels
 
-# A part's locator may run on another node, whose clock is some seconds further on when it reads a report.
+# A neighbour's locator may own the report's sound, and its clock may be some seconds further on.
 _LATE_S = Locator.HORIZON_S - 3.0
 # While late reports are so rare they are stragglers, and any that the live locator has tried are done with.
 _RARE_SHARE = 0.01
@@ -137,6 +137,10 @@ class Backfill:
     def release(self, arrays: Ints) -> None:
         """Leave the work on these arrays to their next owner."""
         self._take_noted()
+        if self._debtors.is_sweeping(arrays):
+            # At the edge of the new margin, it would take a sound's last reports for another sound.
+            self._sweeps.clear()
+            self._debtors.abandon_sweeps()
         self._debtors.release(arrays)
         self._doubts.release(arrays)
         self._misreadings.release(arrays)

@@ -67,9 +67,18 @@ class Debtors:
         for first_id, last_id, arrays in shared:
             self.owe(arrays, first_id, last_id)
 
+    def is_sweeping(self, arrays: Ints) -> bool:
+        """Return whether a sweep has any of these arrays' debts."""
+        return any((spans["last_id"][arrays[arrays < len(spans)]] >= 0).any() for spans in self._sweeping)
+
+    def abandon_sweeps(self) -> None:
+        """Owe again all that the sweeps have yet to finish."""
+        self._owed = reduce(_widened, [self._owed, *self._sweeping])
+        self._sweeping, self._leading, self._hurried = [], None, True
+
     def release(self, arrays: Ints) -> None:
-        """Forget these arrays' debts, which are another part's now."""
-        for spans in (self._owed, self._put_off, *self._sweeping):
+        """Forget these arrays' debts, which are another part's now. No sweep may have them."""
+        for spans in (self._owed, self._put_off):
             spans[arrays[arrays < len(spans)]] = _NO_SPAN
         arrays = arrays[arrays < len(self._owed)]
         self._seen_s[arrays] = self._ripe_s[arrays] = np.nan

@@ -97,8 +97,9 @@ def gather_debts(
     history, epoch, doubts = opener(), Epoch(0, calibration), list[Table]()
     ids, times_s, head = list[Ints](), list[Floats](), history.head()
     first_id = max(first_id, min(head.first_report_id, stop_id - 1))
+    debtors = history.of(np.flatnonzero(spans["last_id"] >= 0))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
-        reports, first_id = history.scan(first_id, stop_id)
+        reports, first_id = debtors.scan(first_id, stop_id)
         reports = reports.compress(reports["kind"] != HEARTBEAT_KIND)
         reports = reports.compress(in_spans(reports, spans) & ~_old_strays(reports, epoch, now_s))
         time_s = read_past(reports, history, calibration)

@@ -27,6 +27,16 @@ def keepers(calibration: Calibration) -> dict[str, int]:
     return dict(zip(names, placed[firsts].tolist(), strict=True))
 
 
+def overloaded(states: list[RegionState]) -> list[RegionState]:
+    """Return the states of a part that has lately skipped reports. Those would pass for deafening noise."""
+    return [
+        msgspec.structs.replace(state, state="degraded", reason=RegionReason.OVERLOADED.value)
+        if state.frame and (state.state != "degraded" or state.reason == RegionReason.DEAFENED)
+        else state
+        for state in states
+    ]
+
+
 class OwnRegions:
     """One leader's, on a site of several parts."""
 

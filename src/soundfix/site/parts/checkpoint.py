@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from soundfix.locate.habits import CRAG_BYTES
 from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.numbering import UNNUMBERED
@@ -77,11 +78,25 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     unseen_s: dict[int, float] = {}
     good_ages: list[int] = []
     raised_s: float = 0.0
+    site_habits: dict[str, bytes] = {}
+    crag_arrays: bytes = b""
+    crag_codes: bytes = b""
+    """These three are for `Locator.learn`."""
 
     @classmethod
     def decode(cls, stored: bytes | None) -> "Checkpoint":
         """Read one of `Head.checkpoints`."""
         return msgspec.msgpack.decode(stored, type=cls) if stored else cls()
+
+    def with_habits(self, site_habits: dict[str, bytes], arrays: Ints, crags: Ints) -> "Checkpoint":
+        """Return it with what its locator has learned."""
+        codes = crags.astype(np.uint8).tobytes()
+        return replace(self, site_habits=site_habits, crag_arrays=pack_numbers(arrays), crag_codes=codes)
+
+    def crags(self) -> tuple[Ints, Ints]:
+        """Return the arrays and the crags of `with_habits`."""
+        codes = np.frombuffer(self.crag_codes, np.uint8).reshape(-1, CRAG_BYTES)
+        return unpack_numbers(self.crag_arrays), codes.astype(np.int64)
 
     def renumbered(self, numbers: Ints) -> "Checkpoint":
         """Return it with each array's entries under a new number, or without them where that is NO_ROW."""
@@ -104,6 +119,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
 
         doubted = zip(self.doubts, each_of([doubt.array for doubt in self.doubts]).tolist(), strict=True)
         shared = [(first, last, kept(unpack_numbers(arrays))) for first, last, arrays in self.shared_debts]
+        with_crags, codes = self.crags()
+        with_crags = each_of(with_crags)
         return replace(
             self,
             unreachable=kept(self.unreachable).tolist(),
@@ -119,7 +136,7 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             lags_s=keyed(self.lags_s),
             unseen_s=keyed(self.unseen_s),
             good_ages=kept(self.good_ages).tolist(),
-        )
+        ).with_habits(self.site_habits, with_crags[with_crags != NO_ROW], codes[with_crags != NO_ROW])
 
     def naming(self, own: Mask, ground: Ground, plan_number: int) -> "Checkpoint":
         """Return it as that of some of a ground's own arrays, given by local number."""
@@ -144,7 +161,7 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             own = was_own & ~_names(self, numbers)
             for later in (scope for packed in stored.values() for scope in _scopes(packed)):
                 if later.plan_number > each.plan_number and own.any():
-                    own &= ~_names(later, numbers)
+                    own[own] = ~_names(later, numbers[own])
             if own.any() and each is not last and np.array_equal(own, was_own):
                 former.append(each)
             elif own.any():
@@ -201,7 +218,7 @@ def pack_numbers(numbers: Ints) -> bytes:
 
 def unpack_numbers(packed: bytes) -> Ints:
     """Undo `pack_numbers`."""
-    planes = np.frombuffer(zlib.decompress(packed), np.uint8).reshape(4, -1)
+    planes = np.frombuffer(packed and zlib.decompress(packed), np.uint8).reshape(4, -1)
     return np.cumsum(np.frombuffer(planes.T.tobytes(), "<i4"), dtype=np.int64)
 
 

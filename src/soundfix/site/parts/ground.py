@@ -19,6 +19,8 @@ from soundfix.model.tables import joined, rows_of
 WHOLE = share_of(WHOLE_SITE, 0, 0)
 """The assignment of a site's only part."""
 
+_SPARE_ARRAYS = 5000  # So many unused numbers cost little, however few arrays are read.
+
 
 class Ground:
     """Immutable. That of a whole site has the site's own numbers, and translates nothing."""
@@ -62,6 +64,11 @@ class Ground:
     def num_unread(self) -> int:
         """How many arrays have a local number, and are no longer read."""
         return 0 if self.read_arrays is None else len(self._numbering.arrays) - len(self.read_arrays)
+
+    @property
+    def is_wasteful(self) -> bool:
+        """Whether most of its local numbers are unused, so that the core should begin again with new ones."""
+        return self.read_arrays is not None and self.num_unread > 2 * len(self.read_arrays) + _SPARE_ARRAYS
 
     def grown(self, num_arrays: int) -> "Ground":
         """Return it for a longer roster. It is the same object if none of the new arrays is read."""

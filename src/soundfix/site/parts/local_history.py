@@ -1,14 +1,16 @@
 """History as one part's core sees it: the reports and calibrations of its ground, in local numbers."""
 
 from collections.abc import Callable, Iterator
+from copy import copy
 from functools import partial
 
+import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.site.parts.ground import Ground
-from soundfix.site.storage.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision, SiteHistory
+from soundfix.site.storage.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision
 
 _CACHED_EPOCHS = 4  # One look at the past consults three.
 
@@ -16,7 +18,7 @@ _CACHED_EPOCHS = 4  # One look at the past consults three.
 class LocalHistory:
     """Implements `History`. Reports that are asked for by id are given whatever their array."""
 
-    def __init__(self, history: SiteHistory, ground: Ground) -> None:
+    def __init__(self, history: History, ground: Ground) -> None:
         self._site = history
         self.cover(ground)
 
@@ -64,6 +66,11 @@ class LocalHistory:
     def news(self, after: int | None, batch: Batch | None) -> News | None:
         return self._site.news(after, batch)
 
+    def of(self, arrays: Ints) -> History:
+        view = copy(self)
+        view._near = self._site.of(np.sort(self._ground.in_site(arrays)))
+        return view
+
     def opener(self) -> Callable[[], History]:
         return partial(_reopen, self._near.opener(), self._ground)
 
@@ -73,5 +80,5 @@ class LocalHistory:
         return self._narrowed[calibration]
 
 
-def _reopen(opener: Callable[[], SiteHistory], ground: Ground) -> History:
+def _reopen(opener: Callable[[], History], ground: Ground) -> History:
     return LocalHistory(opener(), ground)

@@ -9,6 +9,7 @@ from collections import Counter, OrderedDict
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.locate.locator import Locator, Setting
 from soundfix.locate.proposal import Proposal
@@ -20,6 +21,10 @@ MEMORY_S = 10.0
 """How long a track is remembered after its last proposal. It is far longer than a takeover."""
 CUT_SHORT_S = 3.0
 """A locator that starts in the middle of things has missed reports of the sounds up to this much later."""
+
+# A locator has heard only the fringe of an array's sounds if it lacked so many arrays within this distance.
+_UNREAD_NEIGHBOURS = 3
+_NEIGHBOURLY_HALF_RANGES = 2.0
 
 
 class Track(NamedTuple):
@@ -42,7 +47,7 @@ class Tracks:
         """By number, oldest first."""
         self._epoch = Epoch(0, Calibration())
         self.locator = Locator(self._epoch.calibration)
-        self._setting = self.locator.prepare(self._epoch.calibration)
+        self.setting = self.locator.prepare(self._epoch.calibration)
         self._whole_from_s = np.full(1, -math.inf)
         """By array. The last entry stands for all further ones."""
         self._reachable = self._degraded = np.zeros(0, np.bool_)
@@ -50,7 +55,7 @@ class Tracks:
 
     def enter(self, epoch: Epoch, setting: Setting) -> None:
         """Go on with the calibration that the locator last prepared."""
-        self._epoch, self._setting = epoch, setting
+        self._epoch, self.setting = epoch, setting
         self.locator.enter(setting)
 
     def set_reachable(self, reachable: Mask, degraded: Mask) -> None:
@@ -69,6 +74,15 @@ class Tracks:
         elif len(arrays):
             self._whole_from_s = self.whole_from_s(np.arange(max(arrays.max() + 2, len(self._whole_from_s))))
             self._whole_from_s[arrays] = time_s + CUT_SHORT_S
+
+    def begin_beside(self, time_s: float, new: Mask, others: Mask) -> None:
+        """Do `begin_at` for some new arrays of the epoch, and for any of the `others` near them."""
+        placed, ground_m = self._epoch.placed, self._epoch.placed_ground_m
+        reach_m = _NEIGHBOURLY_HALF_RANGES * self._epoch.calibration.noise.half_range_m.max()
+        tree = KDTree(ground_m[new[placed]])
+        apart_m, _ = tree.query(ground_m[others[placed]], [_UNREAD_NEIGHBOURS], distance_upper_bound=reach_m)
+        near = placed[others[placed]][apart_m[:, 0] < np.inf]
+        self.begin_at(time_s, np.append(np.flatnonzero(new), near))
 
     def step(self, reports: Table, now_s: float) -> list[Proposal]:
         """Take the next reports, let time run to `now_s`, and return what is proposed."""
@@ -104,6 +118,6 @@ class Tracks:
     def _renew(self, *, is_cold: bool) -> None:
         self._ignored.subtract(self.locator.ignored())
         self.is_cold, self.locator = is_cold, Locator(Calibration(), share=0.0 if is_cold else 1.0)
-        self.locator.enter(self._setting)
+        self.locator.enter(self.setting)
         self.locator.set_reachable(self._reachable, self._degraded)
         self.recent.clear()

@@ -195,21 +195,14 @@ class History(Protocol):
         with lines waits for its verdict.
         """
 
-    def opener(self) -> Callable[[], "History"]:
-        """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
-
-
-class SiteHistory(History, Protocol):
-    """A history in which arrays have the site's numbers."""
-
-    def of(self, arrays: Ints) -> "SiteHistory":
+    def of(self, arrays: Ints) -> "History":
         """Return a view that may leave out whatever does not concern these arrays, unless it is named by id.
 
-        Its calibrations cover the whole of their districts.
+        Where arrays have the site's numbers, its calibrations cover the whole of their districts.
         """
 
-    def opener(self) -> Callable[[], "SiteHistory"]:
-        """As for any history."""
+    def opener(self) -> Callable[[], "History"]:
+        """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
 
 
 def merged_regions(by_part: Mapping[int, list[RegionState]]) -> list[RegionState]:

@@ -5,6 +5,7 @@ import math
 from array import array
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -13,15 +14,17 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import number_of
+from soundfix.model.tables import ranks
 from soundfix.site.storage.history import (
     LAST_CURSOR,
     SCAN_REPORTS,
     Batch,
+    Following,
     Head,
+    History,
     News,
     Page,
     Revision,
-    SiteHistory,
     Verdict,
     showing,
 )
@@ -68,6 +71,11 @@ class MemoryHistory:
         """For every line: the last cursor at which it was its event's newest."""
         self._lines: list[Any] = []
         """The shelf's ticket for every line."""
+        self._arrays, self._edges = array("i"), array("q", [0])
+        """The arrays that each line lists or frees, end to end, and where each line's begin."""
+        self._plan: tuple[int, list[int]] = 0, [0]
+        self._accounted: dict[int, int] = {}
+        """By part: the `plan` of its last checkpoint."""
         self._epochs: list[tuple[float, int, Calibration]] = [(-math.inf, 0, Calibration())]
 
     def receive_until(self, now_s: float) -> Table:
@@ -84,6 +92,10 @@ class MemoryHistory:
             times_s = np.array([each[0] for each in epochs[1:]])
             del epochs[2 + int((times_s[2:] - times_s[:-2]).argmin())]
 
+    def note_plan(self, number: int, parts: list[int]) -> None:
+        """Say which parts there are. Others' checkpoints and regions go once these have taken over."""
+        self._plan = number, parts
+
     def commit(self, batch: Batch) -> None:
         """Store the next batch of the feed. It is for writers that take turns, and voids nothing."""
         for cursor, revision in enumerate(batch.revisions, self._head.cursor + 1):
@@ -94,6 +106,8 @@ class MemoryHistory:
             assert at.cursor == str(cursor), "the batch does not follow the feed's end"
             self._lines.append(self._shelf.put(_encode(Revision(at, revision.report_ids))))
             self._stood_until.append(LAST_CURSOR)
+            self._arrays.fromlist([*memoryview(revision.labels).cast("q")[::3], *revision.freed_arrays])
+            self._edges.append(len(self._arrays))
             if event < cursor:
                 self._stood_until[self._newest.get(event, event) - 1], self._newest[event] = (
                     cursor - 1,
@@ -101,13 +115,24 @@ class MemoryHistory:
                 )
             if revision.report_ids:
                 self._buckets[math.floor((at.time or 0.0) / _BUCKET_S)].append(cursor)
-        head = self._head
+        head, (plan, parts) = self._head, self._plan
+        regions, checkpoints = head.regions, head.checkpoints
+        if batch.regions is not None:
+            regions = regions | {batch.part: batch.regions}
+        if batch.checkpoint:
+            checkpoints, self._accounted[batch.part] = (
+                checkpoints | {batch.part: batch.checkpoint},
+                batch.plan,
+            )
+            if plan and all(self._accounted.get(part) == plan for part in parts):
+                regions = {part: regions[part] for part in parts if part in regions}
+                checkpoints = {part: checkpoints[part] for part in parts}
         self._head = Head(
             cursor=head.cursor + len(batch.revisions),
             epoch=max(head.epoch, batch.epoch),
             published_s=batch.published_s,
-            regions=head.regions if batch.regions is None else head.regions | {batch.part: batch.regions},
-            checkpoints=head.checkpoints | ({batch.part: batch.checkpoint} if batch.checkpoint else {}),
+            regions=regions,
+            checkpoints=checkpoints,
         )
 
     def head(self) -> Head:
@@ -155,20 +180,19 @@ class MemoryHistory:
         buckets = range(math.floor(since_s / _BUCKET_S), math.ceil(until_s / _BUCKET_S))
         cursors = (each for bucket in buckets for each in self._buckets.get(bucket, ()))
         revisions = self._read(
-            self._lines[each - 1] for each in cursors if each <= cursor <= self._stood_until[each - 1]
+            (each for each in cursors if each <= cursor <= self._stood_until[each - 1]), arrays
         )
         return [found for found in revisions if since_s <= (found.location.time or 0.0) < until_s]
 
-    def page_before(self, cursor: int) -> Page:
-        last = min(cursor - 1, self._head.cursor)
-        lines = self._read(self._lines[max(last - _LINES_AT_ONCE, 0) : last])
-        return (
-            Page(lines, last + 1 - len(lines), lines[0].location.published)
-            if lines
-            else Page([], 0, -math.inf)
+    def page_before(self, cursor: int, arrays: Mask | None = None) -> Page:
+        stop = min(cursor, self._head.cursor + 1)
+        if not (cursors := range(max(stop - _LINES_AT_ONCE, 1), stop)):
+            return Page([], 0, -math.inf)
+        return Page(
+            self._read(cursors, arrays), cursors[0], self._read(cursors[:1], None)[0].location.published
         )
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
+    def news(self, after: int | None, batch: Batch | None, arrays: Mask | None = None) -> News | None:
         head, verdict = self._head, None
         after = head.cursor if after is None else after
         if batch:
@@ -177,16 +201,31 @@ class MemoryHistory:
             verdict = Verdict(
                 batch.published_s, list(range(after + 1, (after := after + len(batch.revisions)) + 1))
             )
-        return News(head.cursor, head.epoch, head.cursor, self._read(self._lines[after:]), verdict, [])
+        return News(
+            head.cursor,
+            head.epoch,
+            head.cursor,
+            self._read(range(after + 1, head.cursor + 1), arrays),
+            verdict,
+            [],
+        )
 
-    def of(self, arrays: Ints) -> SiteHistory:
-        return self
+    def of(self, arrays: Ints) -> History:
+        return MemoryView(self, arrays)
 
-    def opener(self) -> Callable[[], SiteHistory]:
+    def opener(self) -> Callable[[], History]:
         return lambda: self
 
-    def _read(self, tickets: Iterable[Any]) -> list[Revision]:
-        return [_decode(self._shelf.get(ticket)) for ticket in tickets]
+    def _read(self, cursors: Iterable[int], arrays: Mask | None) -> list[Revision]:
+        """Return those of some lines that may concern the `arrays`, which are as in `Following`."""
+        if arrays is not None and (cursors := list(cursors)):
+            edges = np.frombuffer(self._edges, np.int64)
+            starts, stops = edges[np.subtract(cursors, 1)], edges[cursors]
+            rows = np.repeat(np.arange(len(starts)), stops - starts)
+            listed = np.frombuffer(self._arrays, np.int32)[starts[rows] + ranks(rows)]
+            concern = np.bincount(rows, arrays.take(listed, mode="clip"), len(starts)) + (starts == stops)
+            cursors = compress(cursors, concern.tolist())
+        return [_decode(self._shelf.get(self._lines[cursor - 1])) for cursor in cursors]
 
     def _index_far_reports(self) -> None:
         new, self._num_indexed = self._reports[self._num_indexed : self._next_report_id], self._next_report_id
@@ -195,3 +234,41 @@ class MemoryHistory:
         places = self._far_times_s.searchsorted(far["array_time_s"])
         self._far_ids = np.insert(self._far_ids, places, far["id"])
         self._far_times_s = np.insert(self._far_times_s, places, far["array_time_s"])
+
+
+class MemoryView:
+    """A `MemoryHistory` that gives only the lines which concern some arrays."""
+
+    def __init__(self, history: MemoryHistory, arrays: Ints | None = None) -> None:
+        self._history = history
+        self._arrays: Ints | None = None
+        self._mask: Mask | None = None
+        self._told: Mask | None = None
+        """The mask by which the last news was chosen."""
+        self.follow(arrays)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._history, name)
+
+    def follow(self, arrays: Ints | None) -> None:
+        """Change the arrays. None stands for all."""
+        if arrays is not self._arrays:
+            self._arrays = arrays
+            self._mask = None if arrays is None else np.append(np.bincount(arrays) > 0, False)
+
+    def events_between(
+        self, since_s: float, until_s: float, cursor: int = LAST_CURSOR, arrays: Mask | None = None
+    ) -> list[Revision]:
+        return self._history.events_between(
+            since_s, until_s, cursor, self._mask if arrays is None else arrays
+        )
+
+    def page_before(self, cursor: int) -> Page:
+        return self._history.page_before(cursor, self._mask)
+
+    def news(self, after: int | None, batch: Batch | None) -> News | None:
+        news = self._history.news(after, batch, self._told)
+        if news and self._told is not self._mask:
+            self._told = self._mask
+            news.changes.append(Following(self._mask, self._history.head().next_report_id, []))
+        return news

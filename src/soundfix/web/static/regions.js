@@ -11,6 +11,7 @@ const REASONS = {
   ties: ["Most arrays were rehung after their GPS fixes were taken in", "Ellipses are wide until new ones are."],
   unserved: ["No server is locating sounds in", "Sounds there will be located once one is back."],
   deafened: ["Rain or other noise deafens the arrays in", "Faint sounds there are missed."],
+  overloaded: ["There are more sounds than can be located at once in", "Some come late."],
   detached: ["Part of the map has come loose from the rest in", "Sounds there may come late."],
   doubled: ["A crack in the map made sounds come out double in", "Sounds there may come late."],
   unexplained: ["The map does not fit what the arrays hear in", "Sounds there may come late."],
