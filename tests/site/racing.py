@@ -112,7 +112,7 @@ class NodeHistory(MemoryHistory):
     """Its lines come as on a node: lately by an inbox, and otherwise from an archive that lags."""
 
     def __init__(self, run):
-        self.shown, self.arrays = run.script.reports.copy(), None
+        self.shown = run.script.reports.copy()
         super().__init__(self.shown)
         self.run, self.inbox, self.archived = run, Inbox(), GroundLines(run.store.archive)
 
@@ -120,19 +120,13 @@ class NodeHistory(MemoryHistory):
         return msgspec.structs.replace(self.run.stored.head(), next_report_id=self._next_report_id)
 
     def events_between(self, since_s, until_s, cursor=LAST_CURSOR, arrays=None):
-        return self.archived.events_between(
-            since_s, until_s, cursor, self.arrays if arrays is None else arrays
-        )
+        return self.archived.events_between(since_s, until_s, cursor, arrays)
 
-    def page_before(self, cursor):
-        return self.archived.page_before(cursor, self.arrays)
+    def page_before(self, cursor, arrays=None):
+        return self.archived.page_before(cursor, arrays)
 
     def news(self, after, batch):
         return self.inbox.news(after, batch)
-
-    def of(self, arrays):
-        self.arrays = np.append(np.bincount(arrays) > 0, False)
-        return self
 
 
 class Core:
