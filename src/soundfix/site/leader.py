@@ -192,10 +192,13 @@ class Leader:
                 believe(some, checkpoint)
                 self._take_over(some, checkpoint, head.epoch, next_report_id)
         self.withdraw(self._withdrawn, next_report_id)
-        tracks = list((self._tracks.recent if gained.any() else self._inherited).values())
+        tracks = list((self._tracks.recent if (own != was_own).any() else self._inherited).values())
         proposals = [track.proposal for track in tracks]
         waiting = np.array([each.track in self._inherited for each in proposals], np.bool_)
         firsts, chosen = self._own_sounds(proposals)
+        # The locator will withdraw the tracks on lost ground, whose reports it can no longer read.
+        lost = list(compress(proposals, (~self._owns(firsts)).tolist()))
+        self._dealer.deal(partial(self._live_arbiter.release, lost))
         chosen &= waiting | gained.take(firsts, mode="clip")
         self._inherited = {track.proposal.track: track for track in compress(tracks, chosen.tolist())}
 

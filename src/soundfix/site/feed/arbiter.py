@@ -10,7 +10,7 @@ takes it; a line lists exactly the reports that its position was computed from.
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
@@ -119,6 +119,11 @@ class Arbiter:
     def prepare(self, time_s: float) -> Iterator[None]:
         """Read, in small steps, the events that may hold the reports of a sound at this time."""
         return self._published.prepare(time_s)
+
+    def release(self, proposals: Iterable[Proposal]) -> None:
+        """Forget which events these tracks have, so that their withdrawal retracts nothing."""
+        for proposal in proposals:
+            self._track_lines.pop(proposal.track, None)
 
     def age(self) -> None:
         """Forget the tracks of the events that have left the cache."""

@@ -7,6 +7,7 @@ that none of them grows with the site. An array keeps its *local* number when th
 from dataclasses import replace
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.districts.assignment import Assignment, share_of
 from soundfix.districts.excerpts import excerpt
@@ -15,10 +16,12 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.numbering import UNNUMBERED, Numbering, unknown_arrays
 from soundfix.model.tables import joined, rows_of
+from soundfix.site.epochs.epoch import Epoch
 
 WHOLE = share_of(WHOLE_SITE, 0, 0)
 """The assignment of a site's only part."""
 
+_NEIGHBOURS = 12  # Any margin holds so many of an own array's nearest.
 _SPARE_ARRAYS = 5000  # So many unused numbers cost little, however few arrays are read.
 
 
@@ -123,13 +126,28 @@ class Ground:
         return reports
 
     def narrow(self, calibration: Calibration) -> Calibration:
-        """Return the calibration of the arrays that it reads, in local numbers."""
-        if self.read_arrays is None:
+        """Return the calibration of the arrays that it reads and can use, in local numbers."""
+        if (used := self.read_arrays) is None:
             return calibration
-        numbers = self._numbering.of(self.read_arrays)
-        found = excerpt(
-            calibration, self.read_arrays, numbers, np.ones(len(calibration.placements), np.bool_)
-        )
+        if self.assignment.owns_from != UNNUMBERED:
+            used = np.setdiff1d(used, self._stranded(used, Epoch(0, calibration)), assume_unique=True)
+        numbers = self._numbering.of(used)
+        found = excerpt(calibration, used, numbers, np.ones(len(calibration.placements), np.bool_))
         arrays = unknown_arrays(len(self._numbering.arrays))
         arrays[numbers] = found.arrays
         return replace(found, arrays=arrays)
+
+    def _stranded(self, read: Ints, epoch: Epoch) -> Ints:
+        """Return the arrays that are its own by default, and have since been placed on another part's ground.
+
+        It would locate that part's sounds a second time from them. So they are owed until a plan moves them.
+        """
+        calibration, placed = epoch.calibration, epoch.placed
+        is_read = np.isin(placed, read, kind="table")
+        regions = calibration.placements["region"][calibration.arrays["placement"][placed]]
+        is_foreign = 2 * np.bincount(regions, is_read) < np.bincount(regions)
+        rows = np.flatnonzero(is_foreign[regions] & self.assignment.owns(placed))
+        if not len(rows) or len(placed) < _NEIGHBOURS:
+            return placed[rows]
+        _, nearest = KDTree(epoch.placed_ground_m).query(epoch.placed_ground_m[rows], _NEIGHBOURS)
+        return np.asarray(placed[rows[~is_read[nearest].all(axis=1)]])
