@@ -35,8 +35,11 @@ ORIGIN_REVISION = 2
 _CRC_BYTES = 4
 # Bounds one answer at 64 MiB; etcd allows 128 operations a transaction.
 _READ_RECORDS = 64
-# What the watch has delivered stays in memory up to this much, for followers that are a little behind.
-_RECENT_BYTES = 8 << 20
+# What the watch has delivered stays in memory for followers that are a little behind, since reading it again
+# would burden etcd just when the site is busiest. It stays for this long, within these bounds.
+_RECENT_S = 5.0
+_LEAST_RECENT_BYTES = 4 << 20
+_MOST_RECENT_BYTES = 64 << 20
 # A write is never given up early: on a slow disk, hardly any would get through.
 _WRITE_TIMEOUT_S = 10.0
 _READ_TIMEOUT_S = 5.0
@@ -83,6 +86,8 @@ class EtcdLog:
         self._known = self._overdue = base
         self._watched = base
         self._recent: dict[int, bytes] = {}
+        self._arrivals = deque[tuple[float, int]]()
+        """When each of those came, and its position."""
         self._recent_bytes = 0
         self.watched_bytes = 0
         self._writes_s = deque([0.0], maxlen=_WRITES_TIMED)
@@ -254,17 +259,17 @@ class EtcdLog:
         self._known = max(self._known, position)
 
     def _remember(self, position: int, value: bytes) -> None:
-        record = verified(value)
+        record, now_s = verified(value), time.monotonic()
         if position > self._watched and record is not None:
             self._recent[position] = record
+            self._arrivals.append((now_s, position))
             self._recent_bytes += len(value)
             self.watched_bytes += len(value)
         self._watched_to(position)
-        if self._recent_bytes > _RECENT_BYTES:
-            for old in list(self._recent):
-                self._recent_bytes -= len(self._recent.pop(old)) + _CRC_BYTES
-                if self._recent_bytes <= _RECENT_BYTES // 2:
-                    break
+        while self._recent_bytes > _LEAST_RECENT_BYTES and (
+            self._recent_bytes > _MOST_RECENT_BYTES or self._arrivals[0][0] < now_s - _RECENT_S
+        ):
+            self._recent_bytes -= len(self._recent.pop(self._arrivals.popleft()[1])) + _CRC_BYTES
 
     def _wake_followers(self) -> None:
         self._grown.set()

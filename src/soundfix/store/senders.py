@@ -31,8 +31,8 @@ HELD_PREFIX = "held/"
 
 MAX_UNPLACED = 25_000
 """A sender's default quota of names that have no place yet: a park of 20,000 arrays, with room to spare."""
-FIRST_TOKEN_MAX_UNPLACED = 300_000
-"""That of a site's first device token, with which even the reserve's 260,000 arrays can start cold."""
+WHOLE_SITE_MAX_UNPLACED = 300_000
+"""That of a site's first device token, and of a broker. With it even 260,000 arrays can start cold."""
 MAX_NAMED_ARRAYS = 10_000
 """In one token's limit, or one retirement. With the longest names they still fit one record of the log."""
 

@@ -18,7 +18,7 @@ from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import ALERT_KINDS
-from soundfix.store.senders import MAX_UNPLACED, ArrayNames, Quota
+from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
 WAITING_FILE = "restored/settings.msgpack"
@@ -158,7 +158,7 @@ class MqttSettings(TlsSettings, frozen=True, kw_only=True):
     username: str | None = None
     password_file: Path | None = None
     arrays: ArrayNames | None = None
-    max_unplaced: Quota = MAX_UNPLACED
+    max_unplaced: Quota = WHOLE_SITE_MAX_UNPLACED
     copies: Annotated[int, Meta(ge=2)] | None = None
     """How many nodes get each uplink."""
 

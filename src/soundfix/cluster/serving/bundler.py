@@ -19,6 +19,7 @@ from soundfix.store.log import Log
 from soundfix.store.records import (
     PART_BYTES,
     Beat,
+    DistrictPart,
     Feed,
     PackedReports,
     Record,
@@ -31,7 +32,7 @@ _APPENDS_PER_GAP = 2.3
 # A shorter gap costs more CPU than its time is worth, and a longer one uses up an acknowledgement's 25 ms.
 GAP_BOUNDS_S = (0.010, 0.018)
 # How much of the gap each kind of record waits. The other kinds are rare, and go at once.
-_SHARES: dict[type[Record], float] = {PackedReports: 1.0, Beat: 1.0, Feed: 0.5}
+_SHARES: dict[type[Record], float] = {PackedReports: 1.0, Beat: 1.0, DistrictPart: 1.0, Feed: 0.5}
 _APPENDS_TIMED = 15
 # A large site always has lines waiting, so the gap alone would give it twice as many entries. They are
 # this far apart, which is little beside its other waits. A slower log's are nearer in proportion.

@@ -39,6 +39,7 @@ _LINGER_S = 0.002
 _LONGEST_GAP_S = 0.04  # The next record waits no longer for an entry.
 _LAG_LASTS_S = 0.02  # How far the cores are behind is asked at most this often.
 _RATE_OVER_S = 30.0  # The site's rate of reports is averaged over about this long.
+_WAITING_S = 3.0  # A busy node's queues hold so long's worth, which outlasts an election in etcd.
 _STOPPING = "this node is stopping"
 
 LIVE_PACE = Pace(gap_s=0.005, in_flight=6, max_waiting=20_000, max_core_lag_s=3.0, least_core_lag=100_000)
@@ -209,7 +210,7 @@ class Intake:
     def _check_room(self, lane: Lane, num_reports: int) -> None:
         if (now_s := time.monotonic()) > self._lag_s + _LAG_LASTS_S:
             self._measure_lag(now_s)
-        is_full = num_reports > lane.pace.max_waiting
+        is_full = num_reports > lane.pace.max_waiting and num_reports > _WAITING_S * self.throttle.usual_hz
         if is_full or (self._lag > lane.pace.least_core_lag and self._is_behind(lane.pace)):
             holds_back = lane is self._backlog and not self._is_behind(LIVE_PACE)
             refuse = self.throttle.hold_back if holds_back else self.throttle.refuse
@@ -234,7 +235,7 @@ class Intake:
         try:
             while True:
                 await slots.acquire()
-                group = await lane.take(self._presence.late_beats)
+                group = await lane.take(self._presence.late_beats, self.throttle.narrow_room)
                 sending = tasks.create_task(self._send(lane, group))
                 sending.add_done_callback(functools.partial(self._end_sending, slots, group))
                 await (self._until_next_entry() if lane is self._live else asyncio.sleep(lane.pace.gap_s))
@@ -270,6 +271,8 @@ class Intake:
             return
         finally:
             lane.num_sent -= num_reports
+        if lane is self._live:
+            self.throttle.note_stored(num_reports)
         for piece in group:
             request = piece.request
             if piece.unsure:

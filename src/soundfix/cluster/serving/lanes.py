@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 import msgspec
 
-from soundfix.cluster.serving.throttle import LEAST_ROOM
 from soundfix.model.report import Report
 from soundfix.store.senders import Sender
 
@@ -53,7 +52,7 @@ class Pace:
     """The least time between two."""
     in_flight: int
     max_waiting: int
-    """Reports; more are refused."""
+    """More reports are refused, unless they are only a few seconds' worth of what the node usually stores."""
     max_core_lag_s: float
     """Reports are refused while this node's core, or most cores, have so long's worth still to read."""
     least_core_lag: int
@@ -78,7 +77,7 @@ class Lane:
         self.num_waiting += len(reports)
         self._filled.set()
 
-    async def take(self, is_late: Callable[[], int]) -> list[Piece]:
+    async def take(self, is_late: Callable[[], int], narrow_room: Callable[[], int]) -> list[Piece]:
         """Return the pieces of the next record.
 
         While beats are late, reports wait here. In the log they would hold up beats and lines too.
@@ -86,9 +85,11 @@ class Lane:
         while not self._pieces:
             self._filled.clear()
             await self._filled.wait()
-        while is_late() and self.num_sent >= LEAST_ROOM:
+        while is_late() and self.num_sent >= narrow_room():
             await asyncio.sleep(self.pace.gap_s)
-        return self.take_now(max(LEAST_ROOM, len(self._pieces[0].reports)) if is_late() else RECORD_REPORTS)
+        return self.take_now(
+            max(narrow_room(), len(self._pieces[0].reports)) if is_late() else RECORD_REPORTS
+        )
 
     def take_now(self, room: int) -> list[Piece]:
         """Return the oldest pieces, with at most so many reports."""

@@ -19,13 +19,13 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
-from soundfix.store.records import Beat, Feed, PackedReports, Record, encode_record
+from soundfix.store.records import Beat, DistrictPart, Feed, PackedReports, Record, encode_record
 
 _TIMEOUT_S = 5.0
 # While catching up, the event loop gets a turn this often.
 _SLICE_S = 0.002
 # The kinds that are frequent enough to be worth sharing an entry. A change of seats relies on no other node.
-_RELAYED = (PackedReports, Feed, Beat)
+_RELAYED = (PackedReports, Feed, Beat, DistrictPart)
 # A relayed record that is not back by then is appended directly, and so are those of the next while.
 _RELAY_PATIENCE_S = 0.1
 _DISTRUST_S = 2.0

@@ -15,7 +15,7 @@ from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, writ
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
 from soundfix.store.records import LEADER, Put
-from soundfix.store.senders import FIRST_TOKEN_MAX_UNPLACED
+from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED
 from soundfix.store.settings import (
     EVIDENCE_KEY,
     TOKEN_PREFIX,
@@ -181,7 +181,7 @@ class SettingsDesk:
         for digest, role in digests.items():
             token = new_token(digest, role, f"first {role} token", self._presence.now_s())
             if role == "device":
-                token = msgspec.structs.replace(token, max_unplaced=FIRST_TOKEN_MAX_UNPLACED)
+                token = msgspec.structs.replace(token, max_unplaced=WHOLE_SITE_MAX_UNPLACED)
             await write_once(self._replica, TOKEN_PREFIX + digest, _encode(token))
 
     async def _put(self, key: str, value: bytes | None, term: int) -> None:

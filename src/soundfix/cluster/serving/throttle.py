@@ -20,8 +20,13 @@ from soundfix.cluster.serving.presence import Presence
 
 OVERLOADED = "it is overloaded, and refuses some reports"
 
-LEAST_ROOM = 500  # reports: more than a node of Fernmoor gets in two seconds
-_GROWTH_HZ = 200.0  # room comes back slowly, since the senders that were refused are all waiting for it
+# A node that is behind has room for so long's worth of the reports that it usually stores, and at least for
+# so many, which is more than a node of Fernmoor gets in two seconds.
+_ROOM_S = 0.15
+_LEAST_ROOM = 500
+# Each second it grows by this share of that. It is slow, since the senders that were refused all wait for it.
+_GROWTH = 0.4
+_USUAL_OVER_S = 30.0  # The usual rate is a mean over about this long.
 # Live reports of each size are let in at this rate, and this many at once, however many are in hand.
 _LEAST_HZ, _LEAST_BURST = 300.0, 1000  # more than all of Fernmoor at its peak; the largest live request
 _LOOK_LASTS_S = 0.02  # How late the beats are is asked at most this often.
@@ -51,12 +56,26 @@ class Throttle:
         self._spent_until_s = dict.fromkeys(Size, -math.inf)
         """When the reports that were let in would all have come, at the least rate."""
         self._narrowed_s = self._refused_s = self._looked_s = -math.inf
-        self._is_ahead = False
+        self._is_ahead, self._narrowed_room = False, _LEAST_ROOM
+        self._stored_hz, self._stored_s = 0.0, -math.inf
         metrics.gauge("overloaded", "Whether this node is refusing reports for want of time", self._is_shown)
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
         return OVERLOADED if self._is_shown() else None
+
+    @property
+    def usual_hz(self) -> float:
+        """How fast this node has lately stored live reports."""
+        return self._stored_hz * math.exp((self._stored_s - time.monotonic()) / _USUAL_OVER_S)
+
+    def note_stored(self, num_reports: int) -> None:
+        """Count live reports toward `usual_hz`."""
+        self._stored_hz, self._stored_s = self.usual_hz + num_reports / _USUAL_OVER_S, time.monotonic()
+
+    def narrow_room(self) -> int:
+        """Return how many reports the node handles at once while its beats are late."""
+        return max(_LEAST_ROOM, round(_ROOM_S * self.usual_hz))
 
     def check(self, num_reports: int, size: Size) -> None:
         """Raise `Overloaded` unless there is room for this request."""
@@ -64,12 +83,12 @@ class Throttle:
         if now_s > self._looked_s + _LOOK_LASTS_S:
             self._looked_s, self._is_ahead = now_s, self._presence.is_ahead()
             if self._presence.is_behind():
-                self._narrowed_s = now_s
+                self._narrowed_s, self._narrowed_room = now_s, self.narrow_room()
         is_large = size is Size.LARGE
         if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
             return
         refuse = self.hold_back if is_large and not self.large_are_recent else self.refuse
-        if self.in_hand[size] >= LEAST_ROOM + _GROWTH_HZ * (now_s - self._narrowed_s):
+        if self.in_hand[size] >= self._narrowed_room * (1 + _GROWTH * (now_s - self._narrowed_s)):
             refuse("overloaded", "this node is overloaded: more reports come than it can store")
         # Every node applies what this one stores.
         if (is_large or self.in_hand[size]) and self._is_ahead:

@@ -62,7 +62,8 @@ def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) 
     homes = survey.parts.homes(num_arrays)
     blocks, is_uncut = [], districts.default_home != NO_DISTRICT
     for district, own in members(districts.homes(num_arrays)).items():
-        whole = Block(own, districts.margins[district])
+        # The districts' plan may be newer than the survey, and know more arrays.
+        whole = Block(own, districts.margins[district][districts.margins[district] < num_arrays])
         if _is_divided(whole, homes, shares) or (is_uncut and homes.any() and not survey.may_merge):
             regions = regions_of(whole, calibration_of(np.union1d(*whole)))
             if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
