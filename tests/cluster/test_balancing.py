@@ -2,6 +2,7 @@
 
 import pytest
 
+from soundfix.cluster.roles import placer
 from soundfix.cluster.serving import usage
 from soundfix.simulator.truth import make_world
 from soundfix.site.balancing.loads import PartOptions
@@ -58,6 +59,19 @@ def test_a_site_splits_outlives_its_leader_shares_with_a_newcomer_and_merges_aga
         until_s = cluster.now_s + 8
         run.until(lambda: cluster.now_s > until_s, 10)
         check_promises(cluster, world, run.radio, run.witness)
+
+
+def test_a_standby_that_never_gets_ready_is_replaced(monkeypatch, tmp_path):
+    monkeypatch.setattr(placer, "_READY_WITHIN_S", 12.0)
+    world = make_world("fernmoor", 6, duration_s=6, events_per_array_s=0.008)
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        cluster.parts = PartOptions(arrays=550)
+        run = Run(cluster, world)
+        run.until(run.is_placed, 30)
+        (broken,) = [node for node in cluster.nodes if node.name == run.crews()[LEADER][1]]
+        broken.service._core.ready = lambda seat: False
+        (third,) = set(cluster.nodes) - {broken, cluster.leader()}
+        run.until(lambda: run.crews()[LEADER][1:] == [third.name] and third.service._core.ready(LEADER), 40)
 
 
 def test_a_small_site_gets_no_plan_and_no_placing(monkeypatch, tmp_path):

@@ -109,6 +109,13 @@ def test_at_the_cold_start_of_a_province_arrays_have_a_part_once_they_have_a_dis
     assert ground.read_hz().sum() < 1.4 * ground.loads_hz.sum()
 
 
+def test_the_districts_plan_may_know_arrays_that_have_not_been_counted():
+    ground = Ground(30_000)
+    ground.count, ground.loads_hz, ground.present = 29_000, ground.loads_hz[:29_000], ground.present[:29_000]
+    ground.settle()
+    assert ground.read_hz().max() <= MOST_HZ
+
+
 def test_fullness_is_that_of_the_union_of_what_the_blocks_read():
     draw = np.random.default_rng(0)
     owns, shares = np.array_split(draw.permutation(500), 12), draw.random((600, 3))

@@ -118,12 +118,12 @@ def test_a_machine_with_many_cores_gets_no_more_than_its_memory_holds():
 
 
 def test_standbys_are_shed_under_overload_and_come_back():
-    site = Site([3.0] * 3, 8, 10)
+    site = Site([3.0] * 3, 6, 10)
     site.scale(lambda: 2.0)
     site.settle()
-    assert len(site.of("part")) == 8
+    assert len(site.of("part")) == 6
     assert any(len(nodes) == 1 for nodes in site.of("part").values())
-    assert site.strains("part").max() <= 1.15
+    assert site.strains("part").max() <= 1.0
     site.scale(lambda: 0.5)
     site.settle()
     assert all(len(nodes) == 2 for nodes in site.of("part").values())

@@ -85,7 +85,9 @@ def test_a_follower_far_behind_gets_the_largest_records_whole(check):
     check(test)
 
 
-def test_trimming_drops_the_past_and_keeps_the_numbering(check):
+def test_trimming_drops_the_past_and_keeps_the_numbering(check, monkeypatch):
+    monkeypatch.setattr("soundfix.store.etcd_log._RECENT_S", 0.0)
+
     async def test(logs):
         start = await logs[0].head()
         # More than a node keeps in memory.

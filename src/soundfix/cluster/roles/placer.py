@@ -7,6 +7,7 @@ and work is moved only now and then. The last placing is in the ledger, so a new
 import asyncio
 import math
 import time
+from dataclasses import replace
 from typing import NoReturn
 
 from soundfix.cluster.errors import Unavailable
@@ -35,6 +36,8 @@ from soundfix.store.state import NOBODY
 _LOOK_EVERY_S = 0.25
 _MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.
 _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
+# A node whose core is not ready for a part in this long gives way to another, and is passed over for as long.
+_READY_WITHIN_S = 60.0
 # A district that is making its first map takes all the time that it can get, and soon needs far less. So its
 # measured time counts only up to this many times what is expected.
 _MOST_SURPRISE = 1.5
@@ -49,6 +52,8 @@ class Placer:
         self._demands: dict[SeatName, Demand] = {}
         self._able_s: dict[tuple[str, SeatName], float] = {}
         """By node and kind of seat: when it was last able."""
+        self._unready_since_s: dict[tuple[str, SeatName], float] = {}
+        """By node and part's seat, where that node is listed but neither holds it nor is ready to."""
 
     async def work(self, tenure: Tenure) -> NoReturn:
         """Place seats for one term as leader."""
@@ -99,7 +104,22 @@ class Placer:
             for kind in (LEADER, CALIBRATOR)
         }
         jobs = {seat: self._job(seat, able[seat_kind(seat)], beats) for seat in self._state.seats}
+        for node, seat in self._overdue(jobs, now_s):
+            jobs[seat] = replace(jobs[seat], able=set(jobs[seat].able) - {node} or jobs[seat].able)
         return await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move)
+
+    def _overdue(self, jobs: dict[SeatName, Job], now_s: float) -> list[tuple[str, SeatName]]:
+        """Return the nodes to pass over for a part, each with its seat."""
+        since_s = {(node, seat): now_s for seat, nodes in self._state.placing.items() for node in nodes}
+        for key, first_s in self._unready_since_s.items():
+            if key in since_s or _READY_WITHIN_S < now_s - first_s < 2 * _READY_WITHIN_S:
+                since_s[key] = first_s
+        self._unready_since_s = {
+            (node, seat): first_s
+            for (node, seat), first_s in since_s.items()
+            if (job := jobs.get(seat)) and job.is_part and node != job.holder and node not in job.ready
+        }
+        return [key for key, first_s in self._unready_since_s.items() if now_s > first_s + _READY_WITHIN_S]
 
     def _job(self, name: SeatName, able: set[str], beats: list[Beat]) -> Job:
         seat, is_part = self._state.seats[name], seat_kind(name) == LEADER

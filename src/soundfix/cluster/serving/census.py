@@ -152,12 +152,12 @@ class Census:
 
     def absent(self, arrays: Ints | None = None) -> Mask:
         """Return, for these arrays or for all, whether it is absent."""
-        found = self.retired(arrays)
-        places = self._unplaced() if arrays is None else np.flatnonzero(~self.is_placed(arrays))
-        heard, numbers = self._ledger.last_heard, places if arrays is None else arrays[places]
-        revoked = self._revoked.take(heard["sender"][numbers], mode="clip")
-        found[places] |= revoked | (heard["received_s"][numbers] < self._clock() - LAPSE_S)
-        return found
+        heard, which = self._ledger.last_heard, slice(None) if arrays is None else arrays
+        has_lapsed = heard["received_s"][which] < self._clock() - LAPSE_S
+        if self._revoked.any():
+            has_lapsed |= self._revoked.take(heard["sender"][which], mode="clip")
+        is_unplaced = self._unplaced() if arrays is None else ~self.is_placed(arrays)
+        return np.asarray(self.retired(arrays) | (is_unplaced & has_lapsed))
 
     def is_placed(self, arrays: Ints) -> Mask:
         """Return which of these arrays a calibration has placed. Their numbers may be past the roster's."""
@@ -170,16 +170,14 @@ class Census:
 
     def used(self, absent: Mask) -> Ints:
         """Return, by sender, how much of its quota is used."""
-        unplaced = self._unplaced()
-        return np.bincount(self._ledger.last_heard["sender"][unplaced[~absent[unplaced]]])
+        return np.bincount(self._ledger.last_heard["sender"][self._unplaced() & ~absent])
 
     def unplaced(self) -> dict[str, int]:
         """Return the same by name."""
         return dict(zip(self._ledger.roster.senders.names, self.used(self.absent()).tolist(), strict=False))
 
-    def _unplaced(self) -> Ints:
-        later = np.arange(len(self._placed) - 1, len(self._ledger.roster.arrays))
-        return np.append(np.flatnonzero(~self._placed[:-1]), later)
+    def _unplaced(self) -> Mask:
+        return ~widened(self._placed[:-1], len(self._ledger.roster.arrays))
 
     def awaited_since_s(self, longest_s: float) -> float:
         """Return since when a withdrawn report may yet be spared, by recent copies that were so prompt."""

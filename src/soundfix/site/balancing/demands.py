@@ -19,13 +19,16 @@ class Demand(NamedTuple):
 class _Prices(NamedTuple):
     idle: Demand
     report_s: float
+    array_cores: float
     array_bytes: float
 
 
 CUTTING = Demand(cores=0.5, memory_bytes=1.5e9)
 """That of planning and stitching the districts."""
-_PART = _Prices(Demand(IDLE_CORES, 0.6e9), REPORT_COST_S, array_bytes=40e3)  # This includes its backfill.
-_DISTRICT = _Prices(Demand(0.02, 0.1e9), report_s=80e-6, array_bytes=150e3)
+# A part's memory includes its backfill's.
+_PART = _Prices(Demand(IDLE_CORES, 0.6e9), REPORT_COST_S, array_cores=0.0, array_bytes=40e3)
+# At an ordinary peak about half of a district's time goes by its arrays, however little they hear.
+_DISTRICT = _Prices(Demand(0.02, 0.1e9), report_s=40e-6, array_cores=30e-6, array_bytes=250e3)
 
 
 def demands_of(parts: Plan, districts: Plan, loads_hz: Floats) -> tuple[dict[int, Demand], dict[int, Demand]]:
@@ -39,9 +42,9 @@ def _demands(plan: Plan, loads_hz: Floats, prices: _Prices) -> dict[int, Demand]
     num_own, demands = np.bincount(rows, minlength=count), {}
     for member, margin in plan.margins.items():
         read_hz = own_hz[member - NO_DISTRICT] + loads_hz[margin[margin < len(loads_hz)]].sum(axis=0)
+        num_read = int(num_own[member - NO_DISTRICT]) + len(margin)
         demands[member] = Demand(
-            prices.idle.cores + prices.report_s * float(read_hz.max()),
-            prices.idle.memory_bytes
-            + prices.array_bytes * float(num_own[member - NO_DISTRICT] + len(margin)),
+            prices.idle.cores + prices.report_s * float(read_hz.max()) + prices.array_cores * num_read,
+            prices.idle.memory_bytes + prices.array_bytes * num_read,
         )
     return demands

@@ -21,8 +21,8 @@ _WORTH_A_MOVE = 1.25  # Work moves when its node is this much more strained than
 _STRAINED = 0.7  # A district leaves only a node with more strain than this.
 _FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while another node has room.
 # A node sheds standbys while its parts strain it above the first, and takes one on only up to the second.
-_SHED_ABOVE = 1.15
-_STAND_BY_UP_TO = 0.95
+_SHED_ABOVE = 1.0
+_STAND_BY_UP_TO = 0.85
 
 
 @dataclass(frozen=True, slots=True)
