@@ -1,7 +1,7 @@
 """What the reserve's log costs etcd when twenty nodes follow it, and how long an entry takes to reach them.
 
     python -m bench.wide_log
-    python -m bench.wide_log --entry-kb 128
+    python -m bench.wide_log --entry-kb 225
 
 The members and the nodes' clients are real, and the log is trimmed as a site's is. Entries are random bytes,
 which nobody applies. A member's memory levels off only after 6,000 entries.
@@ -107,7 +107,7 @@ if __name__ == "__main__":
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--replicas", type=int, default=5)
     parser.add_argument("--mb-s", type=float, default=9.0)
-    parser.add_argument("--entry-kb", type=int, default=225)
+    parser.add_argument("--entry-kb", type=int, default=100)
     parser.add_argument("--duration", type=float, default=220.0)
     with tempfile.TemporaryDirectory() as scratch:
         uvloop.run(main(parser.parse_args(), Path(scratch)))

@@ -26,20 +26,20 @@ STEP_S = 0.0005
 class Rig:
     """A bundler on a log whose appends take `append_s`."""
 
-    def __init__(self, monkeypatch, append_s):
+    def __init__(self, monkeypatch, append_s, num_nodes=3):
         self.now_s, self.append_s, self.entries, self.loop = 0.0, append_s, [], Loop()
         monkeypatch.setattr(time, "monotonic", lambda: self.now_s)
-        self.bundler = Bundler(self, GAP_BOUNDS_S)
+        self.bundler = Bundler(self, GAP_BOUNDS_S, num_nodes)
 
     async def append(self, entry):
         self.entries.append((self.now_s, [type(record) for record in decode_entry(entry)]))
         await asyncio.sleep(self.append_s)
 
-    def play(self, records):
+    def play(self, records, is_detour=False):
         """Put one record, or none, in each step. Then let everything land."""
         for record in [*records, *[None] * 200]:
             if record:
-                self.loop.call_soon(self.bundler.put, record)
+                self.loop.call_soon(self.bundler.put, record, None, is_detour)
             self.loop.step()
             self.now_s += STEP_S
         self.loop.close()
@@ -67,3 +67,26 @@ def test_lines_and_rare_records_leave_sooner_and_take_the_reports_along(monkeypa
     rig = Rig(monkeypatch, 0.001)
     rig.play([REPORTS, REPORTS, record])
     assert rig.entries[1:] == [(pytest.approx(left_s, abs=0.0006), [PackedReports, kind])]
+
+
+@pytest.mark.parametrize("num_nodes", [10, 20, 40])
+def test_nodes_that_all_append_for_themselves_make_no_more_entries_for_being_many(monkeypatch, num_nodes):
+    rig = Rig(monkeypatch, 0.001, num_nodes)
+    rig.play([LINES] * round(1 / STEP_S), is_detour=True)
+    assert 150 < num_nodes * len(rig.entries) < 450
+
+
+def test_the_largest_sites_entries_stay_small_enough_for_etcds_memory(monkeypatch):
+    rig, lines = Rig(monkeypatch, 0.001), encode_record(Feed(1, 0, [bytes(5000)]))
+    rig.play([lines] * 2000)
+    assert 6000 * len(lines) * max(len(kinds) for _, kinds in rig.entries) < 0.7e9
+
+
+def test_all_districts_versions_at_once_take_turns(monkeypatch):
+    rig = Rig(monkeypatch, 0.001, num_nodes=20)
+    turns = [rig.loop.create_task(rig.bundler.until_turn(90_000)) for _ in range(4)]
+    times_s = []
+    for turn in turns:
+        turn.add_done_callback(lambda _: times_s.append(rig.now_s))
+    rig.play([None] * round(1 / STEP_S))
+    assert times_s == pytest.approx([0.0, 0.3, 0.6, 0.9], abs=0.01)

@@ -143,7 +143,8 @@ class Service(SendersDesk):
         warm_up(ledger)
         self.roster = ledger.roster
         self._state = ledger.state
-        bundler = Bundler(log, GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0))
+        gap_bounds_s = GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0)
+        bundler = Bundler(log, gap_bounds_s, max(len(options.nodes), 1))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
         self._presence = presence = Presence(
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks

@@ -17,7 +17,6 @@ from collections.abc import Callable
 from soundfix.cluster.errors import Unavailable
 from soundfix.store.log import Log
 from soundfix.store.records import (
-    PART_BYTES,
     Beat,
     DistrictPart,
     Feed,
@@ -39,6 +38,14 @@ _APPENDS_TIMED = 15
 _BUSY_SPACING_S = 0.025
 _BUSY_BYTES_PER_S = 250_000  # About 6,000 arrays at their peak.
 _RATE_MEMORY_S = 2.0
+# An entry leaves early rather than grow past this, since each etcd member keeps its last 6,000 in memory.
+_ENTRY_BYTES = 100_000
+# Whenever the log stalls, all nodes give up relaying, and append for themselves. Every node must then apply
+# all their entries. So each spaces its own further by this much for each node beyond the first few.
+_DETOUR_SPACING_S = 0.005
+_FEW_NODES = 5
+# All of a site's districts together write no faster than this. After a new plan each writes a whole map.
+_VERSIONS_BYTES_PER_S = 6e6
 
 OnFailure = Callable[[Unavailable], None]
 
@@ -46,8 +53,10 @@ OnFailure = Callable[[Unavailable], None]
 class Bundler:
     """Appends. Whether a record landed is learnt from following the log, and not from here."""
 
-    def __init__(self, log: Log, gap_bounds_s: tuple[float, float]) -> None:
+    def __init__(self, log: Log, gap_bounds_s: tuple[float, float], num_nodes: int = 1) -> None:
         self._log = log
+        self._num_nodes = num_nodes
+        self._next_turn_s = -math.inf
         self._gap_s = gap_bounds_s[0]
         self._gap_bounds_s = gap_bounds_s
         self._appends_s = deque[float](maxlen=_APPENDS_TIMED)
@@ -58,20 +67,27 @@ class Bundler:
         self._timer: asyncio.TimerHandle | None = None
         self._appends: set[asyncio.Task[None]] = set()
 
-    def put(self, record: bytes, on_failure: OnFailure | None = None) -> None:
-        """Send an encoded record, now or within its gap."""
-        if self._waiting and self._size + len(record) > PART_BYTES:
+    def put(self, record: bytes, on_failure: OnFailure | None = None, is_detour: bool = False) -> None:
+        """Send an encoded record, now or within its gap. It is a detour if another node should gather it."""
+        if self._waiting and self._size + len(record) > _ENTRY_BYTES:
             self._send()
         self._waiting.append((record, on_failure))
         self._size += len(record)
         share = _SHARES.get(kind_of(record), 0.0) if self._gap_s else 0.0
         self._bytes_per_s += bool(share) * len(record) / _RATE_MEMORY_S
-        due_s = self._sent_s + (share and max(share * self._gap_s, self._spacing_s))
+        detour_s = is_detour * _DETOUR_SPACING_S * (self._num_nodes - _FEW_NODES)
+        due_s = self._sent_s + (share and max(share * self._gap_s, self._spacing_s, detour_s))
         if (wait_s := due_s - time.monotonic()) <= 0:
             self._send()
         elif due_s < self._due_s:
             self._cancel_timer()
             self._due_s, self._timer = due_s, asyncio.get_running_loop().call_later(wait_s, self._send)
+
+    async def until_turn(self, num_bytes: int) -> None:
+        """Return once this node may write a piece of a district's version, by whichever way."""
+        wait_s = max(self._next_turn_s - time.monotonic(), 0.0)
+        self._next_turn_s = time.monotonic() + wait_s + num_bytes * self._num_nodes / _VERSIONS_BYTES_PER_S
+        await asyncio.sleep(wait_s)
 
     def close(self) -> None:
         """Give up whatever is still on its way."""

@@ -19,7 +19,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
-from soundfix.store.records import Beat, DistrictPart, Feed, PackedReports, Record, encode_record
+from soundfix.store.records import CALIBRATOR, Beat, DistrictPart, Feed, PackedReports, Record, encode_record
 
 _TIMEOUT_S = 5.0
 # While catching up, the event loop gets a turn this often.
@@ -91,10 +91,13 @@ class Replica:
 
     async def commit(self, record: Record) -> Outcome:
         """Return what the record's first copy did. After `Unavailable` it may yet land."""
+        if isinstance(record, DistrictPart) and record.seat != CALIBRATOR:
+            await self._bundler.until_turn(len(record.data))
         record.origin, record.ticket = self.origin, next(self._tickets)
         applied = self._writers[record.ticket] = asyncio.Future[Outcome]()
         data = encode_record(record)
-        append = functools.partial(self._bundler.put, data, functools.partial(_fail, applied))
+        is_detour = self._relay is not None and self._relay.gatherer() != self._name
+        append = functools.partial(self._bundler.put, data, functools.partial(_fail, applied), is_detour)
         try:
             async with asyncio.timeout(_TIMEOUT_S):
                 if self._may_share(record) and self._relay and self._pass_on(self._relay, data):

@@ -26,7 +26,6 @@ from soundfix.store.ledger import Outcome
 from soundfix.store.records import (
     CALIBRATOR,
     LEADER,
-    PART_BYTES,
     Beat,
     Claim,
     Fenced,
@@ -44,6 +43,7 @@ _PATIENT_ROUND_TRIPS = 3
 # An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land.
 _LAST_WORD_S = 0.075
 _RESIGN_TIMEOUT_S = 0.25
+_PIECE_BYTES = 96 * 1024  # Reports and lines wait behind each piece of a map or a plan.
 # With no placing, a node that is not ready claims this much later, by when a standby's claim has landed.
 _UNREADY_WAIT_S = 0.25
 # Elsewhere the nodes take turns to claim, this far apart. A turn is lost only if its node has failed too.
@@ -115,8 +115,8 @@ class Tenure:
 
     async def commit_pieces(self, block: bytes, make: Callable[[bool, bytes], Fenced]) -> None:
         """Commit a block of any size. `make` is given whether a piece is the last, and its bytes."""
-        for start in range(0, len(block), PART_BYTES):
-            await self.commit(make(start + PART_BYTES >= len(block), block[start : start + PART_BYTES]))
+        for start in range(0, len(block), _PIECE_BYTES):
+            await self.commit(make(start + _PIECE_BYTES >= len(block), block[start : start + _PIECE_BYTES]))
 
     def _has_passed(self, record: Fenced) -> bool:
         if (seat := self._replica.ledger.state.seats.get(self.seat)) is None:
