@@ -4,10 +4,15 @@ import pytest
 
 from soundfix.cluster.roles import placer
 from soundfix.cluster.serving import usage
+from soundfix.districts.plan import Plan
+from soundfix.model.calibration import Calibration
 from soundfix.simulator.truth import make_world
 from soundfix.site.balancing.loads import PartOptions
+from soundfix.store.district_epochs import Chain
 from soundfix.store.records import LEADER, PARTS_PLAN_KEY, seat_kind
+from tests.cluster.simulation import Cluster
 from tests.cluster.test_simulated_faults import Radio, Witness, check_promises, enrol, identity, new_cluster
+from tests.store.ledgers import START_S, report
 
 
 class Run:
@@ -72,6 +77,20 @@ def test_a_standby_that_never_gets_ready_is_replaced(monkeypatch, tmp_path):
         broken.service._core.ready = lambda seat: False
         (third,) = set(cluster.nodes) - {broken, cluster.leader()}
         run.until(lambda: run.crews()[LEADER][1:] == [third.name] and third.service._core.ready(LEADER), 40)
+
+
+def test_no_core_keeps_the_arrays_of_a_large_cold_start_for_a_second(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.parts = PartOptions(arrays=100)
+        cluster.start()
+        node = cluster.leader()
+        cluster.until(lambda: node.gauge("resting"))
+        cluster.call(
+            node, node.service.submit([report(f"a{each}", time=cluster.wall_s) for each in range(900)])
+        )
+        cluster.until(lambda: node.service._replica.ledger.setting(PARTS_PLAN_KEY).value, limit_s=0.6)
+        plan = Chain(Plan).unpack(node.service._replica.ledger.setting(PARTS_PLAN_KEY).value)
+        assert (plan.districts, len(plan.read(0, 2000))) == ([0], 0)
 
 
 def test_a_small_site_gets_no_plan_and_no_placing(monkeypatch, tmp_path):

@@ -50,7 +50,7 @@ class PartsPlanner:
         self.loads = Loads(options.settle_s)
         self._replica, self._ledger = replica, replica.ledger
         self._presence, self._census, self._usages, self._options = presence, census, usages, options
-        self._unpacked = 0, WHOLE_SITE
+        self._unpacked, self._num_surveyed = (0, WHOLE_SITE), 0
         self._counts, self._is_counting = np.zeros(0, np.int64), False
         self._counted_s = self._surveyed_s = self._moved_s = self._split_s = self._recut_s = -math.inf
         replica.observers.append(self._observe)
@@ -67,10 +67,12 @@ class PartsPlanner:
         """Plan for one term as leader."""
         self.loads, self._counts, self._is_counting = Loads(self._options.settle_s), self._counts[:0], True
         self._counted_s = self._split_s = self._recut_s = time.monotonic()
+        self._num_surveyed = len(self.plan.home)
         try:
             while True:
-                await self._replica.rest.sleep(_COUNT_EVERY_S, _RESTING_COUNT_EVERY_S)
-                await asyncio.sleep(self._counted_s + _COUNT_EVERY_S - time.monotonic())
+                await self._replica.rest.sleep(_LOOK_EVERY_S, _RESTING_COUNT_EVERY_S)
+                while time.monotonic() < self._counted_s + _COUNT_EVERY_S and not self._has_surged():
+                    await asyncio.sleep(_LOOK_EVERY_S)
                 await self._count()
                 if (survey := self._survey()) and (steps := await self._steps(survey)):
                     await self._take_steps(tenure, steps)
@@ -82,6 +84,11 @@ class PartsPlanner:
             if len(self._counts) < (num_arrays := len(self._ledger.roster.arrays)):
                 self._counts = widened(self._counts, 2 * num_arrays)
             np.add.at(self._counts, outcome.reports["array"], 1)
+
+    def _has_surged(self) -> bool:
+        """Return whether part 0 is being given more new arrays than it can hold, as at a large cold start."""
+        num_new = len(self._ledger.roster.arrays) - self._num_surveyed
+        return self.plan.default_home == 0 and not is_small(num_new, 0.0, self._options)
 
     def _beats(self) -> list[Beat]:
         return self._presence.peers.beats(time.monotonic())
@@ -103,12 +110,13 @@ class PartsPlanner:
         is_whole = self.plan.default_home == 0 and len(self.plan.margins) == 1
         if is_whole and is_small(len(loads_hz), self.loads.total_hz, options):
             return None
-        if now_s < self._surveyed_s + max(_SURVEY_EVERY_S, _WAIT_AN_ARRAY_S * len(loads_hz)):
+        wait_s = max(_SURVEY_EVERY_S, _WAIT_AN_ARRAY_S * len(loads_hz))
+        if now_s < self._surveyed_s + wait_s and not self._has_surged():
             return None
         may_merge = now_s > self._split_s + options.settle_s
         if may_recut := may_merge and now_s > self._recut_s + options.settle_s:
             self._recut_s = now_s
-        self._surveyed_s = now_s
+        self._surveyed_s, self._num_surveyed = now_s, len(loads_hz)
         return Survey(
             parts=self.plan,
             loads_hz=loads_hz,
