@@ -84,7 +84,7 @@ def test_no_core_keeps_the_arrays_of_a_large_cold_start_for_a_second(monkeypatch
         cluster.parts = PartOptions(arrays=100)
         cluster.start()
         node = cluster.leader()
-        cluster.until(lambda: node.gauge("resting"))
+        cluster.run(3)
         cluster.call(
             node, node.service.submit([report(f"a{each}", time=cluster.wall_s) for each in range(900)])
         )
