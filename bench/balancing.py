@@ -10,6 +10,7 @@ import time
 
 import numpy as np
 
+from soundfix.site.balancing import grouping
 from tests.site.ground import PEAK_HZ, Ground
 
 
@@ -24,7 +25,14 @@ def changes(ground):
     yield "quiet", first_hz / 1000
 
 
+def cut_afresh(parts, _):
+    """This alternative cuts the whole site again whenever one part is too full."""
+    parts._number(parts._fewest_pieces(np.arange(len(parts.part)), parts._most_parts))
+
+
 def main(options):
+    if options.afresh:
+        grouping._Grouping.relieve = cut_afresh
     ground = Ground(options.arrays, options.seed, is_cut=not options.uncut)
     print("| Load | Parts | Fullest reads, a second | Read over own | Looks | Arrays moved | CPU a look |")
     for name, loads_hz in changes(ground):
@@ -42,4 +50,5 @@ if __name__ == "__main__":
     parser.add_argument("--arrays", type=int, default=65_000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--uncut", action="store_true", help="the site is one district")
+    parser.add_argument("--afresh", action="store_true", help=cut_afresh.__doc__)
     main(parser.parse_args())

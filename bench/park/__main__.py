@@ -40,9 +40,9 @@ def parse_arguments():
     world.add_argument("--uneven", action=argparse.BooleanOptionalAction, help="busy and quiet districts")
     world.add_argument("--via", choices=get_args(Way), default="batches", help="as for `soundfix simulate`")
     world.add_argument("--ties", action="store_true", help="upload the world's eight phone fixes")
+    world.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
     timed = argparse.ArgumentParser(add_help=False, parents=[world])
     timed.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
-    timed.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
     here = commands.add_parser("local", parents=[world], help="run everything on this machine")
     here.add_argument("folder", type=Path)
     here.add_argument("--nodes", type=int, default=8)
@@ -92,12 +92,12 @@ def main():
     options.uneven = scenario.uneven if options.uneven is None else options.uneven
     size = {"num_arrays": options.arrays, "duration_s": options.duration}
     scenario = replace(scenario, **size, uneven=options.uneven, framed=options.via in UPLINK_WAYS)
+    if scenario.district_arrays and options.crowd_at is not None:
+        raise SystemExit("--crowd-at moves sounds across the whole site, so it needs --scenario park")
     if options.command == "local":
         return local.run(options, scenario)
     if options.command == "calibrate":
         return calibrated.store(options.node_dir, scenario, options.seed, options.start, options.cache)
-    if scenario.district_arrays and options.crowd_at is not None:
-        raise SystemExit("--crowd-at moves sounds across the whole site, so it needs --scenario park")
     stage = draw_park(scenario, options.seed, options.crowd_at, options.start)
     if options.command == "judge":
         return judge(stage, options.folder, options.jobs)

@@ -49,6 +49,7 @@ def run(options, scenario):
     if options.cache:
         calibrate(cluster.nodes[0]["dir"], start_s)
     world += [f"--start={start_s}", f"--via={options.via}"]
+    world += [] if options.crowd_at is None else [f"--crowd-at={options.crowd_at}"]
     with contextlib.ExitStack() as stack:
 
         def start(*command, log=None):
@@ -76,7 +77,11 @@ def run(options, scenario):
         for shard in range(options.players):
             sharing = [f"--shard={shard}/{options.players}", "--to", *urls]
             traffic = "--uneven" if scenario.uneven else "--even"
-            start(*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing, log="players.log")
+            command = [*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing]
+            if options.crowd_at is not None:
+                site = folder / "cluster/cluster.json"
+                command = [*BENCH, "play", site, shard, options.players, *world, traffic]
+            start(*command, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
         watching.append("--uneven" if scenario.uneven else "--no-uneven")
         watching += ["--ties"] * options.ties
