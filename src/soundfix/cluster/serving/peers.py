@@ -95,9 +95,9 @@ class Peers:
         is_in_use = any(peer.beat.clock_s is not None for peer in others)
         return 1 + len(others) < (self._num_replicas // 2 + 1 if is_in_use else self._num_replicas)
 
-    def beats(self, now_s: float) -> list[Beat]:
+    def beats(self, now_s: float, within_s: float = ALIVE_S) -> list[Beat]:
         """Return the last beat of each node that is alive, this one included."""
-        return [peer.beat for peer in self._peers.values() if now_s - peer.due_s < ALIVE_S]
+        return [peer.beat for peer in self._peers.values() if now_s - peer.due_s < within_s]
 
     def other_is_able(self, seat: SeatName, now_s: float) -> bool:
         """Return whether another node could take a seat of this kind."""

@@ -19,7 +19,6 @@ from typing import NoReturn, Protocol, cast
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.metrics import Metrics
-from soundfix.cluster.serving.peers import ALIVE_S
 from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
@@ -52,8 +51,11 @@ _TURN_S = 0.15
 _FIRST_TURN_S = 5.0
 # A node that is stopping waits this long for a cold core to become ready. Its launcher allows it 8 s in all.
 _LEAVING_S = 5.0
-# A seat is handed on no sooner than this. The node that is meant to have it may be the one that just failed.
-_SHORTEST_TERM_S = ALIVE_S
+# A seat goes back to the node that lost it only once that has been ready for so long. It may fail again, and
+# the tracks that it made while it caught up would bring needless revisions.
+_PROBATION_S = 10.0
+# A node is handed a seat only if it has beaten within this time, which is two of the slowest beats.
+_LATELY_S = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,15 +150,17 @@ class _Sign:
     """From when the holder's silence counts. During its rest this is in the future."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Won:
     """A seat that this node holds."""
 
     since_s: float
-    position: int
-    """A node is handed the seat only if it has beaten since this entry."""
+    former: str
+    """The node that held it before."""
     ending: asyncio.Future[str]
     """Why the term must end."""
+    unready_s: float
+    """When the former holder was last seen not to be ready."""
 
 
 class Seats:
@@ -198,7 +202,8 @@ class Seats:
                     for name in due:
                         sign = self._signs[name]
                         claim = Claim(self._presence.name, name, sign.term, sign.pulse)
-                        tasks.create_task(self._compete(claim, None if self._is_vacant(name) else last_word))
+                        wait = None if self._is_vacant(name) else last_word
+                        tasks.create_task(self._compete(claim, self._state.seats[name].node, wait))
                 self._look_again.clear()
                 await self._replica.rest.wait(self._look_again, _LOOK_EVERY_S)
 
@@ -291,12 +296,12 @@ class Seats:
         await asyncio.sleep(_LAST_WORD_S)
         return True
 
-    async def _compete(self, claim: Claim, last_word: asyncio.Task[bool] | None) -> None:
+    async def _compete(self, claim: Claim, former: str, last_word: asyncio.Task[bool] | None) -> None:
         try:
             with contextlib.suppress(Unavailable):
                 is_due = (last_word is None or await last_word) and await self._until_turn(claim)
                 if is_due and (await self._replica.commit(claim)).taken:
-                    await self._serve(claim.seat, claim.term + 1)
+                    await self._serve(claim.seat, claim.term + 1, former)
         finally:
             self._engaged.discard(claim.seat)
             self._next_due_s = -math.inf
@@ -335,12 +340,12 @@ class Seats:
         busy = _MANNERS[name].other_seat in self._presence.holds
         return busy and self._presence.peers.other_is_able(name, time.monotonic())
 
-    async def _serve(self, name: SeatName, term: int) -> None:
+    async def _serve(self, name: SeatName, term: int, former: str) -> None:
         presence = self._presence
         _logger.info("%s is the %s in term %d", presence.name, _holder_of(name), term)
         self._metrics.terms.labels(name.partition("/")[0]).inc()
         presence.holds[name] = term
-        won = self._won[name] = _Won(time.monotonic(), self._state.position, asyncio.Future())
+        won = self._won[name] = _Won(time.monotonic(), former, asyncio.Future(), time.monotonic())
         presence.hurry()
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -377,11 +382,15 @@ class Seats:
         """Return a node that should have a seat of this one's, and is ready for it."""
         own, won, now_s = self._presence.name, self._won[name], time.monotonic()
         preferred = (self._state.placing.get(name) or [own])[0]
-        if not self._is_leaving and (preferred == own or now_s - won.since_s < _SHORTEST_TERM_S):
+        if preferred == own and not self._is_leaving:
             return None
-        beats = self._presence.peers.beats(now_s)
-        ready = (beat.node for beat in beats if name in beat.ready and beat.position >= won.position)
-        return next((node for node in ready if node != own and (self._is_leaving or node == preferred)), None)
+        ready = [beat.node for beat in self._presence.peers.beats(now_s, _LATELY_S) if name in beat.ready]
+        if self._is_leaving:
+            return next((node for node in ready if node != own), None)
+        if won.former not in ready:
+            won.unready_s = now_s
+        is_on_probation = preferred == won.former and now_s - won.unready_s < _PROBATION_S
+        return preferred if preferred in ready and not is_on_probation else None
 
     async def _resign(self, name: SeatName, term: int) -> None:
         if (seat := self._state.seats.get(name)) and seat.term == term:
