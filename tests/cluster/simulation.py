@@ -249,9 +249,12 @@ class Cluster:
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
         self.parts = PartOptions()
+        self.cpu_share = 0.0
+        """How much of a processor each core seems to use."""
         self.prepare = lambda service: None
         self._landing, self._order = [], itertools.count()
         monkeypatch.setattr(time, "monotonic", lambda: 1000 + self.now_s)
+        monkeypatch.setattr(time, "process_time", lambda: self.cpu_share * self.now_s)
         monkeypatch.setattr(service_module, "shorten_pauses", lambda: None)
         self.nodes = [Node(self, f"n{number + 1}") for number in range(num_nodes)]
 

@@ -99,11 +99,19 @@ def test_a_part_is_not_handed_to_a_node_whose_core_is_not_ready(cluster, monkeyp
     assert holders(cluster) == HOLDERS | {"part/1": "n3"}
 
 
-def test_a_holder_that_falls_behind_gives_way_and_refuses_no_reports(cluster, world):
+def test_a_holder_that_is_starved_of_cpu_time_gives_way_and_refuses_no_reports(cluster, world):
     slow, radio = cluster.nodes[1], Radio(cluster, world)
     slow.cores["part/1"]._host._hear = lambda: None
     cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=2.5)
     assert slow.gauge("core_lag_reports") > 0 and slow.service._presence.core_lag() == 0
+
+
+def test_a_holder_that_falls_behind_on_a_whole_processor_keeps_its_part(cluster, world):
+    cluster.cpu_share, radio, until_s = 1.0, Radio(cluster, world), cluster.now_s + 10
+    cluster.nodes[1].cores["part/1"]._host._hear = lambda: None
+    before = terms(cluster)
+    cluster.until(lambda: radio.step() or cluster.now_s > until_s)
+    assert terms(cluster) == before and cluster.nodes[1].gauge("core_lag_seconds", seat="part/1") > 9
 
 
 def test_the_regions_of_a_part_that_nobody_can_hold_are_degraded_until_somebody_does(cluster, monkeypatch):

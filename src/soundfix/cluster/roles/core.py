@@ -9,7 +9,7 @@ import math
 import time
 from collections import deque
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
@@ -51,7 +51,9 @@ _STARTING_S = 10.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
 _READY_LAG_S = 0.5
 # A holder that is this far behind gives way to a standby that is ready, and is not ready itself for a while.
+# It does so only if it gets less than this share of a processor. Otherwise the next holder would be as late.
 _LATE_S = 1.5
+_STARVED_SHARE = 0.4
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
@@ -83,6 +85,13 @@ class Surroundings:
         return Exclude.of(self.census.withdrawals, self.census.absent())
 
 
+class _Sent(NamedTuple):
+    """A message of reports that no pulse has yet covered."""
+
+    stop_id: int
+    time_s: float
+
+
 class Core:
     """One process, from when it is given a part until it ends."""
 
@@ -96,8 +105,10 @@ class Core:
         self._is_closed = False
         self._begun_s = time.monotonic()
         self._pulsed_s = self._sent_s = self._yielded_s = -math.inf
-        self._unread: deque[tuple[int, float]] = deque()
-        """For each message of reports that no pulse has covered: where it stops, and when it was sent."""
+        self._unread: deque[_Sent] = deque()
+        self._cpu_share = 1.0
+        """The share of a processor that it has had while it was behind, lately."""
+        self._counted_s = self._begun_s
         self._term: int | None = None
         self._steps: deque[tuple[float, bytes]] = deque()
         self._changed = asyncio.Event()
@@ -148,7 +159,7 @@ class Core:
     @property
     def lag_s(self) -> float:
         """How long ago it was sent the oldest reports that it has not said it has read."""
-        return time.monotonic() - self._unread[0][1] if self._unread else 0.0
+        return time.monotonic() - self._unread[0].time_s if self._unread else 0.0
 
     @property
     def is_ready(self) -> bool:
@@ -166,8 +177,9 @@ class Core:
         message = await self._worker.receive(_STUCK_S)
         self._pulsed_s = time.monotonic()
         if isinstance(message, Pulse):
+            self._count_cpu(message.cpu_s - self.pulse.cpu_s)
             self.read_id, self.pulse = message.next_report_id, message
-            while self._unread and self._unread[0][0] <= self.read_id:
+            while self._unread and self._unread[0].stop_id <= self.read_id:
                 self._unread.popleft()
             for cause, count in message.ignored.items():
                 self._node.metrics.ignored.labels(cause).inc(count)
@@ -178,7 +190,8 @@ class Core:
 
     async def lead(self, tenure: Tenure) -> NoReturn:
         """Commit the core's batches for one term."""
-        await self._replica.archiver.flush()
+        if not self._is_archived():
+            await self._replica.archiver.flush()
         self._term = tenure.term
         self._send_news(waits=False)
         self.send_status()
@@ -235,6 +248,15 @@ class Core:
         if self._term is not None and self.lag_s > _LATE_S:
             self._changed.set()
 
+    def _is_archived(self) -> bool:
+        """Return whether the archive has all that a new term reads there. New lines are sent instead."""
+        part, stored, state = self._planned.part, self._replica.archiver.stored, self._ledger.state
+        return (
+            stored.checkpoints.get(part) == state.checkpoints.get(part)
+            and stored.part_regions.get(part) == state.part_regions.get(part)
+            and (stored.cursor_base, stored.epoch) == (state.cursor_base, state.epoch)
+        )
+
     async def _keep_committing(self, tenure: Tenure) -> NoReturn:
         while not self._is_closed:
             self._yield_if_late()
@@ -246,13 +268,19 @@ class Core:
                 await self._changed.wait()
         raise SeatLost("its core ended")
 
+    def _count_cpu(self, used_s: float) -> None:
+        span_s, self._counted_s = self._pulsed_s - self._counted_s, self._pulsed_s
+        mean = (self._cpu_share * _READY_LAG_S + used_s) / (_READY_LAG_S + span_s)
+        self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
+
     def _yield_if_late(self) -> None:
-        now_s = time.monotonic()
-        if self.lag_s > _LATE_S and any(
-            self.seat in beat.ready for beat in self._node.presence.peers.beats(now_s)
-        ):
-            self._yielded_s = now_s
-            raise SeatLost("its core has fallen behind, and another node's has not")
+        if self.lag_s > _LATE_S and self._cpu_share < _STARVED_SHARE:
+            now_s = time.monotonic()
+            if any(self.seat in beat.ready for beat in self._node.presence.peers.beats(now_s)):
+                self._yielded_s = now_s
+                raise SeatLost(
+                    "its core is short of CPU time and has fallen behind, and another node's has not"
+                )
 
     async def _commit_waiting(self, tenure: Tenure) -> None:
         decided_s = self._steps[0][0]
@@ -278,7 +306,7 @@ class Core:
         arrays, kinds = self._ledger.roster.arrays.names, self._ledger.roster.kinds.names
         if len(rows) or feed or (len(arrays), len(kinds)) != (self._num_arrays, self._num_kinds):
             self._sent_id, self._sent_s = self._sent_id + len(rows), time.monotonic()
-            self._unread.append((self._sent_id, self._sent_s))
+            self._unread.append(_Sent(self._sent_id, self._sent_s))
             heard_s = rows["received_s"].item(-1) if len(rows) else -math.inf
             if self._read is not None:
                 rows = rows_of(rows, np.flatnonzero(self._read.take(rows["array"], mode="clip")))
