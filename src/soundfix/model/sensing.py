@@ -40,9 +40,16 @@ def judge_sensing(tallies: Floats, before: Ints | int = Sensing.FULL) -> Ints:
 
 def sensing_of(doa: Floats) -> int:
     """Return the `Sensing` that one array's (n, 3) directions show. Absent ones are zeros."""
-    z = doa[doa.any(axis=1), 2]
-    tally = np.bincount((z >= -_IN_PLANE) * 1 + (z > _IN_PLANE), minlength=SIDES)
-    return int(judge_sensing(tally.astype(np.float64)))
+    aimed = doa[doa.any(axis=1)]
+    return int(sensing_of_each(aimed, np.zeros(len(aimed), np.int64), 1)[0])
+
+
+def sensing_of_each(doa: Floats, array: Ints, num_arrays: int) -> Ints:
+    """Return each array's `Sensing`, given (n, 3) directions and the array that reported each."""
+    sides = SIDES * array + (doa[:, 2] >= -_IN_PLANE) + (doa[:, 2] > _IN_PLANE)
+    return judge_sensing(
+        np.bincount(sides, minlength=SIDES * num_arrays).reshape(-1, SIDES).astype(np.float64)
+    )
 
 
 def flattened(doa: Floats) -> Floats:

@@ -43,14 +43,27 @@ def lone_shares(reports: Table) -> Floats:
         return np.ones(len(reports))
     doa = aimed["doa"].astype(np.float64)
     x, y, _ = levelling(doa) @ doa.T
-    length = np.log(np.maximum(aimed["duration_s"], _SHORTEST_S))
-    traits = np.column_stack([np.arctan2(y, x), aimed["level_db"], length])
-    traits /= [_SPREAD_RAD, _SPREAD_DB, _SPREAD_LOG]
-    kind = np.unique(aimed["kind"], return_inverse=True)[1]
-    lone = _decluster(_likeness(aimed["array_time_s"].copy(), traits, kind), kind)
+    traits = traits_of(aimed)
+    traits[:, 0] = np.arctan2(y, x)
+    lone = judge_lone(aimed["array_time_s"].copy(), traits, np.unique(aimed["kind"], return_inverse=True)[1])
     shares = np.full(len(reports), lone.mean())
     shares[reports["reliability"] > 0] = lone
     return shares
+
+
+def traits_of(reports: Table) -> Floats:
+    """Return (reports, 3): room for the levelled bearing, the level, and the log of the length."""
+    length = np.log(np.maximum(reports["duration_s"], _SHORTEST_S))
+    return np.column_stack([np.zeros(len(reports)), reports["level_db"], length])
+
+
+@compiled
+def judge_lone(time_s: Floats, traits: Floats, kind: Ints) -> Floats:
+    """`lone_shares` of reports that have directions. It changes the traits. Kinds must be small numbers."""
+    for i in range(len(traits)):
+        for trait, spread in enumerate((_SPREAD_RAD, _SPREAD_DB, _SPREAD_LOG)):
+            traits[i, trait] /= spread
+    return _decluster(_likeness(time_s, traits, kind), kind)
 
 
 @compiled
