@@ -39,7 +39,7 @@ WARM_UP_S = 5.0
 SHOWN = ("cold_start", "misses.all", "ghosts.ever", "twins.ever", "arrays.", "final.")
 
 
-def scripted(script, _roster):
+def scripted(script, *_):
     return script
 
 

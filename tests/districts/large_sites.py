@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.districts.cutting.search import find_edges
 from soundfix.districts.plan import NO_DISTRICT
 from soundfix.model.report import REPORT, Roster
 from soundfix.simulator.districts import Districts
@@ -31,6 +32,13 @@ class Park:
             {array: f"g{each}" for array, each in enumerate(self.gateways)} if hints else {}
         )
         return roster
+
+    def reports_of(self, arrays, first_id, stop_id):
+        first, stop = (bisect.bisect_left(self.reports["id"], each) for each in (first_id, stop_id))
+        return self.reports[first:stop].compress(np.isin(self.reports["array"][first:stop], arrays))
+
+    def run_searches(self, searches):
+        return [find_edges(search, self.reports_of) for search in searches]
 
     def between(self, from_s, until_s):
         first, stop = (bisect.bisect(self.reports["received_s"], time_s) for time_s in (from_s, until_s))

@@ -95,7 +95,7 @@ def recording_of(world):
 
 def start(world, plans, ties=(), hosting=None, **options):
     """Return a run that follows a script of plans, or else the planner that a function makes."""
-    make_planner = plans if callable(plans) else lambda _: Script(world, plans)
+    make_planner = plans if callable(plans) else lambda *_: Script(world, plans)
     run = CalibrationRun(
         recording_of(world), CalibratorOptions(**options), InProcess(), make_planner, (), hosting
     )

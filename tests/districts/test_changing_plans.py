@@ -1,6 +1,7 @@
 """Arrays keep their pasts, and frames their names, while arrays, ties and districts change."""
 
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.simulator.fleet import CHANGE, draw_clocks, draw_placements, in_order
 from soundfix.simulator.truth import make_world
@@ -132,7 +134,7 @@ def test_ties_that_come_and_change_later_are_judged_by_the_whole_site():
 
 def test_a_quiet_forest_that_is_laid_out_over_weeks_is_cut_as_it_grows(tmp_path):
     world = make_world("drop", 2, num_arrays=80, duration_s=15 * DAY_S, drop_share=0.9, heartbeat_s=7200.0)
-    run = start(world, lambda roster: SitePlanner(roster, own_arrays=20, margin_m=700.0), world.ties)
+    run = start(world, partial(SitePlanner, options=DistrictOptions(20, 700.0)), world.ties)
     outcome = replayed(world, run, tmp_path, world.ties)
     last = outcome.epochs[-1][1]
     assert len(run.plans[-1].districts) >= 3 and not outcome.failed

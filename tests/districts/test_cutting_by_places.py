@@ -6,6 +6,7 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model import earth
 from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame, State
@@ -39,7 +40,7 @@ def map_of(xy_m, origin=None):
 class Site:
     def __init__(self, count, ties=()):
         self.roster, self.plan, self.now_s = Roster(), WHOLE_SITE, 0.0
-        self.planner = SitePlanner(self.roster, OWN, MARGIN_M)
+        self.planner = SitePlanner(self.roster, lambda _: [], DistrictOptions(OWN, MARGIN_M))
         self.planner.set_ties(ties)
         self.grow_to(count)
 

@@ -6,13 +6,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from soundfix.districts.cutting import recent
-from soundfix.districts.cutting.graph import NO_LABEL
-from soundfix.districts.cutting.partners import EDGE
+from soundfix.districts.cutting import screening
+from soundfix.districts.cutting.graph import EDGE, NO_LABEL
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.redrawing import are_alike
-from soundfix.districts.cutting.screening import screen_pool
+from soundfix.districts.cutting.screening import Screen, Span
 from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
 from soundfix.model.calibration import Calibration, State
 from tests.districts.large_sites import judged, uneven_park
@@ -26,9 +26,12 @@ def park():
     return uneven_park(NUM_ARRAYS, 300.0, seed=11)
 
 
-def plans_of(park, until_s, hints=True, calibration_at=lambda _: Calibration(), map_jobs=map):
+def plans_of(park, until_s, hints=True, calibration_at=lambda _: Calibration(), run_searches=None):
     """Return each plan by its time."""
-    planner, plans = SitePlanner(park.roster(hints), OWN, map_jobs=map_jobs), {0: WHOLE_SITE}
+    planner, plans = (
+        SitePlanner(park.roster(hints), run_searches or park.run_searches, DistrictOptions(OWN)),
+        {0: WHOLE_SITE},
+    )
     for now_s in range(2, until_s + 1, 2):
         planner.observe(park.between(now_s - 2, now_s))
         if plan := planner.replan(now_s, plans[max(plans)], SiteMap.of(calibration_at(now_s))).plan:
@@ -49,13 +52,14 @@ def assert_well_cut(plan, park):
     assert figures["with_full_margins"] < 2.2
 
 
-def test_gateways_give_compact_districts_however_the_jobs_are_shared(park):
-    def elsewhere(work, jobs):
-        return [work(job) for job in pickle.loads(pickle.dumps(jobs[::-1]))][::-1]
+def test_gateways_give_compact_districts_however_the_searches_are_shared(park, monkeypatch):
+    def elsewhere(searches):
+        return park.run_searches(pickle.loads(pickle.dumps(searches[::-1])))
 
+    monkeypatch.setattr(screening, "_ARRAYS_A_SEARCH", NUM_ARRAYS // 4)
     plan = last_plan(park, 110)
     assert_well_cut(plan, park)
-    assert are_alike(plan, last_plan(park, 110, map_jobs=elsewhere))
+    assert are_alike(plan, last_plan(park, 110, run_searches=elsewhere))
 
 
 def test_a_site_with_no_hint_is_cut_too(park):
@@ -68,15 +72,18 @@ def test_gateways_that_say_nothing_of_place_are_ignored(park):
 
 
 def test_arrays_that_share_no_sounds_get_hardly_an_edge(park):
-    reports, kept = park.between(0, 300).copy(), recent.RecentReports()
+    reports = park.between(0, 300).copy()
     stretch = np.random.default_rng(0).uniform(0.7, 1.3, NUM_ARRAYS)[reports["array"]]
     shift_s = np.random.default_rng(1).uniform(0, 300, NUM_ARRAYS)[reports["array"]]
     reports["array_time_s"] = reports["received_s"] = (stretch * reports["received_s"] + shift_s) % 300
-    kept.grow(NUM_ARRAYS)
-    kept.add(np.sort(reports[reports["received_s"] < 80], order="received_s"))
-    everyone = np.ones(NUM_ARRAYS, bool)
-    found = screen_pool(kept, everyone, ~everyone, np.zeros(0, EDGE), np.full(NUM_ARRAYS, NO_LABEL), map)
-    assert len(found.edges) < 0.01 * NUM_ARRAYS
+    reports = np.sort(reports[reports["received_s"] < 80], order="received_s")
+    reports["id"], everyone = np.arange(len(reports)), np.ones(NUM_ARRAYS, bool)
+    span = Span(0, len(reports), 0 * everyone, np.bincount(reports["array"], minlength=NUM_ARRAYS))
+    run_searches = replace(park, reports=reports).run_searches
+    edges = Screen(span, np.zeros(0, EDGE), NO_LABEL * everyone, run_searches).run(
+        everyone, ~everyone, ~everyone
+    )
+    assert len(edges) < 0.01 * NUM_ARRAYS
 
 
 def test_carried_and_new_arrays_find_their_districts(park):
@@ -104,19 +111,3 @@ def test_carried_and_new_arrays_find_their_districts(park):
     away_m = np.linalg.norm(park.xy_m[now_at[sought], None] - np.delete(park.xy_m, sought, axis=0), axis=2)
     is_at_home = ((away_m < 700) & (last.home[sought, None] == np.delete(last.home, sought))).any(axis=1)
     assert is_at_home.mean() >= 0.9
-
-
-def test_rings_keep_the_newest_reports_when_a_growing_site_halves_them(park, monkeypatch):
-    monkeypatch.setattr(recent, "_MOST_IN_FULL", 60)
-    reports, grown, large = (
-        park.reports[park.reports["array"] < 50],
-        recent.RecentReports(),
-        recent.RecentReports(),
-    )
-    grown.grow(50)
-    for some in np.array_split(reports, 7):
-        grown.add(some)
-    grown.grow(70)
-    large.grow(70)
-    large.add(reports)
-    assert grown.picks(map)[1].rows.tolist() == large.picks(map)[1].rows.tolist()

@@ -44,6 +44,7 @@ from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration, Refusal
 from soundfix.model.report import Roster
+from soundfix.model.tables import joined
 from soundfix.model.tie import Tie
 
 __all__ = ["Calibrator", "CalibratorOptions", "Round"]
@@ -105,7 +106,9 @@ class Calibrator:
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
         self._tracker = Tracker(working_map, intake, evidence, workers)
-        self._refiner = Refiner(working_map, evidence, workers, options.humidity_percent)
+        self._refiner = Refiner(
+            working_map, evidence, workers, options.humidity_percent, options.solves_aside
+        )
         self._solve_scheduler = SolveScheduler(working_map, stages.solves)
         self._timekeeper, self._rounds = Timekeeper(working_map, intake, evidence), stages.rounds
         self._checker = Checker(working_map, intake, evidence, self._solve_scheduler)
@@ -123,14 +126,23 @@ class Calibrator:
         self._previous: Calibration | None = previous
 
     def observe(self, reports: Table) -> Table:
-        """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used."""
+        """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used.
+
+        Those of an array that it has never been given may be older than the last that it has taken. They are
+        not returned.
+        """
         index = self._roster.arrays.index
         tied = np.array([index[name] for name in self._tied if name in index], np.int64)
-        reports = self._ages.deducted(self._aliases.sift(reports, tied))
+        reports, num_past = (
+            self._aliases.sift(reports, tied),
+            int(np.sum(reports["id"] <= self._intake.last_id)),
+        )
+        news = self._ages.deducted(reports[num_past:])
+        reports = joined(reports[:num_past], news) if num_past else news
         reports = self._boot_habits.steadied(reports, self._working_map.radio.tolerance_s)
         self._reboots.silences.observe(reports)
         self._intake.observe(reports := self._coarse.muted(reports, self._working_map.arrays))
-        return reports
+        return reports[num_past:]
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""

@@ -30,6 +30,8 @@ class CalibratorOptions:
     """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""
     frame_floor: int = 0
     """New frames are numbered above this, since a history that a restore lost may have used those below."""
+    solves_aside: bool = True
+    """Long solves are handed to the workers. A district that has none would only wait for them."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

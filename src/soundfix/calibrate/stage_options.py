@@ -53,6 +53,20 @@ class SolveOptions(_Positive):
 
 
 @dataclass(frozen=True)
+class SamplingOptions(_Positive):
+    """How many of each array's newest reports a large map reads. Busy ground has far more than it needs."""
+
+    large_arrays: int = 1200  # A smaller map reads everything, which takes it only seconds.
+    rough_reports: int = 36  # These three are for a new frame's first pass, its second, and any later one.
+    sharp_reports: int = 56
+    later_reports: int = 70
+    # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
+    # So it waits until nine arrays in ten have the first of these, or until half have the second.
+    quiet_reports: int = 24
+    most_wait_reports: int = 100
+
+
+@dataclass(frozen=True)
 class GateOptions(_Positive):
     """What a placement must meet to be published. The ellipses' promise rests on it, so it is fixed."""
 
@@ -79,4 +93,5 @@ class StageOptions:
 
 
 GATE = GateOptions()
+SAMPLING = SamplingOptions()
 STAGES = StageOptions()

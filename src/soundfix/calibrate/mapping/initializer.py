@@ -19,9 +19,11 @@ from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_P
 from soundfix.calibrate.mapping.refine import Step
 from soundfix.calibrate.mapping.scale import assumed_speed
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.rehanging import note_handling, rehang
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.working_map import PLACED, TRACKED, FrameState, WorkingMap
 from soundfix.calibrate.workers import Workers
@@ -85,6 +87,9 @@ class Initializer:
         whole = wanting.sum() > _WHOLE_SITE_SHARE * np.count_nonzero(
             wanting | (arrays["placement"] != NO_ROW)
         )
+        # The quiet tracts of a large map are linked by themselves and merged, unless clocks are wanting too.
+        if is_large(self._working_map) and self._working_map.frames():
+            whole &= (wanting & (arrays["placement"] != NO_ROW)).sum() > _WHOLE_SITE_SHARE * wanting.sum()
         wanting &= whole | (arrays["placement"] == NO_ROW)
         if wanting.sum() < MIN_FRAME_ARRAYS:
             return []
@@ -136,6 +141,12 @@ class Initializer:
         sent, tried = (
             (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
         )
+        is_first = is_large(self._working_map) and not self._working_map.frames()
+        if (
+            is_first
+            and (np.quantile(sent, [0.1, 0.5]) < (SAMPLING.quiet_reports, SAMPLING.most_wait_reports)).all()
+        ):
+            return 0
         _charge(cost := Effort(len(arrays)), len(sent))
         meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
         if np.median(sent) >= max(_FIRST_REPORTS + round(meanwhile), _next_try(np.median(tried), _PATIENCE)):

@@ -12,9 +12,11 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.mapping.refine import Refiner, Step
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large, newest_by_ground
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.tracker import learn
@@ -139,7 +141,8 @@ class Reassociator:
             self._working_map.arrays["last_received_s"].max()
             - self._working_map.frame_states[frame].founded_s
         )
-        return bool(age_s < _YOUNG_S and len(self._intake.reports) < _YOUNG_REPORTS)
+        is_cheap = len(self._intake.reports) < _YOUNG_REPORTS and not is_large(self._working_map)
+        return bool(age_s < _YOUNG_S and is_cheap)
 
     def _begin_again(self, frame: int) -> None:
         """Have the next pass hear all from the first report, and solve each unbroken clock as one line."""
@@ -201,6 +204,15 @@ class Reassociator:
         frame_state = self._working_map.frame_states[frame]
         listeners = working_map.frame_of_arrays() == frame
         listeners[listeners] = area.hears(working_map.placements[working_map.members(frame)])
+        if is_large(working_map):
+            first_id = frame_state.window_id
+            reports = intake.of(
+                listeners, intake.first_id_after(now_s - FOLLOWED_WINDOW_S) if first_id is None else first_id
+            )
+            new = SAMPLING.rough_reports if frame_state.rough else SAMPLING.sharp_reports
+            return newest_by_ground(
+                reports, working_map, SAMPLING.later_reports if frame_state.refined_reports else new
+            )
         if frame_state.window_id is not None:
             return intake.of(listeners, frame_state.window_id, _MAX_PASS_REPORTS)
         count = max(_FOLLOWED_WINDOW_REPORTS * len(working_map.members(frame)), _CHEAP_PASS_REPORTS)

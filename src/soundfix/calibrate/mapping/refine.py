@@ -83,8 +83,15 @@ class Refiner:
     """Refines the frames of one working map, one at a time."""
 
     def __init__(
-        self, working_map: WorkingMap, evidence: SoundReservoir, workers: Workers, humidity_percent: float
+        self,
+        working_map: WorkingMap,
+        evidence: SoundReservoir,
+        workers: Workers,
+        humidity_percent: float,
+        may_go_aside: bool = True,
     ) -> None:
+        """A long solve `may_go_aside` only if the workers can run it meanwhile."""
+        self._may_go_aside = may_go_aside
         self._working_map, self._evidence, self._workers = working_map, evidence, workers
         self._humidity_percent = humidity_percent
         self._aside: _Aside | None = None
@@ -106,7 +113,8 @@ class Refiner:
             return None
         clock_share = np.median(job.reports["clock_sigma_s"] / job.problem.observations["time_sigma_s"])
         order = _Order(job.problem, rough, assessed, slow=bool(clock_share > _SLOW_CLOCK_SHARE))
-        if len(job.reports) > _ASIDE_OBSERVATIONS and working_map.frame_states[frame].published is not None:
+        is_long = len(job.reports) > _ASIDE_OBSERVATIONS and self._may_go_aside
+        if is_long and working_map.frame_states[frame].published is not None:
             _charge(alone := Effort(), order, _USUAL_ITERATIONS)
             due_s = now_s + _SLOWNESS_ALLOWED * alone.spent_s
             self._aside = _Aside(job, self._workers.start(_solve, order), due_s)

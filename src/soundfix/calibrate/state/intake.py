@@ -12,7 +12,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.jit import compiled
 from soundfix.model.report import HEARTBEAT_KIND, MAX_ARRAYS, REPORT
-from soundfix.model.tables import Recent
+from soundfix.model.tables import Recent, rows_of
 
 # Enough for a cold start where nine sounds in ten come from a few spots, within 300 MB at any size.
 _REPORTS_PER_ARRAY = 1000
@@ -46,7 +46,7 @@ class Intake:
         return self._recent.rows
 
     def observe(self, reports: Table) -> None:
-        """Take `REPORT` rows in order of id."""
+        """Take `REPORT` rows in order of id. Those of a new array may be older than some that it has."""
         if not len(reports):
             return
         working_map = self._working_map
@@ -57,7 +57,7 @@ class Intake:
         working_map.note_sensing(np.unique(reports["array"]))
         self.jumps.observe(reports)
         self.leads.observe(reports)
-        self._discount_backlogs(int(reports["id"][0]))
+        self._discount_backlogs(max(int(reports["id"][0]), self.last_id + 1))
         self._namesakes.observe(reports)
         own_name = ~self._namesakes.shared[reports["array"]]
         for row in np.flatnonzero(rebooted & own_name).tolist():
@@ -67,7 +67,11 @@ class Intake:
         kept = reports[sounded]
         kept["temperature_c"] = temperature_c[sounded]
         self._recent.append(kept, _capacity(working_map.arrays))
-        self.last_id = int(reports["id"][-1])
+        if reports["id"][0] < self.last_id:
+            held = self.reports
+            held[:] = rows_of(held, np.argsort(held["id"], kind="stable"))
+            held["received_s"] = np.maximum.accumulate(held["received_s"])
+        self.last_id = max(self.last_id, int(reports["id"][-1]))
 
     def bar_shared_names(self, now_s: float) -> None:
         """Leave each name that two devices share without a place, until one of them has it alone."""

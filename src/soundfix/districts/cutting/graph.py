@@ -4,6 +4,8 @@ A hint is a number for each array that is shared by those of one gateway. A grou
 or else a cluster of about as many that is grown along the edges.
 """
 
+from enum import IntEnum
+
 import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
@@ -21,10 +23,26 @@ _LEAST_INSIDE_SHARE = 0.15
 _CLUSTER_ARRAYS = 40  # These cover about two ranges of hearing each way.
 
 
-def hints_of(roster: Roster) -> Ints:
-    """Return each array's hint, or NO_LABEL."""
-    hints, names = np.full(len(roster.arrays), NO_LABEL), Names()
-    hints[list(roster.gateways)] = [names.add(name) for name in roster.gateways.values()]
+class Found(IntEnum):
+    """How an edge was found."""
+
+    ANYWHERE = 0
+    NEARBY = 1
+    """Its ends were compared because their groups were near."""
+    ALIKE = 2
+    """Its ends are of one group, and were not fitted."""
+
+
+EDGE = np.dtype([("first", "i4"), ("second", "i4"), ("is_sure", "?"), ("found", "i1")])
+"""Two arrays that share sounds. An edge that is not sure needs others to bear it out."""
+
+
+def hints_of(roster: Roster, gateways: Names) -> Ints:
+    """Return each array's hint, or NO_LABEL. It is the gateway's number among these, which gain new ones."""
+    hints = np.full(len(roster.arrays), NO_LABEL)
+    for name in dict.fromkeys(roster.gateways.values()):
+        gateways.add(name)
+    hints[list(roster.gateways)] = list(map(gateways.index.__getitem__, roster.gateways.values()))
     return np.where(np.bincount(hints + 1)[hints + 1] <= _LARGEST_GATEWAY, hints, NO_LABEL)
 
 
@@ -54,10 +72,9 @@ class Graph:
         )
         self.adjacency: sparse.csr_array = (one_way + one_way.T).sign()
         self.degrees: Ints = np.diff(self.adjacency.indptr)
-        between = self.between(hints)
-        ends = between.sum(axis=1)
-        refuted = (ends >= _JUDGED_ENDS) & (between.diagonal() < _LEAST_INSIDE_SHARE * ends)
-        self.hints: Ints = np.where(refuted[hints], NO_LABEL, hints)
+        self.hints: Ints = np.where(
+            _are_refuted(edges[edges["found"] == Found.ANYWHERE], hints), NO_LABEL, hints
+        )
 
     def between(self, labels: Ints) -> sparse.csr_array:
         """Return (labels, labels): the edges summed by the labels of their two ends."""
@@ -66,15 +83,18 @@ class Graph:
 
     def borne_out(self) -> Table:
         """Return the edges that are sure, or close a triangle of arrays or of surely adjacent gateways."""
-        first, second = self._edges["first"], self._edges["second"]
+        kept = self._edges["is_sure"] | (self._edges["found"] == Found.ALIKE)
+        first, second = self._edges["first"][~kept], self._edges["second"][~kept]
         borders = Graph(self._edges[self._edges["is_sure"]], self.hints).between(self.hints)
         one, other = self.hints[first], self.hints[second]
-        by_hints = (np.minimum(one, other) != NO_LABEL) & (
-            (one == other) | _share_a_neighbour(borders, one, other)
+        # Gateways that were compared for sharing a neighbour are not borne out by that.
+        is_near = _share_a_neighbour(borders, one, other) & (self._edges["found"][~kept] == Found.ANYWHERE)
+        is_near |= (one == other) | (
+            borders[one].multiply(sparse.eye_array(borders.shape[0]).tocsr()[other]).sum(axis=1) > 0
         )
-        return np.asarray(
-            self._edges[self._edges["is_sure"] | by_hints | _share_a_neighbour(self.adjacency, first, second)]
-        )
+        by_hints = is_near & (np.minimum(one, other) != NO_LABEL)
+        kept[~kept] = by_hints | _share_a_neighbour(self.adjacency, first, second)
+        return self._edges.compress(kept)
 
     def components(self, within: Mask, joined: Ints) -> Ints:
         """Number the sets of arrays `within` that are connected by edges, hints or a label in `joined`."""
@@ -109,6 +129,18 @@ class Graph:
             if (labels[bare] == NO_LABEL).all():
                 break
         return labels
+
+
+def _are_refuted(edges: Table, hints: Ints) -> Mask:
+    """Return the arrays whose gateways keep few of these edges within them. A doubtful one goes with most."""
+    ends = np.stack([hints[edges["first"]], hints[edges["second"]]])
+    ends = ends[:, ends.min(axis=0, initial=0) != NO_LABEL]
+    all_ends, inside = (
+        np.bincount(some.ravel(), minlength=hints.max(initial=0) + 1)
+        for some in (ends, ends[:, ends[0] == ends[1]])
+    )
+    all_ends, inside = (np.where(all_ends < _JUDGED_ENDS, each.sum(), each) for each in (all_ends, inside))
+    return np.asarray(((all_ends >= _JUDGED_ENDS) & (inside < _LEAST_INSIDE_SHARE * all_ends))[hints])
 
 
 def _common_neighbours(adjacency: sparse.csr_array, first: Ints, second: Ints) -> Ints:

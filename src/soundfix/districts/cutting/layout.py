@@ -14,7 +14,8 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 
 # An array is astray if it has at least the fewest neighbours, and none of the nearest shares its home.
 _FEWEST_NEIGHBOURS = 3
-_NEIGHBOURS = 16
+_NEIGHBOURS = 48
+_ABROAD_RATIO = 2  # An array with no place goes where it has over this many times the edges.
 _LONGEST_EDGE_M = 4000.0  # No two arrays this far apart share most of their sounds.
 _SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
@@ -57,7 +58,7 @@ class Layout:
             np.bincount(one[some], minlength=len(home)) for some in (is_home, ~is_home & self._in_use[other])
         )
         doubted = ~self._in_use & ~in_commonest_space(self._space)
-        home[doubted & (abroad > at_home)] = NO_DISTRICT
+        home[doubted & (abroad > _ABROAD_RATIO * at_home)] = NO_DISTRICT
         return graph.spread(home, ~self._placed | (graph.degrees > 0), _SPREAD_STEPS)
 
     def _housed_by_places(self, home: Ints) -> Ints:
@@ -66,7 +67,12 @@ class Layout:
         arrays = np.flatnonzero(
             self._placed & (self._in_use | (self._graph.degrees == 0) | (home == NO_DISTRICT))
         )
-        tree = KDTree(self._points_m[hosts])
+        tree = KDTree(self._points_m[hosts], balanced_tree=False)
+        # Nearly every array shares its home with its nearest neighbour, and needs no wider look.
+        beside = tree.query(self._points_m[arrays], [2], distance_upper_bound=self._margin_m)[1][:, 0]
+        arrays = arrays[
+            (home[arrays] == NO_DISTRICT) | (np.append(home[hosts], NO_DISTRICT)[beside] != home[arrays])
+        ]
         nearest = tree.query(self._points_m[arrays], _NEIGHBOURS + 1, distance_upper_bound=self._margin_m)[1]
         theirs = np.append(home[hosts], NO_DISTRICT)[nearest]
         astray = (theirs[:, 1:] != home[arrays, None]).all(axis=1)

@@ -22,6 +22,7 @@ from soundfix.model.tables import joined
 from soundfix.model.tie import Tie
 
 _SPACES_APART_M = 1e8  # This is many times the Earth's diameter.
+_GATEWAY_GAP_M = 1500.0  # An array that changes between two gateways in its reach is nearer to their others.
 
 
 def site_map(plan: Plan, stitch: Stitch, standings: Mapping[int, Table]) -> SiteMap:
@@ -62,9 +63,19 @@ def around(points_m: Floats, own: Ints, others: Ints, reach_m: float) -> tuple[I
     return others[away_m <= reach_m], away_m[away_m <= reach_m]
 
 
-def are_in_use(site: SiteMap, num_arrays: int) -> Mask:
-    """Return which arrays have a placement and a clock that nothing has put in doubt."""
-    return np.bincount(site.standings["array"], site.standings["in_use"], num_arrays)[:num_arrays] > 0
+def flagged(site: SiteMap, flag: str, num_arrays: int) -> Mask:
+    """Return one of the flags of `STANDING`, by array."""
+    return np.bincount(site.standings["array"], site.standings[flag], num_arrays)[:num_arrays] > 0
+
+
+def far_from_their_gateways(points_m: Floats, in_use: Mask, hints: Ints, arrays: Ints) -> Mask:
+    """Return, by array, which of some are placed far from every other array in use that shares their hint."""
+    is_far, hosts = np.zeros(len(hints), bool), np.flatnonzero(in_use & are_known(points_m) & (hints >= 0))
+    if len(arrays := arrays[are_known(points_m[arrays]) & np.isin(hints[arrays], hints[hosts])]):
+        by_hint_m = np.column_stack([points_m, _SPACES_APART_M * hints])
+        away_m = KDTree(by_hint_m[hosts[np.isin(hints[hosts], hints[arrays])]]).query(by_hint_m[arrays], 2)[0]
+        is_far[arrays] = np.where(in_use[arrays], away_m[:, 1], away_m[:, 0]) > _GATEWAY_GAP_M
+    return is_far
 
 
 def mapped_points_m(site: SiteMap, num_arrays: int) -> Floats:

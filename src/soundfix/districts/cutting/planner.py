@@ -6,53 +6,57 @@ All that it keeps can be learned again from new reports, so after a restart it n
 import itertools
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.link.jobs import MapJobs
-from soundfix.districts.cutting.graph import hints_of
+from soundfix.districts.cutting.graph import NO_LABEL, hints_of
 from soundfix.districts.cutting.layout import Layout
 from soundfix.districts.cutting.places import (
     TiedPoints,
-    are_in_use,
     are_known,
+    far_from_their_gateways,
+    flagged,
     in_commonest_space,
     mapped_points_m,
     spaces,
 )
 from soundfix.districts.cutting.pool import Pool
 from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn
+from soundfix.districts.cutting.search import RunSearches
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, Plan, Planned
-from soundfix.model.arrays import Floats, Mask, Table
-from soundfix.model.report import Roster
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
 
 _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
-_WAIT_AN_ARRAY_S = 2e-4  # A larger site is looked at less often, so that looks take a twentieth of a core.
+# A site is starting until this share of its arrays is in one frame, or for so long after its first cut. Its
+# districts then get no margin but what they need to be stitched, and none of them has to begin again.
+_STARTED_SHARE = 0.93
+_LONGEST_START_S = 600.0
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
 _FRESH_TIE_S = 3 * 86_400.0  # A crew that has moved an array may take so long to bring its tie in.
-_UNSHARED_SHARE = 0.1  # The planner's own process adds this share to the work of a screen's jobs.
+_UNSHARED_SHARE = 0.05  # The planner's own process adds this share to the work of a screen's jobs.
 _ARRAYS_A_FREE_CORE = 6500  # Half of the advised cores are free for a screen before there is a map.
+_USUAL = DistrictOptions()
 
 
 class SitePlanner:
-    """A `Planner` whose districts have about `own_arrays` each, and margins `margin_m` wide.
+    """A `Planner` whose plans are the same wherever `run_searches` has the work of its screens done."""
 
-    Its screens go through `map_jobs`, and give the same plans however that shares them out.
-    """
-
-    def __init__(
-        self, roster: Roster, own_arrays: int = 2000, margin_m: float = 1400.0, map_jobs: MapJobs = map
-    ) -> None:
+    def __init__(self, roster: Roster, run_searches: RunSearches, options: DistrictOptions = _USUAL) -> None:
         self._roster = roster
-        self._own_arrays = own_arrays
-        self._margin_m = margin_m
+        self._options = options
         self._tied = TiedPoints(roster)
-        self._pool = Pool(map_jobs)
+        self._pool = Pool(run_searches)
+        self._gateways = Names()
+        self._hints_in_use: Ints = np.zeros(0, np.int64)
+        """By array: its last hint that agreed with its place, or else its first."""
+        self._starts_until_s = math.inf
         self._num_arrays = 0
         self._last_number = 0
         self._due_s = -math.inf
@@ -60,13 +64,12 @@ class SitePlanner:
 
     @property
     def _is_small(self) -> bool:
-        return len(self._roster.arrays) <= DistrictOptions(self._own_arrays).most_uncut
+        return len(self._roster.arrays) <= self._options.most_uncut
 
     def observe(self, reports: Table) -> None:
         """Take the whole site's `REPORT` rows."""
         if not self._is_small:
-            self._pool.recent.grow(len(self._roster.arrays))
-            self._pool.recent.add(reports)
+            self._pool.observe(reports, len(self._roster.arrays))
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
@@ -84,28 +87,54 @@ class SitePlanner:
             return Planned(None)
         new, work_s = self._next_plan(now_s, plan, site)
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
-        wait_s = max(_LOOK_EVERY_S, _WAIT_AN_ARRAY_S * self._num_arrays)
-        self._due_s = now_s + max(delay_s, wait_s if new.margins else _LOOK_UNCUT_EVERY_S)
+        self._due_s = now_s + max(delay_s, _LOOK_EVERY_S if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
 
     def _next_plan(self, now_s: float, plan: Plan, site: SiteMap) -> tuple[Plan, float]:
         """Return the plan that should follow, and the work of any screen in seconds of one core."""
-        mapped_m = mapped_points_m(site, self._num_arrays)
-        in_use, hints = are_in_use(site, self._num_arrays), hints_of(self._roster)
-        homeless = plan.homes(self._num_arrays) == NO_DISTRICT
-        points_m = self._with_ties(now_s, mapped_m, in_use, homeless)
-        self._pool.follow(now_s, in_use)
+        count, own_arrays = self._num_arrays, self._options.own_arrays
+        mapped_m, hints = mapped_points_m(site, count), hints_of(self._roster, self._gateways)
+        in_use, was_placed = (flagged(site, flag, count) for flag in ("in_use", "was_placed"))
         settled = in_use & in_commonest_space(spaces(mapped_m))
-        work_s = self._pool.screen_if_due(now_s, settled, homeless & ~are_known(points_m), hints)
-        layout = Layout(points_m, in_use, self._pool.edges, hints, self._margin_m)
+        self._pool.follow(now_s, in_use)
+        if is_starting := self._is_starting(now_s, plan, settled):
+            mapped_m[:] = np.nan
+        else:
+            self._pool.forget_edges_among(settled)
+        homeless, placed = plan.homes(count) == NO_DISTRICT, in_use & are_known(mapped_m)
+        points_m = self._with_ties(now_s, mapped_m, placed, homeless)
+        work_s = self._pool.screen_if_due(now_s, settled, was_placed, homeless & ~are_known(points_m), hints)
+        if (carried := self._have_changed_gateway(hints, in_use, points_m)).any():
+            points_m[carried], plan = (
+                np.nan,
+                replace(plan, home=np.where(carried, NO_DISTRICT, plan.homes(count))),
+            )
+        layout = Layout(points_m, placed, self._pool.edges, hints, self._options.margin_m)
         self._last_number = max([self._last_number, *plan.districts])
         numbers = itertools.count(self._last_number + 1)
         is_island = are_known(points_m) | self._pool.is_island
-        new = redrawn(plan, layout, is_island, self._own_arrays, numbers)
-        self._recut_s = min(self._recut_s, now_s)
+        new = redrawn(plan, layout, is_island, own_arrays, numbers, is_starting)
+        self._recut_s = now_s if is_starting else min(self._recut_s, now_s)
         if now_s >= self._recut_s + _RECUT_EVERY_S:
-            new, self._recut_s = recut(new, layout, self._own_arrays, numbers), now_s
+            new, self._recut_s = recut(new, layout, own_arrays, numbers), now_s
         return new, work_s
+
+    def _is_starting(self, now_s: float, plan: Plan, settled: Mask) -> bool:
+        """Return whether the site is still in its cold start. One that was mapped before its cut has none."""
+        if settled.mean() >= _STARTED_SHARE or plan.default_home != NO_DISTRICT:
+            self._starts_until_s = -math.inf
+        elif plan.margins:
+            self._starts_until_s = min(self._starts_until_s, now_s + _LONGEST_START_S)
+        return now_s < self._starts_until_s
+
+    def _have_changed_gateway(self, hints: Ints, in_use: Mask, points_m: Floats) -> Mask:
+        """Return the arrays that are out of use, and now report through a gateway far from their places."""
+        before = np.pad(
+            self._hints_in_use, (0, len(hints) - len(self._hints_in_use)), constant_values=NO_LABEL
+        )
+        is_far = far_from_their_gateways(points_m, in_use, hints, np.flatnonzero(hints != before))
+        self._hints_in_use = np.where(in_use & (~is_far | (before == NO_LABEL)), hints, before)
+        return np.asarray(~in_use & is_far & (before != NO_LABEL))
 
     def _with_ties(self, now_s: float, mapped_m: Floats, in_use: Mask, homeless: Mask) -> Floats:
         """Return the map's points, with ties for those that it lacks, and fresh ones for those in doubt.

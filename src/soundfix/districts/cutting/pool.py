@@ -6,81 +6,108 @@ an array that can never be placed costs less and less.
 """
 
 import math
+from collections import deque
 
 import numpy as np
 
-from soundfix.calibrate.link.jobs import MapJobs
-from soundfix.districts.cutting.graph import Graph
-from soundfix.districts.cutting.partners import EDGE
-from soundfix.districts.cutting.recent import RecentReports
-from soundfix.districts.cutting.screening import in_main_body, screen_pool
+from soundfix.districts.cutting.graph import EDGE, NO_LABEL, Graph
+from soundfix.districts.cutting.recent import KEPT_REPORTS
+from soundfix.districts.cutting.screening import Screen, Span, in_main_body
+from soundfix.districts.cutting.search import RunSearches
 from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.tables import widened
 
-# A site is first screened when half of its arrays have so many reports, or else after so long.
-_FIRST_REPORTS = 36
-_FIRST_WAIT_S = 120.0
-# An array with no home, or apart from the main body, is due with so many reports, and at each such growth.
-_APART_REPORTS = 12
-_APART_GROWTH = 1.5
+# A site is first screened when three arrays in four have so many reports, or else after so long. Quiet ground
+# that is left out of the first cut makes the districts ragged, and they could not map it any sooner.
+_FIRST_REPORTS = 28
+_FIRST_UNHINTED_REPORTS = 38
+_FIRST_WAIT_S = 140.0
+_FEWEST_REPORTS = 12  # An array with fewer seldom shows an edge.
+# An array is due again at the first growth if it is apart from the main body, or was screened on few reports.
 # Any other is probably in the right district, whose calibrator is given time to place it.
-_HOUSED_REPORTS = 32
-_HOUSED_GROWTH = 3.0
-# Any screen reads every array's reports. With this wait, screens for a few arrays take a quarter of a core.
-_WAIT_AN_ARRAY_S = 0.0025
-_HALVING_SHARE = 0.005  # When this share of the site is due, the wait is half as long.
-_LEAST_WAIT_S = 30.0
-_ISLAND_SCREENS = 6  # By then an array has had at least 90 reports, and usually a full ring.
+_APART_GROWTH = 1.5
+_HOUSED_GROWTH = 4.0
+_AMPLE_REPORTS = 24
+_LOST_REPORTS = 16  # An array has sent about so many from its new place by when it is known to be lost.
+_LEAST_WAIT_S = 30.0  # Any screen reads the whole site, which takes the largest about this long on one core.
+_ISLAND_SCREENS = 6  # By then an array has had at least 90 reports.
+
+_WATCHED = np.dtype(
+    [
+        ("count", "i8"),  # of its reports with a direction, since it was first heard or last went out of use
+        ("since_id", "i8"),
+        ("screened_at", "i8"),  # its count at its last screen
+        ("times_apart", "i8"),  # how many screens in a row have left it apart from the main body
+        ("was_in_use", "?"),
+    ],
+    align=True,
+)
 
 
 class Pool:
-    """Keeps the reports that a screen needs, and the edges that screens have found."""
+    """Counts each array's reports, and keeps the edges that screens have found."""
 
-    def __init__(self, map_jobs: MapJobs) -> None:
-        self.recent = RecentReports()
+    def __init__(self, run_searches: RunSearches) -> None:
         self.edges: Table = np.zeros(0, EDGE)
-        self._map_jobs = map_jobs
-        self._was_in_use: Mask = np.zeros(0, bool)
-        self._times_apart: Ints = np.zeros(0, np.int64)
-        """By array: how many screens in a row have left it apart from the main body."""
-        self._screened_at: Ints = np.zeros(0, np.int64)
-        """By array: its count of reports at its last screen."""
+        self._run_searches = run_searches
+        self._rows: Table = np.zeros(0, _WATCHED)
+        self._marks = deque[int](maxlen=KEPT_REPORTS)
+        """Report ids. From each to the next, the mean array has sent one report."""
+        self._until_mark = self._stop_id = 0
         self._began_s = math.inf
         self._screened_s = -math.inf
 
     @property
     def is_island(self) -> Mask:
         """Which arrays have been sought so often that they probably share no sound with the main body."""
-        return self._times_apart >= _ISLAND_SCREENS
+        return np.asarray(self._rows["times_apart"] >= _ISLAND_SCREENS)
+
+    def observe(self, reports: Table, num_arrays: int) -> None:
+        """Count some `REPORT` rows."""
+        self._grow(num_arrays)
+        aimed = reports["reliability"] > 0
+        np.add.at(self._rows["count"], reports["array"][aimed], 1)
+        if len(ids := reports["id"][aimed]):
+            self._marks.extend(ids[self._until_mark :: num_arrays].tolist())
+            self._until_mark, self._stop_id = (self._until_mark - len(ids)) % num_arrays, int(ids[-1]) + 1
 
     def follow(self, now_s: float, in_use: Mask) -> None:
         """Forget the reports and edges of arrays that have gone out of use, which may have been moved."""
         self._began_s = min(self._began_s, now_s)
-        self.recent.grow(len(in_use))
-        added = 0, len(in_use) - len(self._was_in_use)
-        lost, self._was_in_use = np.pad(self._was_in_use, added) & ~in_use, in_use
-        self._times_apart = np.pad(self._times_apart, added) * ~lost
-        self._screened_at = np.pad(self._screened_at, added)
-        self.recent.counts[lost] = self._screened_at[lost] = 0
-        self.edges = self.edges[~lost[self.edges["first"]] & ~lost[self.edges["second"]]]
+        self._grow(len(in_use))
+        if (lost := self._rows["was_in_use"] & ~in_use).any():
+            count = min(_LOST_REPORTS, len(self._marks))
+            self._rows[lost] = (count, self._marks[-count] if count else 0, count, 0, False)
+            self.edges = self.edges[~lost[self.edges["first"]] & ~lost[self.edges["second"]]]
+        self._rows["was_in_use"] = in_use
 
-    def screen_if_due(self, now_s: float, settled: Mask, homeless: Mask, hints: Ints) -> float:
+    def forget_edges_among(self, settled: Mask) -> None:
+        """Drop the edges that say nothing which the map does not."""
+        self.edges = self.edges[~(settled[self.edges["first"]] & settled[self.edges["second"]])]
+
+    def screen_if_due(
+        self, now_s: float, settled: Mask, was_placed: Mask, homeless: Mask, hints: Ints
+    ) -> float:
         """Screen the pool if it is time to. Return about how long that takes one core."""
-        counts = self.recent.counts
-        due = (homeless | (self._times_apart > 0)) & (
-            counts >= np.maximum(_APART_REPORTS, _APART_GROWTH * self._screened_at)
-        )
-        if now_s >= self._began_s + _FIRST_WAIT_S:
-            due |= counts >= np.maximum(_HOUSED_REPORTS, _HOUSED_GROWTH * self._screened_at)
-        elif np.median(counts) < _FIRST_REPORTS:
+        rows, counts = self._rows, self._rows["count"]
+        is_apart = homeless | (rows["times_apart"] > 0)
+        growth = np.where(is_apart | (rows["screened_at"] < _AMPLE_REPORTS), _APART_GROWTH, _HOUSED_GROWTH)
+        due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
+        if now_s < self._began_s + _FIRST_WAIT_S:
+            first = _FIRST_UNHINTED_REPORTS if np.median(hints) == NO_LABEL else _FIRST_REPORTS
+            due &= is_apart & (np.quantile(counts, 0.25) >= first)
+        if not due.any() or now_s < self._screened_s + _LEAST_WAIT_S:
             return 0.0
-        due &= ~settled
-        wait_s = max(_LEAST_WAIT_S, _WAIT_AN_ARRAY_S * len(counts) / (1 + due.mean() / _HALVING_SHARE))
-        if not due.any() or now_s < self._screened_s + wait_s:
-            return 0.0
-        self.edges, work_s = screen_pool(
-            self.recent, due | homeless, settled, self.edges, hints, self._map_jobs
+        span = Span(self._marks[0], self._stop_id, rows["since_id"], counts)
+        screen = Screen(span, self.edges, hints, self._run_searches)
+        self.edges = screen.run(due | homeless, settled, was_placed)
+        rows["times_apart"][due] += 1
+        rows["times_apart"] *= ~in_main_body(
+            Graph(self.edges, np.where(was_placed & ~rows["was_in_use"], NO_LABEL, hints)), settled
         )
-        self._times_apart[due] += 1
-        self._times_apart *= ~in_main_body(Graph(self.edges, hints), settled)
-        self._screened_at[due], self._screened_s = counts[due], now_s
-        return work_s
+        rows["screened_at"][due], self._screened_s = counts[due], now_s
+        return screen.work_s
+
+    def _grow(self, num_arrays: int) -> None:
+        if num_arrays > len(self._rows):
+            self._rows = widened(self._rows, num_arrays)

@@ -15,6 +15,7 @@ from soundfix.model.arrays import Ints, Mask
 
 # These are shares of a district's intended size. The halves of a split are far from being merged again.
 _SPLIT_ABOVE = 1.5
+_SPARED_UP_TO = 2.5
 _MERGE_BELOW = 0.4
 _FOUND_FROM = 0.1
 _SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
@@ -23,11 +24,15 @@ _WORTH_RECUTTING = 0.85  # A fresh cut must bring the arrays that districts read
 _NO_ARRAYS = np.zeros(0, np.int64)
 
 
-def redrawn(plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, numbers: Iterator[int]) -> Plan:
+def redrawn(
+    plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, numbers: Iterator[int], is_starting: bool
+) -> Plan:
     """Return the plan that follows one. New districts take their numbers from `numbers`.
 
     `is_island` marks arrays that need wait no longer for neighbours, so that even a few may found a district.
+    While the site `is_starting`, no district is split or merged, since it would lose its work.
     """
+    spared = set(plan.margins if is_starting else ())
     home = layout.housed(plan.homes(len(layout.known)))
     if (layout.known & (home == NO_DISTRICT)).any():
         body = layout.bodies(home == NO_DISTRICT)
@@ -35,13 +40,13 @@ def redrawn(plan: Plan, layout: Layout, is_island: Mask, own_arrays: int, number
         founds = (known >= _FOUND_FROM * own_arrays) | (ready >= np.maximum(_SMALLEST_ISLAND, known / 2))
         for own in members(np.where(founds, body, NO_LABEL)).values():
             home[own] = next(numbers)
-    for own in members(home).values():
-        if len(own) > _SPLIT_ABOVE * own_arrays:
+    for district, own in members(home).items():
+        if len(own) > (_SPARED_UP_TO if district in spared else _SPLIT_ABOVE) * own_arrays:
             piece = layout.pieces(own, round(len(own) / own_arrays))
             home[own] = _numbered(piece, home[own], numbers)
             home[own[(piece == NO_LABEL) & ~layout.known[own]]] = NO_DISTRICT
     margins = _margins(home, plan, layout)
-    _merge_small(home, margins, layout, own_arrays)
+    _merge_small(home, margins, layout, own_arrays, spared)
     return Plan(home, margins)
 
 
@@ -100,10 +105,12 @@ def _margins(home: Ints, before: Plan, layout: Layout) -> dict[int, Ints]:
     }
 
 
-def _merge_small(home: Ints, margins: dict[int, Ints], layout: Layout, own_arrays: int) -> None:
+def _merge_small(
+    home: Ints, margins: dict[int, Ints], layout: Layout, own_arrays: int, spared: set[int]
+) -> None:
     """Give each small district to the neighbour that has room for it and owns most of its margin."""
     sizes = np.bincount(home[home != NO_DISTRICT])
-    for district in sorted(margins, key=sizes.__getitem__):
+    for district in sorted((each for each in margins if each not in spared), key=sizes.__getitem__):
         theirs = home[margins[district]]
         theirs = theirs[
             (theirs != NO_DISTRICT) & (sizes[theirs] + sizes[district] <= _SPLIT_ABOVE * own_arrays)

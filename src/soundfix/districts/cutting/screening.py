@@ -1,41 +1,54 @@
 """One screen, which finds neighbours for the arrays of the pool without comparing all pairs.
 
-A pivot is an array that is compared with the whole site. Pivots are taken in passes, and only from arrays
-that are not yet connected to the site's main body. Every array of the pool is then compared with just the
-groups round its own.
+A pivot is an array that is compared with the whole site. The first pass has a few pivots of each gateway, and
+every array that has no hint. The second has more of those that are still apart from the site's main body.
+Every array that has never had a place is then compared with just the groups round its own.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse.csgraph import reverse_cuthill_mckee
 
-from soundfix.calibrate.link.jobs import MapJobs
-from soundfix.districts.cutting.graph import NO_LABEL, Graph, membership
-from soundfix.districts.cutting.partners import PartnerSearch, first_of_each_pair
-from soundfix.districts.cutting.recent import RecentReports
+from soundfix.districts.cutting.graph import EDGE, NO_LABEL, Found, Graph
+from soundfix.districts.cutting.partners import first_of_each_pair
+from soundfix.districts.cutting.search import DECOY, PAIRING, RunSearches, Search
 from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.tables import ranks
 
-_PIVOT_SHARE = (
-    1 / 16
-)  # of the streams, in a pass. That is five of a usual gateway, which join most to others.
-_FEWEST_PIVOTS = 128  # A smaller pass would cost more in setting up than in comparing.
-# The pivots of a pool below this share of the site have more partners fitted, for the same cost in all.
-_DEEPER_BELOW = 0.25
+_PIVOTS_A_GATEWAY = (5, 24)  # These are for the two passes. Five join most gateways to others.
+_MOST_PIVOTS = 20_000  # This bounds a search's memory and time. The rest wait for the next screen.
+_PARTNERS = 16  # These hold four in five of the neighbours that a fit can show.
+_NEARBY_PARTNERS = 4  # They are of other groups, of which even an array on a border has few.
+# Fewer pivots than this share of the site, or than so many, have more partners fitted for the same cost.
+# A cold site with no hints needs the most, since strangers outrank the few pairs that join its pieces.
+_HINTED_SHARE = 0.06
+_UNHINTED_SHARE = 1.0
+_FEWEST_PIVOTS = 400
+_FEW_SHARE = 0.05
 _MOST_DEPTH = 16
-_GROUPS_AT_ONCE = 256  # This bounds the memory of their fits.
+_DECOY_FITS = 4096  # About a dozen of them lie beyond the quantile that is sought.
+_FALSE_RATE = 0.003  # of the fits of false partners, which pass for edges
+_LEAST_NATS = 17.0  # No site's decoys have asked for less, and a small pool has too few of them to tell.
+_SURE_NATS = 6.0  # So much more evidence makes a false edge about a hundred times rarer.
+_ARRAYS_A_SEARCH = 5000  # A search then takes a few seconds.
+_MOST_SEARCHES = 16  # Each must read the pivots again.
 # Seconds of one core, as bench/cutting.py measures them.
-_STREAM_S = 6e-4
+_STREAM_S = 2e-4
 _PAIR_S = 2e-8
-_FIT_S = 7e-5
+_FIT_S = 5e-5
 
 
-class Screened(NamedTuple):
-    """What a screen found."""
+class Span(NamedTuple):
+    """The reports that a screen reads."""
 
-    edges: Table
-    """`EDGE` rows between arrays: those from before, and the new ones."""
-    work_s: float
-    """About how long it would take one core."""
+    first_id: int
+    stop_id: int
+    since_ids: Ints
+    """By array, as in `Search`."""
+    counts: Ints
+    """By array: about how many it has sent since then."""
 
 
 def in_main_body(graph: Graph, settled: Mask) -> Mask:
@@ -44,60 +57,104 @@ def in_main_body(graph: Graph, settled: Mask) -> Mask:
     return np.asarray(component == np.bincount(component).argmax())
 
 
-def screen_pool(
-    recent: RecentReports, pool: Mask, settled: Mask, edges: Table, hints: Ints, map_jobs: MapJobs
-) -> Screened:
-    """Seek the neighbours of the arrays in `pool`. Those that are `settled` are in the site's main map."""
-    arrays, picks = recent.picks(map_jobs)
-    waiting = np.random.default_rng(len(picks.rows)).permutation(np.flatnonzero(pool[arrays]))
-    if not len(waiting):
-        return Screened(edges, _STREAM_S * len(arrays))
-    sought = waiting
-    search, everywhere = PartnerSearch(picks, waiting, map_jobs), np.arange(len(arrays))
+class Screen:
+    """Adds to some `EDGE` rows. What it finds does not depend on where its searches run."""
 
-    def with_found(found: Table) -> Table:
-        found["first"], found["second"] = arrays[found["first"]], arrays[found["second"]]
-        return np.concatenate([edges, found])
+    def __init__(self, span: Span, edges: Table, hints: Ints, run_searches: RunSearches) -> None:
+        self._span, self._edges, self._hints, self._run_searches = span, edges, hints, run_searches
+        self._least_nats = _LEAST_NATS
+        self._rng = np.random.default_rng(span.stop_id)
+        self.work_s = 0.0
+        """About how long its searches would take one core."""
 
-    at_once = max(_FEWEST_PIVOTS, round(_PIVOT_SHARE * len(arrays)))
-    # An array may hang upside down. While most of a site is sought, those that hang alike find each other.
-    pivots, either_way = waiting[:at_once], 2 * len(waiting) < len(arrays)
-    while len(pivots):
-        nodes, depth = (
-            _both_sides(pivots) if either_way else 2 * pivots,
-            round(_DEEPER_BELOW * len(arrays) / len(sought)),
+    def run(self, pool: Mask, settled: Mask, was_placed: Mask) -> Table:
+        """Seek the neighbours of the arrays in `pool`, and return all the edges that are borne out."""
+        # An array may hang upside down. While many are sought, those that hang alike find each other.
+        waiting, num_sides = pool.copy(), 1 + (pool.mean() < _FEW_SHARE)
+        graph = self._graph()
+        for most in _PIVOTS_A_GATEWAY:
+            # A gateway says nothing of an array that may have been carried away from it.
+            hints = np.where(was_placed, NO_LABEL, graph.hints)
+            if len(pivots := self._pivots(np.flatnonzero(waiting), hints, most)):
+                share = (
+                    _UNHINTED_SHARE
+                    if np.median(graph.hints) == NO_LABEL and num_sides == 1
+                    else _HINTED_SHARE
+                )
+                depth = int(np.clip(max(share * len(pool), _FEWEST_PIVOTS) / len(pivots), 1, _MOST_DEPTH))
+                self._seek_everywhere(pivots, depth, int(num_sides))
+                graph = self._graph()
+                waiting[pivots] &= (graph.hints[pivots] == NO_LABEL) & (depth == 1)
+                waiting &= ~in_main_body(graph, settled)
+        self._seek_nearby(graph, pool & ~was_placed)
+        edges = self._edges[np.lexsort((self._edges["found"], ~self._edges["is_sure"]))]
+        return Graph(edges[first_of_each_pair(edges["first"], edges["second"])], self._hints).borne_out()
+
+    def _graph(self) -> Graph:
+        return Graph(Graph(self._edges, self._hints).borne_out(), self._hints)
+
+    def _pivots(self, arrays: Ints, hints: Ints, most: int) -> Ints:
+        """Draw at most so many arrays of each hint. Those that have said more are likelier."""
+        arrays = arrays[np.argsort(-self._span.counts[arrays] * self._rng.random(len(arrays)), kind="stable")]
+        rank = ranks(hints[arrays]) * (hints[arrays] != NO_LABEL)
+        drawn = np.argsort(rank, kind="stable")[: min(np.count_nonzero(rank < most), _MOST_PIVOTS)]
+        return self._rng.permutation(arrays[drawn])
+
+    def _seek_everywhere(self, pivots: Ints, depth: int, num_sides: int) -> None:
+        """Each search has a scattered share of the site, and so about that share of each pivot's partners."""
+        num_arrays, num_partners = len(self._hints), depth * _PARTNERS
+        count, num_decoys = _count_searches(num_arrays), _DECOY_FITS // num_partners
+        shares = (np.arange(first, num_arrays, count) for first in range(count))
+        found = self._ask(
+            [
+                Search(*self._of(pivots), among, num_partners // count, num_sides, num_decoys)
+                for among in shares
+            ]
         )
-        edges = with_found(search.edges([(nodes, everywhere)], min(max(depth, 1), _MOST_DEPTH)))
-        waiting, graph = waiting[~np.isin(waiting, pivots)], Graph(Graph(edges, hints).borne_out(), hints)
-        apart = waiting[~in_main_body(graph, settled)[arrays[waiting]]]
-        pivots = apart[:at_once]
-    searches = _nearby_searches(graph, arrays, sought)
-    for start in range(0, len(searches), _GROUPS_AT_ONCE):
-        edges = with_found(search.edges(searches[start : start + _GROUPS_AT_ONCE]))
-    work_s = _STREAM_S * len(arrays) + _PAIR_S * search.num_pairs + _FIT_S * search.num_fits
-    return Screened(Graph(_distinct(edges), hints).borne_out(), work_s)
+        self.work_s += _PAIR_S * num_sides * len(pivots) * num_arrays
+        false = np.append(found["evidence"][found["first"] == DECOY].clip(0), 0.0)
+        self._least_nats = max(float(np.quantile(false, 1 - _FALSE_RATE)), _LEAST_NATS)
+        self._add(found[found["first"] != DECOY], self._least_nats + math.log(depth), Found.ANYWHERE)
+
+    def _seek_nearby(self, graph: Graph, sought: Mask) -> None:
+        """Compare some arrays with the groups within two edges of their own."""
+        group, searches = graph.groups(), []
+        borders = graph.between(group)
+        # In this order neighbours come together, so that a search reads few groups besides its own.
+        asked = reverse_cuthill_mckee(borders, symmetric_mode=True)
+        has_company = (np.diff(borders.indptr) > 0) | (np.bincount(group) > 1)
+        asked = asked[np.isin(asked, group[sought]) & has_company[asked]]
+        for some in filter(len, np.array_split(asked, _count_searches(np.isin(group, asked).sum()))):
+            rows, theirs = (borders[some] @ borders + borders[some]).nonzero()
+            near = np.column_stack([some[rows], theirs])[some[rows] != theirs].astype(np.int64)
+            own = np.flatnonzero(sought & np.isin(group, some))
+            among = np.flatnonzero(np.isin(group, np.append(some, theirs)))
+            searches.append(Search(*self._of(own), among, _NEARBY_PARTNERS, 1, 0, group[among], near.ravel()))
+        if searches:
+            self._add(self._ask(searches), self._least_nats, Found.NEARBY)
+
+    def _of(self, sought: Ints) -> tuple[int, int, Ints, Ints]:
+        """Return the first fields of a search for these arrays."""
+        since_ids = self._span.since_ids[sought]
+        return max(self._span.first_id, int(since_ids.min())), self._span.stop_id, sought, since_ids
+
+    def _ask(self, searches: list[Search]) -> Table:
+        for each in searches:
+            self.work_s += _STREAM_S * len(each.among) + len(each.sought) * (
+                _STREAM_S + _FIT_S * each.num_partners
+            )
+        found = np.concatenate([np.zeros(0, PAIRING), *self._run_searches(searches)])
+        return found.take(np.argsort(found["first"].astype(np.int64) << 32 | found["second"]))
+
+    def _add(self, found: Table, least_nats: float, how: Found) -> None:
+        found = found[~(found["evidence"] <= least_nats)]
+        edges = np.zeros(len(found), EDGE)
+        edges["first"], edges["second"] = found["first"], found["second"]
+        edges["is_sure"] = found["evidence"] > least_nats + _SURE_NATS
+        edges["found"] = np.where(np.isnan(found["evidence"]), Found.ALIKE, how)
+        self._edges = np.concatenate([self._edges, edges])
 
 
-def _both_sides(streams: Ints) -> Ints:
-    return np.concatenate([2 * streams, 2 * streams + 1])
-
-
-def _nearby_searches(graph: Graph, arrays: Ints, sought: Ints) -> list[tuple[Ints, Ints]]:
-    """Return, for each group, its sought nodes and the streams of the groups within two edges of it."""
-    group = graph.groups()
-    borders, members = graph.between(group), membership(group)[arrays].T.tocsr()
-    ours = membership(group[arrays[sought]]).T.tocsr()
-    asked = np.flatnonzero(np.diff(ours.indptr))
-    near = (borders[asked] @ borders + borders[asked]) @ members + members[asked]
-    own, others = (np.split(rows.indices, rows.indptr[1:-1]) for rows in (ours[asked], near))
-    return [
-        (_both_sides(sought[some]), streams)
-        for some, streams in zip(own, others, strict=True)
-        if len(streams) > 1
-    ]
-
-
-def _distinct(edges: Table) -> Table:
-    """Return one edge for each pair of arrays, which is a sure one if any is."""
-    edges = edges[np.argsort(~edges["is_sure"], kind="stable")]
-    return np.asarray(edges[first_of_each_pair(edges["first"], edges["second"])])
+def _count_searches(num_arrays: int) -> int:
+    """Return how many searches share so many arrays. It is a power of two, which divides the partners."""
+    return int(min(2 ** math.floor(math.log2(max(num_arrays / _ARRAYS_A_SEARCH, 1))), _MOST_SEARCHES))

@@ -4,8 +4,9 @@ Time passes in steps. Within one, districts do not hear from each other or from 
 side by side in other processes. The output is the same for any number of those.
 """
 
+import itertools
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from soundfix.calibrate.calibrator import CalibratorOptions, Round
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
+from soundfix.districts.cutting.search import RunSearches, Search
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.epochs import EpochMaker, SiteEpoch
 from soundfix.districts.handover import Inheritance, placed_by, seed_for, with_homes_kept
@@ -36,7 +38,7 @@ _STEP_S = 2.0  # The planner looks this often, while anything happens and the si
 _CUT_STEP_S = 15.0
 _STITCH_PIECE_S = 0.03  # One piece costs the stitcher this much, when its map is fitted too.
 
-MakePlanner = Callable[[Roster], Planner]
+MakePlanner = Callable[[Roster, RunSearches], Planner]
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +74,7 @@ class CalibrationRun:
     ) -> None:
         """`workers` share the work of a site that is one district. Without a planner it stays so."""
         self._cursor = Cursor(recording)
-        self._planner = make_planner(self._cursor.roster) if make_planner else None
+        self._planner = make_planner(self._cursor.roster, self._run_searches) if make_planner else None
         self._hosting = hosting or Hosting(InProcess(), 1, lambda: recording)
         self._spare_hosts = [
             Host(self._hosting.open_recording, options, test_sounds) for _ in range(self._hosting.num_hosts)
@@ -145,6 +147,11 @@ class CalibrationRun:
                 self._hand_over(plan)
                 self.epochs.follow(len(self.plans) - 1, plan, now_s, placed)
             self._next_plan = None
+
+    def _run_searches(self, searches: Sequence[Search]) -> Iterable[Table]:
+        """Deal the planner's searches round the hosts."""
+        shares = [(searches[host :: len(self._orders)],) for host in range(len(self._orders))]
+        return itertools.chain.from_iterable(self._workers.call(Host.search, shares))
 
     def _hand_over(self, plan: Plan) -> None:
         number, num_arrays = len(self.plans), len(self._cursor.roster.arrays)

@@ -17,9 +17,10 @@ from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import SIGN, Sign, Signs
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
+from soundfix.districts.cutting.search import Search, find_edges
 from soundfix.districts.district import District
 from soundfix.districts.version import Version
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.site.recording import Recording
@@ -99,9 +100,19 @@ class Host:
             finished += run.advance(recording.reports, step.until_s)
         return finished, min((run.next_s for run in self._runs.values()), default=math.inf)
 
+    def search(self, searches: Sequence[Search]) -> list[Table]:
+        """Answer some of the planner's searches."""
+
+        def reports_of(arrays: Ints, first_id: int, stop_id: int) -> Table:
+            reports = self._open().reports[first_id:stop_id]
+            return reports.compress(np.isin(reports["array"], arrays, kind="table"))
+
+        return [find_edges(search, reports_of) for search in searches]
+
     def _follow(self, order: Order, recording: Recording, now_s: float) -> "_Run":
         if order.seed is None:
             run = self._runs[order.assignment.district]
+            run.recall(order.assignment.read(len(recording.roster.arrays)), recording.reports, now_s)
         else:
             district = District(recording.roster, order.assignment, order.seed, self._options, self._workers)
             district.set_ties(self._ties)
@@ -131,6 +142,13 @@ class _Run:
         """Have a round soon, since it has been told something that no report shows."""
         self._pace.wake()
         self._look_s = max(self._look_s, now_s)
+
+    def recall(self, arrays: Ints, reports: Table, now_s: float) -> None:
+        """Give it the recent reports of those of some arrays that it has never read."""
+        first = bisect.bisect_left(reports["received_s"], now_s - Calibrator.MEMORY_S)
+        past, new = reports[first : self._unread], np.setdiff1d(arrays, self.district.shortlist.arrays)
+        self.district.shortlist.add(new[new <= past["array"].max(initial=-1)])
+        self.district.observe(past.compress(np.isin(past["array"], new, kind="table")))
 
     def advance(self, reports: Table, until_s: float) -> list[Finished]:
         """Run the rounds that begin before this time."""
