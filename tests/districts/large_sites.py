@@ -57,6 +57,7 @@ def uneven_park(num_arrays, duration_s, seed):
         for name in ("boot", "seq", "array_time_s", "received_s"):
             table[name] = delivered[name]
         table["kind"], table["duration_s"] = kinds[delivered["detection"]["kind"]], np.nan
+        table["doa"] = np.nan_to_num(table["doa"])
         tables.append(table)
     reports = np.concatenate(tables)
     del tables

@@ -31,7 +31,7 @@ class CalibratorOptions:
     frame_floor: int = 0
     """New frames are numbered above this, since a history that a restore lost may have used those below."""
     solves_aside: bool = True
-    """Long solves are handed to the workers. A district that has none would only wait for them."""
+    """Long solves are handed to the workers. One of several districts has none, and would only wait."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

@@ -138,7 +138,14 @@ def load_world(folder: Path | str) -> World:
         raise InputError(f"{folder} is a world of format {header.format}; this version reads {lines.FORMAT}")
     roster = Roster()
     batches = read_batches(truth.parent / "reports.jsonl", Report)
-    reports = np.concatenate([np.zeros(0, REPORT), *(tabulate(batch, roster) for batch in batches)])
+    tables = [np.zeros(0, REPORT)]
+    for batch in batches:
+        tables.append(tabulate(batch, roster))
+        for array, report in zip(tables[-1]["array"].tolist(), batch, strict=True):
+            if report.gateway is not None:
+                roster.gateways.setdefault(array, str(report.gateway))
+    reports = np.concatenate(tables)
+    del tables
     events, tracks, event_rows = _read_events(truth, roster)
     origins = _read_origins(truth, event_rows)
     if len(origins) != len(reports):

@@ -1,6 +1,7 @@
 """The child process that proposes how a large site is cut into districts. It reads the node's archive."""
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,8 +11,10 @@ from soundfix.cluster.roles.calibration.rounds import fixes_named, read_roster, 
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.districts.cutting.places import site_map
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.cutting.search import Search, find_edges
 from soundfix.districts.cutting.site_map import SiteMap, standings_of
 from soundfix.districts.plan import Plan, Planner
+from soundfix.model.arrays import Table
 from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
@@ -38,8 +41,7 @@ class PlannerHost:
     def __init__(self, prepare: Prepare) -> None:
         self._archive, self._prepare, self._roster = Archive(Path(prepare.archive)), prepare, Roster()
         read_roster(self._roster, self._archive)
-        options = prepare.districts
-        self._planner: Planner = SitePlanner(self._roster, options.own_arrays, options.margin_m)
+        self._planner: Planner = SitePlanner(self._roster, self._run_searches, prepare.districts)
         num_reread = _REREAD_AN_ARRAY * len(self._roster.arrays) * prepare.reread
         self._next_id = max(self._archive.state().next_report_id - num_reread, 0)
         self._ties: bytes | None = None
@@ -58,6 +60,9 @@ class PlannerHost:
             read_roster(self._roster, self._archive)
         plan = self._planner.replan(now_s, self._archive.districts.plan(), self._map).plan
         return Calibrated(Chain(Plan).pack(plan) if plan else None, False, _PAUSE_S)
+
+    def _run_searches(self, searches: Sequence[Search]) -> list[Table]:
+        return [find_edges(search, self._archive.reports_of) for search in searches]
 
     def _read_news(self, request: Calibrate) -> None:
         withdrawals = (request.exclude or self._prepare.exclude).withdrawals
