@@ -1,5 +1,6 @@
 """Places and bearings at the ends of a site that is 340 km from west to east."""
 
+import numpy as np
 import pyproj
 import pytest
 
@@ -19,6 +20,13 @@ def test_latitudes_and_longitudes_hold_at_the_ends(num_ties):
     (frame,), arrays = found.frames, found.placements["array"]
     lon, lat = earth.projection(frame.origin_lat_lon)(*found.placements["position_m"].T[:2], inverse=True)
     assert WGS84.inv(lon, lat, site.lon[arrays], site.lat[arrays])[2].max() < 3.0
+
+
+@pytest.mark.parametrize("noise", [0.0, 1.0])
+def test_many_ties_do_not_tilt_a_long_site(noise):
+    """The ground is level. Its ends were once 3 km apart in height."""
+    found = stitched(DrawnSite(28, 2, 200, 3000, noise, seed=4))
+    assert np.ptp(found.placements["position_m"][:, 2]) < 200.0
 
 
 @pytest.mark.parametrize("origin", [(-24.0, 31.5), (65.0, 179.0)])

@@ -60,6 +60,7 @@ class SamplingOptions(_Positive):
     rough_reports: int = 36  # These three are for a new frame's first pass, its second, and any later one.
     sharp_reports: int = 56
     later_reports: int = 70
+    lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
     # So it waits until nine arrays in ten have the first of these, or until half have the second.
     quiet_reports: int = 24

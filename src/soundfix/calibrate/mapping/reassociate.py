@@ -231,7 +231,12 @@ class Reassociator:
         sent = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
         # In part of a frame, the sounds from outside would pass for clutter.
         whole = area.hears(working_map.placements[working_map.members(frame)]).all()
-        lesson = association.part(np.arange(len(association.reports))[::-1] < _MAX_LESSON_REPORTS)
+        most = (
+            SAMPLING.lesson_reports * len(working_map.members(frame))
+            if is_large(working_map)
+            else _MAX_LESSON_REPORTS
+        )
+        lesson = association.part(np.arange(len(association.reports))[::-1] < most)
         if not len((association := association.trusted()).sounds):
             return np.zeros(0, np.int64)
         unlearned = frame_state.published is None or working_map.calibration.noise.evidence < _LEARNED_REPORTS

@@ -5,6 +5,7 @@ may renumber the placements or change a frame's axes. Whatever was heard or plac
 neighbours.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
@@ -21,6 +22,7 @@ from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import admit, confirm, count_spots, is_usual
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -47,6 +49,12 @@ _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale ov
 _BENT_SIGMAS = 2.0
 _SLOW_CLOCK_SHARE = 0.2  # of a report's sigma; a busy site's clocks are sharper, and bend no map
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
+# A new frame of at least so many arrays is still moving if this quantile of them has moved so far. A second
+# pass usually moves them by 5 to 10 m, and by over 100 m where a false link had bent the map.
+_BENDING_ARRAYS = 100
+_MOVING_QUANTILE = 0.95
+_MOVING_M = 30.0
+_MOST_FURTHER_PASSES = 3  # A map that moves even then has a loose hinge, which its sigmas do show.
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
 _USUAL_ITERATIONS = 6  # of a published frame's solve
 _SLOWNESS_ALLOWED = 2.5  # a machine this much slower than `Task` says has still finished when it is asked
@@ -95,6 +103,8 @@ class Refiner:
         self._working_map, self._evidence, self._workers = working_map, evidence, workers
         self._humidity_percent = humidity_percent
         self._aside: _Aside | None = None
+        self._num_last_passes = Counter[int]()
+        """By new frame: how many of its passes were to have been the last."""
 
     @property
     def busy(self) -> bool:
@@ -124,6 +134,9 @@ class Refiner:
             return self.refine(frame, now_s, effort)
         answer = _solve(order, self._workers)
         _charge(effort, order, answer.num_iterations)
+        if assessed and is_large(working_map) and self._is_still_moving(job, answer):
+            answer = replace(answer, uncertainty=None)
+            working_map.call_for_passes(frame, 1, job.placements)
         self._adopt(job, answer)
         arrays = working_map.placements["array"][job.placements].astype(np.int64)
         return [(name, arrays, positions_m) for name, positions_m in answer.positions_m.items()]
@@ -136,6 +149,22 @@ class Refiner:
         self._evidence.prune(self._working_map)
         self._adopt(aside.job, aside.answer())
         return aside.job.frame
+
+    def _is_still_moving(self, job: Job, answer: _Answer) -> bool:
+        """Return whether a new frame needs another pass, since this solve has changed its shape much.
+
+        Its sounds were matched by the old shape, so they hold it part of the way there. No sigma shows that.
+        """
+        if (
+            self._working_map.placements["shown"][job.placements].any()
+            or len(job.placements) < _BENDING_ARRAYS
+        ):
+            return False
+        before, after = (each.poses["position_m"][:, :2] @ [1, 1j] for each in (job.problem, answer.fitted))
+        moved_m = np.abs(np.polyval(np.polyfit(before, after, 1), before) - after)
+        self._num_last_passes[job.frame] += 1
+        is_patient = self._num_last_passes[job.frame] <= _MOST_FURTHER_PASSES
+        return is_patient and bool(np.quantile(moved_m, _MOVING_QUANTILE) > _MOVING_M)
 
     def _refutes_inheritance(self, job: Job, order: _Order, effort: Effort) -> bool:
         """Solve without the priors from before a restart. A smooth bend in them shows in no other way."""

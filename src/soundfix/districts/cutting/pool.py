@@ -62,6 +62,10 @@ class Pool:
         """Which arrays have been sought so often that they probably share no sound with the main body."""
         return np.asarray(self._rows["times_apart"] >= _ISLAND_SCREENS)
 
+    def is_young(self, now_s: float) -> bool:
+        """Return whether it still waits for the site's quiet ground to say enough."""
+        return now_s < self._began_s + _FIRST_WAIT_S
+
     def observe(self, reports: Table, num_arrays: int) -> None:
         """Count some `REPORT` rows."""
         self._grow(num_arrays)
@@ -93,7 +97,7 @@ class Pool:
         is_apart = homeless | (rows["times_apart"] > 0)
         growth = np.where(is_apart | (rows["screened_at"] < _AMPLE_REPORTS), _APART_GROWTH, _HOUSED_GROWTH)
         due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
-        if now_s < self._began_s + _FIRST_WAIT_S:
+        if self.is_young(now_s):
             first = _FIRST_UNHINTED_REPORTS if np.median(hints) == NO_LABEL else _FIRST_REPORTS
             due &= is_apart & (np.quantile(counts, 0.25) >= first)
         if not due.any() or now_s < self._screened_s + _LEAST_WAIT_S:

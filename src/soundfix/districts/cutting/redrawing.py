@@ -16,6 +16,7 @@ from soundfix.model.arrays import Ints, Mask
 # These are shares of a district's intended size. The halves of a split are far from being merged again.
 _SPLIT_ABOVE = 1.5
 _SPARED_UP_TO = 2.5
+_LEAST_FIRST_SIZE = 0.5
 _MERGE_BELOW = 0.4
 _FOUND_FROM = 0.1
 _SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
@@ -37,12 +38,16 @@ def redrawn(
     if (layout.known & (home == NO_DISTRICT)).any():
         body = layout.bodies(home == NO_DISTRICT)
         known, ready = (np.bincount(body + 1, layout.known & some)[body + 1] for some in (True, is_island))
-        founds = (known >= _FOUND_FROM * own_arrays) | (ready >= np.maximum(_SMALLEST_ISLAND, known / 2))
+        # In a cold start a small body soon joins a large one, and would only have to be merged with it.
+        fewest = (_MERGE_BELOW if is_starting else _FOUND_FROM) * own_arrays
+        founds = (known >= fewest) | (ready >= np.maximum(_SMALLEST_ISLAND, known / 2))
         for own in members(np.where(founds, body, NO_LABEL)).values():
             home[own] = next(numbers)
+    # A cold site's first districts leave room for the quiet arrays that have yet to show where they are.
+    size = own_arrays * (max(float(np.mean(home != NO_DISTRICT)), _LEAST_FIRST_SIZE) if is_starting else 1.0)
     for district, own in members(home).items():
-        if len(own) > (_SPARED_UP_TO if district in spared else _SPLIT_ABOVE) * own_arrays:
-            piece = layout.pieces(own, round(len(own) / own_arrays))
+        if len(own) > (_SPARED_UP_TO * own_arrays if district in spared else _SPLIT_ABOVE * size):
+            piece = layout.pieces(own, round(len(own) / size))
             home[own] = _numbered(piece, home[own], numbers)
             home[own[(piece == NO_LABEL) & ~layout.known[own]]] = NO_DISTRICT
     margins = _margins(home, plan, layout)

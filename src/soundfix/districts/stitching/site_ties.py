@@ -21,6 +21,9 @@ from soundfix.model.tables import joined, ranks
 _MOST_TIES = 4000  # This leaves 30 for each district of the largest site, which fix it to a metre.
 _PATCH_ARRAYS = 16  # About so many hear one sound, as in `distortion.patches_of`.
 _AREA_PER_SPREAD = 6.0  # A square's area is so many times its points' mean squared distance from its middle.
+# Each district has its own vertical, and they cannot all lean one way. So ties may lift a wide site's rim by
+# about this much at most. On level ground they say nothing of a tilt, and their noise would otherwise set it.
+_RISE_SIGMA_M = 60.0
 _STEP_M = 1000.0  # Two projections are compared over this distance, round one point.
 
 
@@ -116,6 +119,7 @@ class TiedNetwork:
             own = self._owners == piece
             tied["bending_covariance_m2"][own] += network.covariance_m2(piece, tied["position_m"][own])
         patches = np.unique(tied["position_m"][:, :2] // self._patch_m @ [1, 1j], return_inverse=True)[1]
+        tilt_sigma_rad = float(self._shares @ [piece.tilt_sigma_rad for piece in network.pieces])
         return TieFitter(self._options.left_handed).fit(
             self._ties,
             tied,
@@ -124,7 +128,7 @@ class TiedNetwork:
             num_patches=self._num_patches,
             spread_m2=self._spread_m2,
             scale_sigma=self._scale_sigma(min(self._options.thermometer_error_c, USUAL_THERMOMETER_ERROR_C)),
-            tilt_sigma_rad=float(self._shares @ [piece.tilt_sigma_rad for piece in network.pieces]),
+            tilt_sigma_rad=min(tilt_sigma_rad, _RISE_SIGMA_M / math.sqrt(self._spread_m2)),
             origin=self._origin,
         )
 
