@@ -9,9 +9,10 @@ import numpy as np
 from soundfix.cluster.roles import calibrator
 from soundfix.cluster.roles.calibration import planner_process
 from soundfix.cluster.roles.calibration.districts_process import Threads
+from soundfix.cluster.roles.calibration.searching import answer_search, search_through
 from soundfix.cluster.roles.calibration.stitcher_process import StitcherHost
 from soundfix.cluster.roles.calibrator_process import CalibratorHost
-from soundfix.cluster.roles.messages import Prepare
+from soundfix.cluster.roles.messages import Prepare, Searches, Seek
 from soundfix.cluster.roles.worker import CALIBRATOR, CORE, WorkerEnded
 from soundfix.districts.cutting.redrawing import are_alike
 from soundfix.districts.plan import Plan, Planned
@@ -21,9 +22,25 @@ from soundfix.store.archive import Archive
 from tests.cluster import simulation
 from tests.cluster.test_simulated_faults import Radio
 
+
+class LoneSearcher:
+    """Stands for a planner's node, and answers its searches at once."""
+
+    def __init__(self, prepare):
+        self._seek = functools.partial(Seek, prepare.archive, prepare.exclude.withdrawals)
+
+    def send(self, searches):
+        self._answers = [answer_search(self._seek(block)).blocks[0] for block in searches.blocks]
+
+    def receive(self, timeout_s):
+        return [Searches(self._answers)]
+
+
 HOSTS = {
     CALIBRATOR: CalibratorHost,
-    calibrator.PLANNER: planner_process.PlannerHost,
+    calibrator.PLANNER: lambda prepare: planner_process.PlannerHost(
+        prepare, functools.partial(search_through, LoneSearcher(prepare))
+    ),
     calibrator.STITCHER: StitcherHost,
 }
 ANSWER_S = 0.3  # Every answer takes this long, so that faults can fall between it and its request.

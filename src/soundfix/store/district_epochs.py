@@ -14,7 +14,6 @@ import msgspec
 import numpy as np
 import zstandard
 
-from soundfix.districts.assignment import Assignment
 from soundfix.districts.epochs import SiteEpoch
 from soundfix.districts.overview import briefs_of
 from soundfix.districts.plan import Plan
@@ -45,7 +44,7 @@ _NPY_PREFIX_BYTES = (
 )
 _HEADERS_KEPT = 4096  # The pieces of a large site have tables of about so many types and lengths.
 
-_Message = TypeVar("_Message", bound=Plan | Assignment | SiteEpoch | Version)
+_Message = TypeVar("_Message")
 
 
 class Chain(Generic[_Message]):

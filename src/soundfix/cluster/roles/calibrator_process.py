@@ -104,4 +104,4 @@ def _num_placed(calibration: Calibration) -> int:
 
 
 if __name__ == "__main__":
-    run_host(CalibratorHost)
+    run_host(lambda prepare, _: CalibratorHost(prepare))

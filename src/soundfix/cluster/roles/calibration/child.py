@@ -18,7 +18,7 @@ class Host(Protocol):
         """Return the answer to one request."""
 
 
-def run_host(make: Callable[[Prepare], Host], niceness: int = NICENESS) -> None:
+def run_host(make: Callable[[Prepare, Parent], Host], niceness: int = NICENESS) -> None:
     """The whole life of a process that has one host."""
 
     def serve(parent: Parent) -> None:
@@ -26,7 +26,7 @@ def run_host(make: Callable[[Prepare], Host], niceness: int = NICENESS) -> None:
         while True:
             for message in parent.receive(None):
                 if isinstance(message, Prepare):
-                    host = make(message)
+                    host = make(message, parent)
                 else:
                     parent.send(host.run(message))
 

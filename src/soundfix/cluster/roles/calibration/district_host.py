@@ -6,13 +6,17 @@ from pathlib import Path
 
 import numpy as np
 
+from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.workers import InProcess
-from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster
+from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster, read_slices
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.districts.assignment import assign
 from soundfix.districts.handover import Inheritance, seed_for
 from soundfix.districts.version import Version
-from soundfix.model.report import Roster
+from soundfix.model.arrays import Ints
+from soundfix.model.report import REPORT, Roster
+from soundfix.model.tables import joined
+from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import VersionChain
 
@@ -55,10 +59,23 @@ class DistrictHost(Rounds):
             self._begin(
                 self._roster, assignment, seed or last, start, request.exclude or self._prepare.exclude
             )
+        else:
+            self._recall(assignment.read(len(self._roster.arrays)), request)
         self._read_fixes(request)
         self._work.district.follow(assignment)
         self._plan, self._unsent = plan, True
         self._pace.wake()
+
+    def _recall(self, arrays: Ints, request: Calibrate) -> None:
+        """Give the calibrator the recent reports of those of some arrays that it has never been given."""
+        work, withdrawals = self._work, (request.exclude or self._prepare.exclude).withdrawals
+        if len(new := np.setdiff1d(arrays, work.district.shortlist.arrays)):
+            first_id = self._archive.first_id_since(request.now_s - Calibrator.MEMORY_S, work.next_id)
+            slices = read_slices(
+                self._archive, self._roster, new, max(first_id, self._first_id()), work.next_id
+            )
+            past = joined(np.zeros(0, REPORT), *(reports for reports, _ in slices))
+            work.district.observe(work.absentees.pass_over(without_withdrawn(past, withdrawals)))
 
     def _before(self, plan: int) -> Inheritance:
         reader = self._archive.districts

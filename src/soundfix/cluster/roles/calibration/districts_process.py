@@ -8,12 +8,14 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 
 from soundfix.cluster.roles.calibration.child import NICENESS
 from soundfix.cluster.roles.calibration.district_host import DistrictHost
+from soundfix.cluster.roles.calibration.searching import answer_search
 from soundfix.cluster.roles.messages import (
     Addressed,
     Calibrate,
     Failed,
     Message,
     Prepare,
+    Seek,
     Unframer,
     frame,
 )
@@ -53,6 +55,8 @@ class Threads:
 
     def _run(self, thread: int, request: Message | None = None) -> Message | None:
         match request:
+            case Seek():
+                return answer_search(request)
             case Prepare():
                 self.hosts[thread] = DistrictHost(request, self._roster)
             case Calibrate():

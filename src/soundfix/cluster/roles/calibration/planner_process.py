@@ -1,20 +1,20 @@
 """The child process that proposes how a large site is cut into districts. It reads the node's archive."""
 
+import functools
 import math
-from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
 from soundfix.cluster.roles.calibration.child import run_host
 from soundfix.cluster.roles.calibration.rounds import fixes_named, read_roster, read_slices
+from soundfix.cluster.roles.calibration.searching import search_through
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.districts.cutting.places import site_map
 from soundfix.districts.cutting.planner import SitePlanner
-from soundfix.districts.cutting.search import Search, find_edges
+from soundfix.districts.cutting.search import RunSearches
 from soundfix.districts.cutting.site_map import SiteMap, standings_of
 from soundfix.districts.plan import Plan, Planner
-from soundfix.model.arrays import Table
 from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
@@ -38,10 +38,10 @@ _MAP_TABLES = ("arrays", "placements", "regions")
 class PlannerHost:
     """A block that it returns is a plan, which the stitcher must take or refuse before the next round."""
 
-    def __init__(self, prepare: Prepare) -> None:
+    def __init__(self, prepare: Prepare, run_searches: RunSearches) -> None:
         self._archive, self._prepare, self._roster = Archive(Path(prepare.archive)), prepare, Roster()
         read_roster(self._roster, self._archive)
-        self._planner: Planner = SitePlanner(self._roster, self._run_searches, prepare.districts)
+        self._planner: Planner = SitePlanner(self._roster, run_searches, prepare.districts)
         num_reread = _REREAD_AN_ARRAY * len(self._roster.arrays) * prepare.reread
         self._next_id = max(self._archive.state().next_report_id - num_reread, 0)
         self._ties: bytes | None = None
@@ -60,9 +60,6 @@ class PlannerHost:
             read_roster(self._roster, self._archive)
         plan = self._planner.replan(now_s, self._archive.districts.plan(), self._map).plan
         return Calibrated(Chain(Plan).pack(plan) if plan else None, False, _PAUSE_S)
-
-    def _run_searches(self, searches: Sequence[Search]) -> list[Table]:
-        return [find_edges(search, self._archive.reports_of) for search in searches]
 
     def _read_news(self, request: Calibrate) -> None:
         withdrawals = (request.exclude or self._prepare.exclude).withdrawals
@@ -94,4 +91,4 @@ def _read_map(reader: DistrictReader, number: int) -> SiteMap:
 
 
 if __name__ == "__main__":
-    run_host(PlannerHost)
+    run_host(lambda prepare, parent: PlannerHost(prepare, functools.partial(search_through, parent)))

@@ -185,13 +185,13 @@ class Rounds:
 
 
 def read_slices(
-    archive: Archive, roster: Roster, arrays: Ints | None, first_id: int
+    archive: Archive, roster: Roster, arrays: Ints | None, first_id: int, end_id: int | None = None
 ) -> Iterator[tuple[Table, int]]:
     """Yield the reports of some arrays, or of all, from an id on; each slice with the id that it stops at.
 
     The roster is given any names that they need.
     """
-    end_id = archive.state().next_report_id
+    end_id = archive.state().next_report_id if end_id is None else end_id
     size = _SLICE_REPORTS * min(_sparseness(roster, arrays), _MOST_SLICES_AT_ONCE)
     for start_id in range(first_id, end_id, size):
         ids = start_id, min(start_id + size, end_id)

@@ -57,4 +57,4 @@ class StitcherHost:
 
 
 if __name__ == "__main__":
-    run_host(StitcherHost, _NICENESS)
+    run_host(lambda prepare, _: StitcherHost(prepare), _NICENESS)
