@@ -20,7 +20,8 @@ def search_through(parent: Parent, searches: Sequence[Search]) -> list[Table]:
     parent.send(Searches([Chain(Search).pack(search) for search in searches]))
     while not (messages := parent.receive(None)):
         pass
-    assert isinstance(answers := messages[0], Searches)
+    (answers,) = messages
+    assert isinstance(answers, Searches)
     return [np.frombuffer(block, PAIRING).copy() for block in answers.blocks]
 
 
