@@ -102,6 +102,14 @@ def time_readers(path):
     follow(path, "the overview", lambda reader, epoch: reader.overview(epoch))
 
 
+@contextlib.contextmanager
+def serving(folder):
+    """Yield a node that neither locates nor calibrates."""
+    unable = mock.patch.object(CalibratorRole, "able", return_value=False)
+    with unable, Node(folder, log_base=read_state(folder / ARCHIVE_FILE).position) as node:
+        yield node
+
+
 def memory():
     """Return what this process holds, and what its children do."""
     listed = (subprocess.check_output(["ps", "-o", "rss=", by, str(os.getpid())]) for by in ("-p", "--ppid"))
@@ -160,8 +168,7 @@ def main():
         sys.exit("The archive is made. Run this again to time it.")
     with ProcessPoolExecutor(1) as apart:
         apart.submit(time_readers, path).result()
-    unable = mock.patch.object(CalibratorRole, "able", return_value=False)
-    with unable, Node(args.folder, log_base=read_state(path).position) as node:
+    with serving(args.folder) as node:
         time_calls(node, args.folder)
 
 

@@ -2,7 +2,7 @@
 
     python -m bench.ranger_tools fernmoor    # one real node with the true calibration, under live traffic
     python -m bench.ranger_tools park        # the same with 20,000 arrays
-    python -m bench.ranger_tools made        # a made roster and epoch of 260,000 arrays, with no core
+    python -m bench.ranger_tools made        # a drawn archive of 260,000 arrays, with no core
 
 Each row has the wait for the first sign of progress, and for the end. Commands run on a terminal.
 """
@@ -18,24 +18,20 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-import numpy as np
 from playwright.sync_api import sync_playwright
 
+from bench import large_archive
 from bench.commands import request, running
 from bench.park import calibrated
 from bench.scenarios import SOUNDFIX
+from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.simulator.scenario import SCENARIOS
 from tests.connectors.tools import Phone
-from tests.web import maps
-from tests.web.scripted import Node
 from tests.web.test_map_page import CHROMIUM, PHONE
 
 SEED = 1
 PLAYED_S = 100
 LEAD_S = 30  # The node and the simulator start within this time.
-MADE_ARRAYS = 260_000
-MADE_INCIDENTS = 10_000
-LINES_A_REQUEST = 5000
 PATIENCE_MS = 120_000
 
 
@@ -67,21 +63,10 @@ def live_site(folder, name):
 
 @contextlib.contextmanager
 def made_site(folder):
-    """Yield the same of a node whose epoch and feed are made here."""
-    with Node(folder) as node:
-        for first in range(0, MADE_ARRAYS, LINES_A_REQUEST):
-            beat = {"boot": 1, "seq": 1, "time": time.time(), "kind": "heartbeat", "battery_percent": 80}
-            numbers = range(first, first + LINES_A_REQUEST)
-            lines = [json.dumps(beat | {"array": f"a{n:06}", "gateway": f"g{n // 100}"}) for n in numbers]
-            # Each token has its own quota of arrays that have no place yet.
-            issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "admin", "label": "bench"}))
-            answer = node.ask("POST", "/v1/reports", "\n".join(lines), token=issued.json["token"])
-            assert answer.json["accepted"] == len(lines)
-        rows, columns = np.divmod(np.arange(MADE_ARRAYS), round(MADE_ARRAYS**0.5))
-        maps.adopt(node, axes := maps.Axes("f1"), grid_m=(grid_m := 250 * (columns + 1j * rows)))
-        node.publish(
-            *(maps.shot(node, axes, at_m) for at_m in grid_m[:: MADE_ARRAYS // MADE_INCIDENTS].tolist())
-        )
+    """Yield the same of a node whose archive is drawn here."""
+    if not (folder / ARCHIVE_FILE).exists():
+        large_archive.build(folder / ARCHIVE_FILE, num_districts=130, num_ties=8)
+    with large_archive.serving(folder) as node:
         yield node.url, "admin"
 
 
@@ -132,7 +117,7 @@ def time_page(url, token):
             "its facts": (
                 lambda: page.tap("#trouble button"),
                 "#array-name",
-                "#array-facts :text('Gateway')",
+                "#array-facts :text('Last heard')",
             ),
             "all arrays on the map": (lambda: None, "#figures b", "#operator:has(#loading[hidden])"),
         }

@@ -255,3 +255,12 @@ def test_a_damaged_version_is_found_and_a_salvage_goes_back_to_the_epoch_before_
     assert_alike(store.archive.calibration(5), salvaged.archive.calibration(11))
     salvaged.close()
     check_archive(tmp_path / "copy", whole=True)
+
+
+def test_a_quiet_districts_chain_begins_anew_once_others_have_written_many_blocks(store):
+    chain, reader = VersionChain(), store.archive.districts
+    for last_block, length in ((10, 1), (4000, 2), (8000, 1), (8001, 2)):
+        store.maker.offer(version := store.retimed(1), NOW_S)
+        assert store.commit(chain.pack(version, last_block), "district/1")
+        store.flush()
+        assert len(list(reader.blocks_behind([store.state.districts.newest_block(1)]))) == length

@@ -21,7 +21,7 @@ from soundfix.model.report import OTHER_KIND, REPORT, Report, Roster
 from soundfix.site.backfill.past_calibration import as_of
 from soundfix.site.epochs.calibration_lines import tie_line
 from soundfix.site.feed.packed.packing import decode_location
-from soundfix.site.storage.history import Head, is_deleted
+from soundfix.site.storage.history import Head, History, is_deleted
 from soundfix.store.archive import Archive
 from soundfix.store.archive_events import read_incident, restate, revisions_of
 from soundfix.store.blocks import join
@@ -64,11 +64,13 @@ def gather(
             if number < archive.horizon().epoch:
                 raise _expired(archive)
             continue
-        heard = [_reports_of(archive, kept, line) for line in wanted[number]]
-        epoch = archive.epoch(number, arrays := join(heard, REPORT)["array"])
+        names = {name for line in wanted[number] for name, _, _ in decode_location(line.json).reports or ()}
+        arrays = np.array(sorted(map(roster.arrays.index.__getitem__, names)), np.int64)
+        history = _HistoryUntil(path, archive, state.next_report_id, 0).of(arrays)
+        heard = [_reports_of(archive, history, kept, line) for line in wanted[number]]
+        epoch = archive.epoch(number, arrays)
         assert epoch is not None
         notes.append(_note(archive, epoch, incident, roster))
-        history = _HistoryUntil(path, archive, state.next_report_id, 0).of(arrays)
         for line, reports in zip(wanted[number], heard, strict=True):
             at = line.location
             history.until_s = max(at.published, epoch.published_s)
@@ -86,13 +88,13 @@ def gather(
     return incident, sounds, notes
 
 
-def _reports_of(archive: Archive, kept: Table, line: Line) -> Table:
+def _reports_of(archive: Archive, history: History, kept: Table, line: Line) -> Table:
     (ids,) = archive.lines([line.cursor]).report_id_lists()
-    return join([_report_at(archive, kept, each) for each in ids], REPORT)
+    return join([_report_at(archive, history, kept, each) for each in ids], REPORT)
 
 
-def _report_at(archive: Archive, kept: Table, report_id: int) -> Table:
-    if not is_deleted(report := archive.reports_by_id(report_id, report_id + 1)).any():
+def _report_at(archive: Archive, history: History, kept: Table, report_id: int) -> Table:
+    if not is_deleted(report := history.reports_by_id(report_id, report_id + 1)).any():
         return report
     if not len(report := kept.compress(kept["id"] == report_id)[:1]):
         raise _expired(archive)

@@ -38,6 +38,8 @@ _STEPS = {
 }
 _CLOCK_SIGMAS = ("offset_sigma_s", "drift_sigma", "wander")
 _SIGMA_STEP = 2.0**-13  # Those are rounded up, by less than twice this share.
+# A node needs every segment of each newest chain to start. A quiet district's could lie in 32 others.
+_MOST_SPANNED_BLOCKS = 5120
 _ROSTER_ROW = np.dtype([("array", "i8")])
 _NPY_PREFIX_BYTES = (
     10  # A .npy file begins with its magic, its version, and two bytes of the header's length.
@@ -95,9 +97,9 @@ class _Drafts(Generic[_Message]):
         self._kind, self._chain = kind, Chain(kind)
         self._serials: list[Serial] = []
 
-    def _pack(self, message: _Message, serial: Serial) -> tuple[Serial | None, bytes]:
+    def _pack(self, message: _Message, serial: Serial, anew: bool = False) -> tuple[Serial | None, bytes]:
         """Return the message's base and its block."""
-        if len(self._serials) == KEY_FRAME_EVERY:
+        if anew or len(self._serials) == KEY_FRAME_EVERY:
             self._chain, self._serials = Chain(self._kind), []
         base = self._serials[-1] if self._serials else None
         self._serials.append(serial)
@@ -127,11 +129,14 @@ class VersionChain(_Drafts[Version]):
     def __init__(self) -> None:
         super().__init__(Version)
         self._tables: Tables = {}
+        self._first_block = 0
         self._last_moved: Version | None = None
 
-    def pack(self, version: Version) -> bytes:
-        """Return the next `Draft`."""
-        base, rest = self._pack(with_tables(version, EMPTY_TABLES), version.serial)
+    def pack(self, version: Version, last_block: int = 0) -> bytes:
+        """Return the next `Draft`, given a recent `Districts.last_block`."""
+        anew = last_block > self._first_block + _MOST_SPANNED_BLOCKS
+        base, rest = self._pack(with_tables(version, EMPTY_TABLES), version.serial, anew)
+        self._first_block = self._first_block if base else last_block
         before, self._tables = self._tables if base else {}, _as_stored(version)
         changed = {
             name: pack_table(table, base=before.get(name))

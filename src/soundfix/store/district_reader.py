@@ -60,7 +60,8 @@ class DistrictReader:
         """By block and name: a table with the fields that it was stored with, and with today's."""
         self._rests: LRUCache[int, tuple[Chain[Version], Version]] = LRUCache(_KEPT_CHAINS)
         self._plans: LRUCache[int, Plan] = LRUCache(_KEPT_PLANS)
-        self._cuts: LRUCache[int, CutEpoch | None] = LRUCache(_KEPT_CUTS)
+        self._cuts: LRUCache[int, CutEpoch] = LRUCache(_KEPT_CUTS)
+        self._last_uncut = 0
         self._epochs: LRUCache[int, tuple[Chain[SiteEpoch], SiteEpoch]] = LRUCache(_KEPT_EPOCHS)
         self._composer, self._overview = Composer(), Overview()
 
@@ -114,8 +115,11 @@ class DistrictReader:
 
     def cut(self, epoch: int) -> CutEpoch | None:
         """Return which blocks a stored epoch names, or None if the site had not been cut by then."""
-        if epoch and epoch not in self._cuts:
-            self._cuts[epoch] = cut_of(self._epoch_blocks(epoch, epoch)[0])
+        if epoch > self._last_uncut and epoch not in self._cuts:
+            if cut := cut_of(self._epoch_blocks(epoch, epoch)[0]):
+                self._cuts[epoch] = cut
+            else:
+                self._last_uncut = epoch
         return self._cuts.get(epoch)
 
     def site_epoch(self, number: int) -> SiteEpoch:

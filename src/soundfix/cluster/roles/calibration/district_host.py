@@ -97,4 +97,4 @@ class DistrictHost(Rounds):
         )
 
     def _pack(self) -> tuple[bytes, bool]:
-        return self._chain.pack(self._newest()), False
+        return self._chain.pack(self._newest(), self._archive.shared_state().districts.last_block), False
