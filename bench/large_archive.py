@@ -16,18 +16,16 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.model.location import RegionState
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import read_state
 from soundfix.store.segments.directory import Series
 from tests.districts.drawn import ORIGIN, DrawnSite
-from tests.store.cut_sites import CutStore
+from tests.store.cut_sites import CutStore, with_no_plans_made
 from tests.web.scripted import Node
 
 NUM_EPOCHS = 40
@@ -105,8 +103,7 @@ def time_readers(path):
 @contextlib.contextmanager
 def serving(folder):
     """Yield a node that neither locates nor calibrates."""
-    unable = mock.patch.object(CalibratorRole, "able", return_value=False)
-    with unable, Node(folder, log_base=read_state(folder / ARCHIVE_FILE).position) as node:
+    with with_no_plans_made(), Node(folder, log_base=read_state(folder / ARCHIVE_FILE).position) as node:
         yield node
 
 

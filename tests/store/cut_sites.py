@@ -1,11 +1,15 @@
 """A ledger and its archive, into which the plans, versions and epochs of a drawn site are put by hand."""
 
+import contextlib
 import itertools
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.cluster.roles.calibrator import CalibratorRole
+from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.districts.assignment import assign
 from soundfix.districts.stitching.pieces import condense, with_clocks
 from soundfix.model.calibration import State
@@ -17,6 +21,16 @@ from soundfix.store.feed.steps import encode_steps
 from soundfix.store.records import CALIBRATOR, LEADER, PART_BYTES, DistrictPart, Feed, district_seat
 from tests.districts.drawn import NOW_S
 from tests.store.ledgers import Store, location, report
+
+
+@contextlib.contextmanager
+def with_no_plans_made():
+    """Keep a scripted node from taking districts' seats and from planning parts, which need real children."""
+    with (
+        mock.patch.object(CalibratorRole, "able", return_value=False),
+        mock.patch.object(PartsPlanner, "_survey", return_value=None),
+    ):
+        yield
 
 
 class CutStore(Store):

@@ -1,9 +1,11 @@
 """Calibration by district in the ledger and the archive."""
 
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 from msgspec.msgpack import encode
 
 from soundfix.calibrate.options import CalibratorOptions
@@ -264,3 +266,17 @@ def test_a_quiet_districts_chain_begins_anew_once_others_have_written_many_block
         assert store.commit(chain.pack(version, last_block), "district/1")
         store.flush()
         assert len(list(reader.blocks_behind([store.state.districts.newest_block(1)]))) == length
+
+
+def test_sounds_are_restated_alike_though_the_epoch_in_which_their_map_moved_is_lost(
+    store, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(district_epochs, "KEY_FRAME_EVERY", 4)
+    store.shoot(np.arange(0, 900, 50))
+    store.retie({array: structs.replace(tie, lat=tie.lat + 3e-4) for array, tie in store.site.ties.items()})
+    run_on(store, 5)
+    spoil_block(store.path, "epochs", 2)
+    assert salvage_archive(store.path, tmp_path / "copy").epochs == 3
+    with closing(Archive(tmp_path / "copy")) as copy:
+        moves_deg = [at.location.lat - at.location.as_published.lat for at in all_pages(find_events, copy)]
+    np.testing.assert_allclose(moves_deg, [3e-4] * 18, 0.05)

@@ -74,6 +74,9 @@ class _Calibrator(CalibratorWorker):
 
 
 class LocatingNode(Node):
+    def _leads(self):
+        return "leader" in self.service.seats
+
     def children(self):
         return CoreWorker(), _Calibrator(self)
 

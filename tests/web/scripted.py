@@ -112,6 +112,9 @@ class Node(Author):
         self._name, self._place = name, place
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
+    def _leads(self):
+        return self._core.term
+
     def children(self):
         return _Child(lambda: Pulse(1 << 60, {})), _Child(lambda: Calibrated(None, False, 0.0))
 
@@ -138,7 +141,7 @@ class Node(Author):
             await stack.enter_async_context(Port(listener, None).serving(self.app))
             self.port = listener.getsockname()[1]
             self.url = f"http://127.0.0.1:{self.port}"
-            while not (self.service.ready and self._core.term):
+            while not (self.service.ready and self._leads()):
                 await asyncio.sleep(0.01)
             self.cursor = self.service.cursor
             yield

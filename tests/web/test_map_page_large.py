@@ -7,7 +7,6 @@ import pytest
 from playwright.sync_api import expect
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.model.location import RegionState
 from tests.districts.drawn import ORIGIN, DrawnSite
 from tests.store.cut_sites import CutStore
@@ -19,9 +18,8 @@ FAR_DEG = 0.5
 
 
 @pytest.fixture
-def large(tmp_path, monkeypatch):
+def large(tmp_path):
     """A strip of 26,000 arrays, 160 km from east to west."""
-    monkeypatch.setattr(CalibratorRole, "able", lambda *_: False)
     store = CutStore(tmp_path / ARCHIVE_FILE).lay_out(DrawnSite(13, 1, 2000, 30, 1.0, 1), time.time() - 9)
     with serve(store) as node:
         node.epoch = 1

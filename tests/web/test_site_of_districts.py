@@ -1,5 +1,6 @@
 """What clients and tools get from a site that is calibrated by district."""
 
+import contextlib
 import itertools
 import json
 import time
@@ -14,7 +15,6 @@ from soundfix.cli.main import main
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.gathering import gather
-from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.connectors.told import Records
 from soundfix.districts.compose import compose
 from soundfix.model.earth import METRES_A_DEGREE
@@ -33,7 +33,7 @@ from soundfix.store.records import LEADER
 from tests.connectors.test_alerts import places, site, stored_pages, until_placed, until_served  # noqa: F401
 from tests.connectors.test_waking_the_right_ranger import RINGS, geojson
 from tests.districts.drawn import NOW_S, DrawnSite
-from tests.store.cut_sites import CutStore
+from tests.store.cut_sites import CutStore, with_no_plans_made
 from tests.store.histories import all_pages
 from tests.store.ledgers import report
 from tests.web.scripted import Node, region, wait_for
@@ -43,8 +43,7 @@ SOUNDS = np.arange(0, NUM_ARRAYS, 7)
 
 
 @pytest.fixture
-def store(tmp_path, monkeypatch):
-    monkeypatch.setattr(CalibratorRole, "able", lambda *_: False)
+def store(tmp_path):
     drawn = DrawnSite(4, 2, 150, 30, 1.0, 1, side_m=3400.0)
     store = CutStore(tmp_path / ARCHIVE_FILE).lay_out(drawn, round(time.time()) - 30.0)
     yield store
@@ -135,9 +134,11 @@ def test_epochs_that_change_only_clocks_cost_restating_no_map(store, monkeypatch
     assert moved_since(store.archive, 1) == (9, False)
 
 
+@contextlib.contextmanager
 def serve(store, **connectors):
     store.close()
-    return Node(store.path.parent, log_base=store.state.position, **connectors)
+    with with_no_plans_made(), Node(store.path.parent, log_base=store.state.position, **connectors) as node:
+        yield node
 
 
 def lines_of(node, path):

@@ -33,8 +33,9 @@ def measure_room(archive: Archive, days: int | None) -> Room:
         began_s = min(_first_s(archive, Series.REPORTS), now_s)
         span_s = min(max(now_s - began_s, _LEAST_MEASURED_S), _MEASURED_DAYS * DAY_S)
         rates = {series: _bytes_since(archive, series, now_s - span_s) * DAY_S / span_s for series in Series}
-    free, rate, lasting = shutil.disk_usage(archive.path).free, sum(rates.values()), rates[Series.LINES]
-    # Once the limit is reached, only the lines add to the archive.
+    free, rate = shutil.disk_usage(archive.path).free, sum(rates.values())
+    # Once the limit is reached, only the lines add to the archive, and at worst all the districts' versions.
+    lasting = rates[Series.LINES] + rates[Series.VERSIONS]
     growing_days = math.inf if days is None else max(days + 1 - (now_s - began_s) / DAY_S, 0.0)
     until_full = free / rate if rate else None
     if until_full is not None and until_full > growing_days:

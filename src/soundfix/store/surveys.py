@@ -21,7 +21,7 @@ _TABLES = ("placements", "regions")
 _KEPT_PLACEMENTS = 1_200_000  # Each takes 52 bytes. That is the largest site twice over, in two forms.
 _OVERHEAD_PLACEMENTS = 120  # Whatever its size, a survey costs as much again as this many.
 _LEAST_KEPT = 4  # That is the two epochs of a passage, and room to search for a third.
-_KEPT_FRAMES = 256  # A search for the span of one frame's life asks about 50 epochs.
+_KEPT_EPOCHS = 256  # A search for the span of one frame's life asks about 50 epochs.
 
 
 class Surveys:
@@ -30,7 +30,8 @@ class Surveys:
     def __init__(self, archive: Archive) -> None:
         self._archive = archive
         self._surveys: LRUCache[Maps, EpochPlacements] = LRUCache(_KEPT_PLACEMENTS, _cost)
-        self._frames: LRUCache[int, tuple[Frame, ...]] = LRUCache(_KEPT_FRAMES)
+        self._steady_since: LRUCache[int, dict[int, int]] = LRUCache(_KEPT_EPOCHS)
+        self._frames: LRUCache[int, tuple[Frame, ...]] = LRUCache(_KEPT_EPOCHS)
 
     def is_cut(self, epoch: int) -> bool:
         """Return whether the site had districts in an epoch."""
@@ -46,7 +47,11 @@ class Surveys:
         reader = self._archive.districts
         if (cut := reader.cut(epoch := reader.kept(epoch))) is None:
             return ((0, epoch),)
-        since = cut.steady_since
+        if (since := self._steady_since.get(epoch)) is None:
+            # The epoch in which a map last moved may have been lost to damage.
+            stored = {each for each in set(cut.steady_since.values()) if reader.kept(each) == each}
+            since = {district: at if at in stored else epoch for district, at in cut.steady_since.items()}
+            self._steady_since[epoch] = since
         return tuple(
             (each, since[each]) for each in sorted(since if districts is None else districts) if each in since
         )

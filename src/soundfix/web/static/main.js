@@ -306,8 +306,9 @@ class Page {
     if (calibrating > calibrated)
       return `Still learning where the microphones are, so sounds may come late: ${calibrated} of ${calibrated + calibrating} so far.`;
     const untied = this.#map.space !== null && this.#map.space !== EARTH;
+    const limited = [this.#ranger.ground.bbox && "sounds", !byId("operator").hidden && "arrays"].filter(Boolean).join(" and ");
     const notices = [
-      this.#map.scene.focus && "Only what is inside the dashed square is shown. Move the map to look elsewhere.",
+      this.#map.scene.focus && `Only the ${limited} inside the dashed square are shown. Move the map to look elsewhere.`,
       untied && `Up is not north: map ${this.#map.space} has no GPS fixes yet.`,
     ];
     return notices.filter(Boolean).join(" ");
