@@ -124,6 +124,16 @@ def test_a_step_of_a_fifth_of_a_second_in_a_third_of_the_site_leaves_no_tilt_in_
     assert min(shares_on_time(drive, calibrated(good), 0.03)) > 0.95
 
 
+@pytest.mark.parametrize(("centre", "count", "step_s"), [(11, 52, 0.08), (41, 62, 0.08), (54, 53, 0.12)])
+def test_a_district_whose_step_shows_only_along_its_edge_is_put_right_as_a_whole(centre, count, step_s):
+    world, good = calibrated_site()
+    reports, xy_m = world.reports.copy(), true_xy(world, np.arange(160))
+    stepped = np.argsort(np.abs(xy_m - xy_m[centre]))[:count]
+    reports["array_time_s"][after(world, reports, stepped, START_S + 40)] += step_s
+    drive = Drive(world, reports, good, START_S).until(START_S + 140)
+    assert min(shares_on_time(drive, calibrated(good), 0.03)) > 0.95
+
+
 def test_a_ridge_that_stops_most_sound_all_along_is_no_crack():
     """Whether a ridge draws the checker's notice at all depends on which sounds it stops."""
     world, good = calibrated_site()

@@ -11,12 +11,13 @@ import numpy as np
 from soundfix.calibrate.clocks.repair.offsets import sharpen
 from soundfix.calibrate.clocks.repair.queues import REACH_M
 from soundfix.calibrate.resect.search import pile_sizes
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap, site_time_s
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Reason
 
 _SIGMAS_S = (
     0.07,
@@ -33,6 +34,9 @@ _ALIKE_S = 0.012  # clocks that have stepped alike are found within this of thei
 _MOST_COMMON = 2
 _COMMON_SHARE = 0.15
 _GATHERINGS = 2
+_ON_TIME_SIGMAS = 2.0  # A report that is this near to its sound's time fits it.
+_LATELY_S = 60.0  # A segment that began this shortly before the step is taken to be its first repair.
+_REFINEMENT_S = 0.05  # A smaller error of that repair doubles no sound, and is not recorded.
 
 
 class Resync:
@@ -45,7 +49,9 @@ class Resync:
         rows = self._rows = working_map.arrays["clock"][arrays]
         near = working_map.arrays_near(arrays, REACH_M) & (working_map.arrays["clock"] != NO_ROW)
         reports = intake.of(near, intake.first_id_after(since_s), _MOST_REPORTS * int(near.sum()))
-        self.reports = reports[int(_DOUBTFUL_SHARE * len(reports)) :]
+        reports = reports[int(_DOUBTFUL_SHARE * len(reports)) :]
+        # A segment that has ended is not solved, and may have been ended late.
+        self.reports = reports[working_map.read(reports)[0] == working_map.arrays["clock"][reports["array"]]]
         self.draft = working_map.draft()
         self._found = sharpen(self.reports, self.draft, rows, _SIGMAS_S, effort, stepped=True)
         for _ in range(_GATHERINGS):
@@ -76,15 +82,33 @@ class Resync:
         apart_s = np.abs(steps_s - steps_s[pile_sizes(steps_s, _ALIKE_S).argmax()])
         return float(np.mean(apart_s > np.maximum(_LEAST_STEP_S, _STEP_SIGMAS * sigmas_s)))
 
+    def fits_better(self, effort: Effort) -> bool:
+        """Return whether more reports are on time with the new clocks than with the present ones."""
+        counts = []
+        for working_map in (self.draft, self._working_map):
+            matches = Association.of(self.reports, working_map, effort).trusted().matches
+            counts.append(
+                np.sum(np.abs(matches["residual"][:, 0]) < _ON_TIME_SIGMAS * matches["sigma"][:, 0])
+            )
+        return bool(counts[0] > counts[1])
+
     def adopt(self, evidence: SoundReservoir) -> None:
-        """End the working map's clocks, and carry them on with the steps found."""
+        """End the working map's clocks, and carry them on with the steps found.
+
+        A segment that an earlier repair of this step began is corrected instead.
+        """
         working_map, arrays, steps_s = self._working_map, self._arrays, self._found.steps_s
         if not self._anchored:
             steps_s = steps_s - self._unstepped_s(steps_s[self._known])
         sigmas_s = np.minimum(self._found.sigmas_s, np.std(steps_s[self._known]))
         first_id = self._intake.first_id_after(self._since_s)
-        self._intake.end_segments(arrays, self._since_s, first_id)
-        working_map.step_clocks(self._rows, steps_s, sigmas_s)
+        clocks = working_map.clocks[self._rows]
+        is_new = clocks["from_array_time_s"] - clocks["offset_s"] > self._since_s - _LATELY_S
+        working_map.shift_clocks(self._rows[is_new], steps_s[is_new])
+        for k in np.flatnonzero(is_new & (np.abs(steps_s) > _REFINEMENT_S)).tolist():
+            working_map.changes.add(int(arrays[k]), Reason.CLOCK_STEPPED, self._since_s, first_id, steps_s[k])
+        rows = self._intake.end_segments(arrays[~is_new], self._since_s, first_id)
+        working_map.step_clocks(rows, steps_s[~is_new], sigmas_s[~is_new])
         evidence.forget_reports(
             working_map.placements["id"][working_map.arrays["placement"][arrays]], self._since_s
         )
