@@ -7,8 +7,10 @@ An array is sought again only when it has sent more, or when the map has gained 
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.clocks.repair.shared_step import SharedStep, last_shared_step
 from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.resector import Resector
+from soundfix.calibrate.resect.fit import Fit
 from soundfix.calibrate.stage_options import STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
@@ -16,7 +18,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Refusal
 
 _LEAST_REPORTS = 10  # fewer never hold enough spots
 _MOST_REPORTS = 500  # so many are needed only where most sounds come from a few spots
@@ -49,6 +51,7 @@ class Registrar:
         self._thorough_at: dict[int, int] = {}
         """By array: how many reports it had sent at its last thorough search."""
         self._next_array = 0
+        self._shared_step: SharedStep | None = None
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
 
@@ -82,6 +85,7 @@ class Registrar:
             return due[:0]
         landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), working_map.frames()
         resector = Resector(due, working_map, self._intake, landmarks, effort, _SIFTED_REPORTS)
+        self._shared_step = last_shared_step(working_map, self._intake)
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
@@ -100,9 +104,23 @@ class Registrar:
 
     def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
         since_id = self._working_map.arrays["since_id"][array]
-        if sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS):
-            searches = ((frame, resector.search(sample, frame, None, thorough=thorough)) for frame in frames)
-            self._amender.settle_first(array, searches)
+        if not (sample := resector.sample(array, since_id, _MOST_REPORTS, _SIFTED_REPORTS)):
+            return
+        step = self._shared_step if self._shared_step and self._shared_step.divides(sample) else None
+        has_stepped = False
+
+        def search(frame: int) -> tuple[int, Fit | Refusal]:
+            nonlocal has_stepped
+            found = resector.search(sample, frame, None, thorough=thorough)
+            if not step:
+                return frame, found
+            rival = resector.search(step.undone(sample), frame, None, thorough=False)
+            has_stepped = step.was_taken(sample, found, rival)
+            return frame, rival if has_stepped else found
+
+        self._amender.settle_first(array, map(search, frames))
+        if step and has_stepped:
+            step.apply(array, self._working_map, self._intake)
 
     def _hear_around(self, newcomers: Ints, effort: Effort) -> None:
         """Add the landmarks that newcomers make, and sharpen those that they heard."""
