@@ -20,7 +20,6 @@ def slow_radio(tmp_path_factory):
     return replay_and_score(folder, tied=True).figures
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/volleys-mixed-on-vague-clocks.md")
 def test_a_volley_with_nearly_equal_gaps_makes_no_ghost(slow_radio):
     assert slow_radio["ghosts.ever"] == 0
 

@@ -19,6 +19,7 @@ _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bul
 _LONGEST_GAP_S = 3.0
 _SAME_WAY = 0.9  # Two directions from one source have at least this cosine, which is 26°.
 _GAP_SLACK_S = 0.015  # Beyond the noise of the onsets, a shooter may take a step or two.
+_SLIPPED_SHARE = 1 / 3  # Fewer members that seem to be of other shots may be echoes, and are outvoted.
 _FEWEST_IN_STEP = 4  # Neither thunder nor an engine gives so many arrays one gap, and neither do echoes.
 # The odds that a report is of a track's shot, if it has the track's gap, a longer one or a shorter one.
 _SAME_ODDS = 2.0
@@ -90,33 +91,68 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
 def may_mix_shots(memory: Memory, track: Record) -> bool:
     """Return whether a track is of a volley, and its gaps do not show it to be one shot.
 
-    The gaps show that if most of its members lie at the same time from another shot, earlier or later.
+    The gaps show that if most of its members lie at the same time from another shot, earlier or later,
+    unless many of them would fit the whole volley better as another of its shots.
     """
     if not is_on_quiet_site(track):
         return False
-    most = 0
+    most, most_shots, keenest = 0, 0, track["members"][0]
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
-        listener = memory.listeners[heard["array"]]
+        listener, num_shots = memory.listeners[heard["array"]], 0
         for place in _around(listener, heard):
             other = at(memory.heard, listener["heard"][place % RECENT])
             if _may_be_two_shots(heard, other):
                 most = max(most, _count_in_step(memory, track, other["time_s"] - heard["time_s"]))
-    return bool(0 < 2 * most <= track["count"])
+                num_shots += 1
+        if num_shots > most_shots:
+            most_shots, keenest = num_shots, track["members"][k]
+    num_slipped = 0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        num_slipped += _has_slipped(memory, heard, at(memory.heard, keenest), _slack_s(track))
+    return bool(0 < 2 * most <= track["count"] or num_slipped >= _SLIPPED_SHARE * track["count"])
+
+
+@kernel
+def _has_slipped(memory: Memory, heard: Record, model: Record, slack_s: float) -> bool:
+    """Return whether two arrays share more shots if another report of the first is taken for the model's."""
+    listener, num_shared = memory.listeners[heard["array"]], _count_shared(memory, heard, model, slack_s)
+    for place in _around(listener, heard):
+        other = at(memory.heard, listener["heard"][place % RECENT])
+        if _may_be_two_shots(heard, other) and _count_shared(memory, other, model, slack_s) > num_shared:
+            return True
+    return False
+
+
+@kernel
+def _count_shared(memory: Memory, heard: Record, model: Record, slack_s: float) -> int:
+    """Return how many other shots two arrays both reported, if these reports of theirs are of one."""
+    listener, count = memory.listeners[model["array"]], 0
+    for place in _around(listener, model):
+        other = at(memory.heard, listener["heard"][place % RECENT])
+        if _may_be_two_shots(model, other):
+            count += _has_shot(memory, heard, other["time_s"] - model["time_s"], slack_s)
+    return count
 
 
 @kernel
 def _count_in_step(memory: Memory, track: Record, later_s: float) -> int:
     """Return how many members' arrays reported another shot this much later."""
-    count, slack_s = 0, _slack_s(track)
+    count = 0
     for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        listener, due_s = memory.listeners[heard["array"]], heard["time_s"] + later_s
-        for place in heard_between(listener, due_s - slack_s, due_s + slack_s):
-            if _may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
-                count += 1
-                break
+        count += _has_shot(memory, at(memory.heard, track["members"][k]), later_s, _slack_s(track))
     return count
+
+
+@kernel
+def _has_shot(memory: Memory, heard: Record, later_s: float, slack_s: float) -> bool:
+    """Return whether a report's array reported another shot this much later."""
+    listener, due_s = memory.listeners[heard["array"]], heard["time_s"] + later_s
+    for place in heard_between(listener, due_s - slack_s, due_s + slack_s):
+        if _may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
+            return True
+    return False
 
 
 @kernel
