@@ -13,7 +13,11 @@ def test_a_withdrawal_moves_no_event_onto_the_scraps_of_other_shots():
     assert_is_right(7196)
 
 
+def test_a_sweep_after_a_withdrawal_makes_no_one_sound_of_two():
+    assert_is_right(7149)
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/lines-of-two-shots.md")
-@pytest.mark.parametrize("seed", [7129, 7149, 7184])
+@pytest.mark.parametrize("seed", [7129, 7184])
 def test_no_line_is_made_of_two_shots_that_are_under_a_second_apart(seed):
     assert_is_right(seed)

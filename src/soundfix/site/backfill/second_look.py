@@ -27,6 +27,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.listeners import silent_listeners
+from soundfix.site.backfill.mixtures import without_mixtures
 from soundfix.site.backfill.past_calibration import as_of, postdated, read_past, reading_error_s, shown_at
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from soundfix.site.backfill.unread_reports import find_doubts
@@ -53,6 +54,7 @@ _SURE_HEADING_RAD = 0.1  # nor does that of an array whose heading has a larger 
 VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
+_FEWEST_REPORTS = 3  # Fewer cannot be located.
 _BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
@@ -310,9 +312,12 @@ class _Past:
         whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
         near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
         vague_ids = set(self.reports["id"][near & (self._sigmas_s > VAGUE_S)].tolist())
+        wanted_ids = set(self.reports["id"][wanted].tolist())
+        arrays = dict(self.reports[["id", "array"]][self.held].tolist())
         return [
             sound
-            for sound in self.sounds_with(near, wanted)
+            for sound in without_mixtures(self.sounds_with(near, near), self._located, self._holders, arrays)
+            if not wanted_ids.isdisjoint(sound.report_ids)
             if vague_ids.isdisjoint(sound.report_ids) or not self._breaks_up_event(sound)
         ]
 
@@ -334,10 +339,18 @@ class _Past:
         taken = Counter(self._holders[each] for each in sound.report_ids if each in self._holders)
         events = ((self._located[index], count) for index, count in taken.items())
         return any(
-            count < min(_WHOLE_SHARE * len(event.report_ids), len(event.report_ids) - 1)
-            and not self._had_vaguer_clocks(event)
+            count < self._least_shared(sound, event) and not self._had_vaguer_clocks(event)
             for event, count in events
         )
+
+    def _least_shared(self, sound: Proposal, event: Revision) -> float:
+        """Return how many of an event's reports a sound needs to be the same one: all, if it is elsewhere."""
+        line, fix, count = event.location, sound.fix, len(event.report_ids)
+        if fix and line.ellipse and line.frame == self._epoch.region_frames[sound.region].name:
+            reach_m = line.ellipse.semi_major_m + Ellipse.from_covariance(*fix.covariance_m2).semi_major_m
+            if math.dist((fix.x_m, fix.y_m), (line.x or 0.0, line.y or 0.0)) > reach_m:
+                return count
+        return min(_WHOLE_SHARE * count, count - 1)
 
     def _had_vaguer_clocks(self, event: Revision) -> bool:
         """Return whether it was located with clocks that were clearly less sure than the present ones."""
@@ -370,7 +383,7 @@ class _Past:
 
     def sounds_with(self, chosen: Mask, wanted: Mask) -> list[Proposal]:
         """Return the sounds among the chosen reports that hold a wanted one."""
-        if not wanted.any():
+        if not wanted.any() or chosen.sum() < _FEWEST_REPORTS:
             return []
         wanted_ids = set(self.reports["id"][wanted].tolist())
         numbering = Numbering(arrays_known(self._epoch.calibration))

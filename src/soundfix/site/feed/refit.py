@@ -11,7 +11,7 @@ from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained.again import fit_again
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import ARRAY, NO_ROW, ClockIndex
-from soundfix.site.backfill.past_calibration import suited_to
+from soundfix.site.backfill.past_calibration import postdated, suited_to
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
@@ -27,7 +27,8 @@ def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = So
     reports = read_reports(report_ids, history)
     calibration = suited_to(reports, history, epoch.calibration, epoch.clock_index)
     index = epoch.clock_index if calibration is epoch.calibration else ClockIndex(calibration.clocks)
-    rows, _ = index.read(reports)
+    rows, time_s = index.read(reports)
+    rows[postdated(reports, calibration.clocks, rows, time_s, history)] = NO_ROW
     reports, clocks = reports[rows != NO_ROW], calibration.clocks[np.unique(rows[rows != NO_ROW])]
     arrays, reports["array"] = np.unique(reports["array"], return_inverse=True)
     used, clocks["placement"] = np.unique(clocks["placement"], return_inverse=True)
