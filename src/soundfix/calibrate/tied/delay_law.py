@@ -90,7 +90,8 @@ class DelayLaw:
 
     def _chances(self, delays_s: Floats) -> Floats:
         """Return (n, parts): the chance that each delay is from each Gaussian. The rest is a backlog's."""
-        sigmas = (delays_s[:, None] - self.means_s) / self.sigmas_s
+        # Each Gaussian's column is kept contiguous, which makes the sums over them several times as fast.
+        sigmas = (delays_s - self.means_s[:, None]).T / self.sigmas_s
         densities = self.shares / self.sigmas_s * np.exp(-np.minimum(sigmas**2, 400.0) / 2)
         return np.asarray(densities / (densities.sum(axis=1, keepdims=True) + _WILD_SHARE / _WILD_SIGMA_S))
 
