@@ -8,7 +8,9 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.clocks.receipts.radio import Radio
+from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
 from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
+from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -74,6 +76,52 @@ def test_a_drift_that_all_crystals_share_does_not_carry_the_site_clock_off():
     """Left alone, it would end 5.5 s out."""
     for drift_error in (8e-6, -8e-6):
         assert np.quantile(errors_with_checks_s(quiet_world().reports, drift_error), 0.9) < 0.6
+
+
+def test_steering_the_site_clock_leaves_the_segments_that_ended_long_ago_as_they_were():
+    world = quiet_world()
+    working_map = chart_at_the_start(world, 8e-6, 1e-7)
+    ended = working_map.clocks[:1].copy()
+    ended["boot"], ended["until_array_time_s"] = 0, world.header.start - DAY_S
+    working_map.add_clocks(ended)
+    intake, before_s = Intake(working_map), working_map.clocks["offset_s"].copy()
+    timekeeper = timekeeper_of(working_map, intake)
+
+    def look(hour, time_s):
+        intake.observe(hour)
+        timekeeper.check_clocks(time_s)
+
+    hourly_errors_s(world, world.reports, working_map, look)
+    moved_s = np.abs(working_map.clocks["offset_s"] - before_s)
+    assert np.median(moved_s) > 4 and moved_s[-1] == 0
+
+
+def test_a_clock_that_a_quiet_site_takes_days_to_find_holds_up_its_checks_for_only_an_hour():
+    world = quiet_world()
+    working_map, reports = chart_at_the_start(world, 0.0, 1e-7), world.reports[:200]
+    intake, now_s = Intake(working_map), reports["received_s"][-1]
+    repairer = Repairer(working_map, intake, SoundReservoir())
+    intake.observe(reports)
+    assert not repairer.holds_up_frames(now_s)
+    intake.end_segments(reports["array"][-1:], now_s, intake.last_id)
+    assert repairer.holds_up_frames(now_s) and repairer.holds_up_frames(now_s + HOUR_S / 2)
+    assert repairer.awaits_clocks and not repairer.holds_up_frames(now_s + 2 * HOUR_S)
+
+
+def test_a_step_amid_a_run_of_slow_deliveries_is_dated_by_its_own_report():
+    """The run's first time is on the old clock, by which the new one would begin a month too late."""
+    world = quiet_world()
+    working_map, reports = (
+        chart_at_the_start(world, 0.0, 1e-7),
+        world.reports[world.reports["array"] == 0][:7],
+    )
+    reports["received_s"] = world.header.start + 10.0 * np.arange(7)
+    reports["array_time_s"] = reports["received_s"] + working_map.clocks["offset_s"][0] - 2.0
+    reports["array_time_s"][-1] -= 30 * DAY_S
+    intake = Intake(working_map)
+    intake.observe(reports)
+    StepFinder(working_map, intake, SoundReservoir()).take(reports[-1:])
+    assert 0 < reports["received_s"][-1] - working_map.read(reports)[1][-1] < 1
 
 
 def test_a_quiet_days_backlog_does_not_move_the_site_clock():

@@ -1,14 +1,14 @@
-"""The worlds of `test_any_order.py` in which a single shot ends, or ended, doubled or lost."""
-
-import pytest
+"""The worlds of `test_any_order.py` in which a single shot once ended doubled or lost."""
 
 from tests.site.test_any_order import assert_is_right
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/rare-faults-in-any-order.md")
-@pytest.mark.parametrize("seed", [7437])
-def test_a_world_with_a_rare_fault_ends_right(seed):
-    assert_is_right(seed)
+def test_the_backlogs_of_an_outage_in_which_all_clocks_stepped_back_are_read_alike():
+    assert_is_right(7437)
+
+
+def test_arrays_that_restart_from_1970_in_a_quiet_spell_are_all_read_afterwards():
+    assert_is_right(7633)
 
 
 def test_shots_after_days_of_silence_are_not_taken_for_one_lasting_source():

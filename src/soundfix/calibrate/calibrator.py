@@ -235,7 +235,7 @@ class Calibrator:
         elif self._reassociator.due:
             steps = self._reassociator.run_passes(now_s, now_s - self._tracker.wait_s, effort)
             self._reshaped()
-        elif not self._repairer.awaits_clocks:
+        elif not self._repairer.holds_up_frames(now_s):
             if (frame := self._solve_scheduler.frame_to_refine(now_s)) is not None:
                 self._reassociator.refine(frame, now_s, effort)
             if frame is not None or self._timekeeper.check_clocks(now_s):

@@ -194,7 +194,8 @@ class Merger:
         host_from_guest, shift_s = found.alignment
         working_map = self._working_map
         working_map.transform(frame, host_from_guest)
-        working_map.shift_time(frame, shift_s)
+        is_guessed = working_map.are_unanchored()[np.isin(working_map.frame_of_arrays(), (frame, host))].any()
+        working_map.shift_time(frame, shift_s, was_right=not is_guessed)
         self._evidence.transform(frame, host_from_guest, shift_s, into=host)
         self._open_seam(frame, host, found)
         working_map.absorb_frame(frame, host)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.repair.amend import YOUNG_SUPPORT, Amender
 from soundfix.calibrate.repair.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind
 from soundfix.calibrate.repair.resector import (
@@ -58,7 +59,9 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
     if missing and examined.young and examined.undo_misplacement(amender, examined.seek_nearby()):
         return
     support, expected = examined.support() if missing else (1.0, 0.0)
-    ailing = support <= _AILING_SHARE * expected
+    # A clock that is far out may put the reports at a time with no sounds, so that none seems to be missed.
+    is_adrift = missing and examined.is_untimely and support < _DEAF_SHARE * sample.run_length
+    ailing = is_adrift or support <= _AILING_SHARE * expected
     changes = examined.large_changes() if ailing else []
     leans = leaning(working_map.arrays[[array]])[0]
     in_time, in_direction = leans[TIME_SYMPTOMS].any(), leans[DIRECTION_SYMPTOMS].any()
@@ -102,6 +105,8 @@ class _Audit:
         self._row = int(watched["placement"])
         self._blur = blur_of(placement, clock)
         self._diagnosis = Diagnosis(self._case, self._held, self._blur)
+        self.is_untimely = abs(sample.live_lead_s - self._held.offset_s) > LONGEST_LAG_S
+        """Whether its live reports seem too early or too late for the tracker."""
         self.young = placement["num_observations"] < YOUNG_SUPPORT
         """Whether a misfit is likelier the placement's own error than a change."""
 

@@ -39,6 +39,7 @@ _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few
 _DISTRICT = 4
 _DISTRICT_RINGS = 4
 _DISTRICT_REPORTS = 60
+_LONGEST_HOLD_UP_S = 3600.0  # A quiet site may take days to find a clock, and its time drifts meanwhile.
 
 
 class Repairer:
@@ -56,6 +57,8 @@ class Repairer:
         self.segments, self._options = SegmentRepairs(working_map, intake, evidence), options
         self._sought_reports = np.zeros(0, np.int64)
         """By array: its number of reports when its clock was last sought."""
+        self._awaited_s = np.inf
+        """Since when some clock has been awaited, or infinity."""
         self.behind = False
         """Whether the last round ran out of budget while it was still placing arrays."""
 
@@ -65,6 +68,11 @@ class Repairer:
         arrays = self._working_map.arrays
         delivering = self._intake.last_id - arrays["last_id"] < PLACEMENT_REPORTS * len(arrays)
         return bool((self._clockless() & delivering & (self._sent() < PLACEMENT_REPORTS)).any())
+
+    def holds_up_frames(self, now_s: float) -> bool:
+        """Return whether solves and checks of site time should wait for lost clocks."""
+        self._awaited_s = min(self._awaited_s, now_s) if self.awaits_clocks else np.inf
+        return self._awaited_s <= now_s < self._awaited_s + _LONGEST_HOLD_UP_S
 
     def find_steps(self, effort: Effort) -> bool:
         """Withdraw or repair the clocks that receipts show to have stepped. Return whether a round is due.

@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
 from soundfix.calibrate.state.working_map import WorkingMap, grown
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -30,6 +31,7 @@ _CONTRARY_SCORE = 2
 _MOST_SCORE = 6
 # A step's run is among the first after the usual lead, since one before may be of a slight one.
 _FIRST_RUNS = 2
+_QUEUED_S = 1.0  # Deliveries that come closer than this, and whose leads differ by more, have been queued.
 _FOLLOWING_SEQS = 64  # a counter that has risen by no more has neither wrapped nor been restarted
 # Heartbeats are regular if so many gaps in a row keep their period this well. One may span a few periods.
 _REGULAR_GAPS = 3
@@ -64,6 +66,7 @@ JUMP = np.dtype(
         # Its times went back against its counter or its heartbeats' period, which no radio can cause.
         ("reversed", "?"),
         ("audited", "?"),
+        ("queued", "?"),  # its only delivery came just after one with another far lead, as in a backlog
     ],
     align=True,
 )
@@ -104,6 +107,12 @@ class Jumps:
         return np.asarray(
             lasting & ((rows["num_runs"] <= _FIRST_RUNS) | (rows["score"] >= _FIRM_SLIGHT_SCORE))
         )
+
+    def are_in_runs(self, reports: Table, tolerance_s: float) -> Mask:
+        """Return which `REPORT` rows came during their arrays' runs, and have those runs' leads."""
+        rows, leads_s = self.rows[reports["array"]], reports["array_time_s"] - reports["received_s"]
+        during = (rows["score"] > 0) & (reports["id"] >= rows["first_id"])
+        return np.asarray(during & (np.abs(leads_s - rows["lead_s"]) < tolerance_s))
 
     def are_slight(self, arrays: Ints) -> Mask:
         """Return whether these arrays' runs lie within the radio's own spread."""
@@ -147,11 +156,14 @@ def _follow(reports: Table, boots: Ints, jumps: Table, tolerance_s: float) -> No
         if jump["score"] > 0 and abs(from_run_s) < min(abs(from_usual_s), reach_s):
             jump["score"], jump["count"] = min(jump["score"] + 1, _MOST_SCORE), jump["count"] + 1
             jump["lead_s"] += from_run_s / (jump["count"] if drifted_s < tolerance_s else 1)
-            jump["last_received_s"] = report["received_s"]
+            jump["last_received_s"], jump["queued"] = report["received_s"], False
             jump["num_sounded"] += report["kind"] != HEARTBEAT_KIND
         elif abs(from_usual_s) < math.sqrt((_SLIGHT_SHARE * tolerance_s) ** 2 + _TOLERANCE_SIGMAS**2 * aged):
             _note_usual(jump, report, lead_s, aged, (tolerance_s / _TOLERANCE_SIGMAS) ** 2)
         elif jump["score"] <= 1 or from_run_s > 0 or _is_slight(jump, tolerance_s):
+            was_far = jump["score"] > 0 and abs(jump["lead_s"] - jump["usual_lead_s"]) > LONGEST_LAG_S
+            is_soon = report["received_s"] - jump["last_received_s"] < _QUEUED_S
+            jump["queued"] = was_far and is_soon and abs(from_run_s) > _QUEUED_S
             _start_run(jump, report, lead_s)
         else:
             # It may only have been held up, so it weakens the run but does not replace it.

@@ -126,7 +126,7 @@ class StepFinder:
         # Where site time is only a guess from a backlog, the first live deliveries are no step.
         guessed = working_map.are_unanchored()
         jumps.accept(np.flatnonzero(running & guessed))
-        arrays = np.flatnonzero(running & timed & ~guessed)
+        arrays = np.flatnonzero(running & timed & ~guessed & ~jumps.rows["queued"])
         early_s, error_s = self._earliness_s(arrays)
         firm = jumps.are_firm(arrays)
         explained = np.abs(early_s) < error_s + self._reach_s(jumps.shifts_s(arrays))
@@ -166,7 +166,7 @@ class StepFinder:
         ended, runs = working_map.arrays["clock"][arrays], jumps.rows[arrays]
         made_s = reports["received_s"] - working_map.radio.usual_s
         steps_s = reports["array_time_s"] - array_time_s(working_map.clocks[ended], made_s)
-        running = (runs["score"] > 0) & (runs["first_id"] <= reports["id"])
+        running = jumps.are_in_runs(reports, self._intake.leads.tolerance_s)
         first_ids = np.where(running, runs["first_id"], reports["id"])
         shown_s = np.where(running, runs["first_array_time_s"], reports["array_time_s"])
         until_s = site_time_s(working_map.clocks[ended], shown_s - steps_s)

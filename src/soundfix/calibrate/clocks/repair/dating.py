@@ -4,6 +4,7 @@ Receipts show such a step only when the array is back, and its backlog lies on b
 in the backlog is scored as the cut between the two clocks:
 
 - No report came before it was made, and one that came promptly by one clock is likely of that clock.
+- A report is seldom older than its array's last live delivery before the outage.
 - A report that fits a sound, which arrays that have not stepped located, is of the clock by which it fits.
 - Across the cut, time goes on: a step forward leaves a gap, and only a step back makes the times go back.
 
@@ -43,6 +44,7 @@ _PROMPT = 2.0
 _FITTING = 4.0
 _DISORDER = 8.0
 _APART = 3.0
+_OVERTAKEN = 5.0  # In nats: a report that a live one overtook, which only a backlog that is draining allows.
 _SLACK_S = 1.0  # reports are sent a little out of order
 _SAME_MOMENT_S = 2.0
 _SAME_STEP_S = 1.0
@@ -149,6 +151,8 @@ class StepDater:
             return None
         old_late_s, new_late_s = (self._lateness_s(reports, clock) for clock in (before, after))
         live = (np.abs(new_late_s) < _LATE_S / 2) & (np.abs(new_late_s) < np.abs(old_late_s))
+        # The newest reports of a backlog are nearly live, but come before the first that is prompt.
+        live &= np.logical_or.accumulate(live & (new_late_s < self._intake.leads.tolerance_s))
         prompt = ~live & (np.abs(old_late_s) < self._intake.leads.tolerance_s)
         # The backlog is of the silence since the old clock was last seen live for some deliveries in a row.
         rows = np.flatnonzero(np.convolve(prompt, np.ones(_BEFORE_REPORTS))[: len(prompt)] >= _BEFORE_REPORTS)
@@ -255,7 +259,9 @@ class StepDater:
         width_s = np.minimum(_FIT_S + _FIT_SIGMAS * sigma_s, abs(step.size_s) / 2)
         fits = (agree & (np.abs(lag_s) < width_s[:, None])).any(axis=1)
         early = late_s < -reach_s - self._working_map.radio.usual_s
-        return np.asarray(_FITTING * fits + _PROMPT * (np.abs(late_s) < reach_s) - _EARLY * early)
+        overtaken = site_time_s(clock, step.reports["array_time_s"]) < step.after_s - _LATE_S
+        against = _EARLY * early + _OVERTAKEN * overtaken
+        return np.asarray(_FITTING * fits + _PROMPT * (np.abs(late_s) < reach_s) - against)
 
     def _cut(self, step: _Step, cut: int, moment_s: float) -> None:
         """End the old clock and begin the new one here, and have the backlog read again if that is news."""

@@ -180,8 +180,7 @@ class LoneSounds:
         leads, runs = self._intake.leads, self._intake.jumps.rows[live["array"]]
         unread = np.isnan(late_s) & ~(leads.are_held(live) & leads.steady[live["array"]])
         late_s[unread], tolerance_s = leads.lateness_if_set_s(live[unread]), leads.tolerance_s
-        in_run = np.abs(live["array_time_s"] - live["received_s"] - runs["lead_s"]) < tolerance_s
-        late_s[in_run & runs["reversed"] & (runs["score"] > 0) & (live["id"] >= runs["first_id"])] = 0.0
+        late_s[self._intake.jumps.are_in_runs(live, tolerance_s) & runs["reversed"]] = 0.0
         for sound in np.unique(sounds):
             own_s = np.sort(late_s[(sounds == sound) & (late_s < LONGEST_HELD_S)])
             # At the full tolerance, the promptest of a slow gateway would leave the others seeming stepped.
@@ -230,7 +229,6 @@ class LoneSounds:
     def _stepped(self, live: Table, sounds: Ints) -> Table:
         """Return each array's first report with its present lead, if that is not its clock's."""
         working_map = self._working_map
-        jumps = self._intake.jumps.rows
         tolerance_s = self._intake.leads.tolerance_s
         watched, lead_s = working_map.arrays[live["array"]], live["array_time_s"] - live["received_s"]
         clocks = working_map.clocks[watched["clock"]]
@@ -240,13 +238,7 @@ class LoneSounds:
         early_s += working_map.radio.lags_shown_s(live["array"], -early_s)
         stepped = (watched["clock"] != NO_ROW) & (live["boot"] == watched["boot"])
         stepped &= np.abs(early_s) > tolerance_s + CLOCK_SIGMAS * receipt_sigma_s(clocks, shown_s)
-        run = jumps[live["array"]]
-        in_run = (
-            (run["score"] > 0)
-            & (live["id"] >= run["first_id"])
-            & (np.abs(run["lead_s"] - lead_s) < tolerance_s)
-        )
-        stepped &= in_run | (live["id"] == watched["last_id"])
+        stepped &= self._intake.jumps.are_in_runs(live, tolerance_s) | (live["id"] == watched["last_id"])
         _, sound, counts = np.unique(sounds[stepped], return_inverse=True, return_counts=True)
         live = live[stepped][counts[sound] >= _LEAST_MISREAD]
         return np.asarray(live[np.unique(live["array"], return_index=True)[1]])

@@ -48,18 +48,19 @@ class Timekeeper:
             # A restarted calibrator has the last reports of a quiet site, however old they are.
             self._met_s.setdefault(frame, float(self._intake.reports["received_s"][:1].min(initial=now_s)))
             checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
+            is_guessed = working_map.are_unanchored()[working_map.frame_of_arrays() == frame].any()
             if (shift_s := self._gain_s(frame) or self._shift_due_s(frame, now_s)) is not None:
                 sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
                 if not (sudden or working_map.radio.shared_lags.is_gain(shift_s)):
-                    self._shift(frame, shift_s)
+                    self._shift(frame, shift_s, was_right=not is_guessed)
                 elif not self._follow(frame, shift_s):
                     continue
                 shifted = True
         working_map.note_slow_spell(not self._excused_s.keys().isdisjoint(working_map.frames()))
         return shifted
 
-    def _shift(self, frame: int, shift_s: float) -> None:
-        self._working_map.shift_time(frame, shift_s)
+    def _shift(self, frame: int, shift_s: float, *, was_right: bool) -> None:
+        self._working_map.shift_time(frame, shift_s, was_right=was_right)
         self._evidence.transform(frame, Sim3(), shift_s)
 
     def _follow(self, frame: int, shift_s: float) -> bool:
@@ -71,7 +72,7 @@ class Timekeeper:
             # Of a frame that is older than every report held, the past is not known to have had the lag.
             first = intake.reports[:1]
             if not len(first) or first["received_s"][0] < working_map.frame_states[frame].founded_s:
-                self._shift(frame, shift_s)
+                self._shift(frame, shift_s, was_right=False)
                 return True
         excused_s = self._excused_s.get(frame, 0.0) + shift_s
         may_be_link = (

@@ -35,6 +35,7 @@ from soundfix.model.tables import joined, recast
 # A filter that resumed with no uncertainty would never learn, be it a clock's or the air's.
 _LEAST_CLOCK_SIGMAS = {"offset_sigma_s": 1e-5, "drift_sigma": 1e-9, "wander": WANDER}
 _LEAST_AIR_SIGMA_MPS = 0.05
+_LONG_AGO_S = 3600.0  # So far back a present clock is vague, and the epochs of that time are read instead.
 
 
 class WorkingMap(Placements):
@@ -198,10 +199,17 @@ class WorkingMap(Placements):
         rows = self.regions["frame"] == frame
         self.regions[rows] = change.air(self.regions[rows])
 
-    def shift_time(self, frame: int, shift_s: float) -> None:
-        """Add to the site time of everything in a frame."""
+    def shift_time(self, frame: int, shift_s: float, *, was_right: bool = False) -> None:
+        """Add to the site time of everything in a frame.
+
+        If its time `was_right` and has strayed, the segments that ended long ago had no part in that, and stay.
+        """
         rows = self.frame_of_placements() == frame
-        self.clocks["offset_s"][rows[self.clocks["placement"]]] -= shift_s
+        moved = rows[self.clocks["placement"]]
+        ended = moved & (self.clocks["until_array_time_s"] < np.inf) & was_right
+        ends_s = site_time_s(self.clocks[ended], self.clocks["until_array_time_s"][ended])
+        moved[ended] = ends_s > self.arrays["last_received_s"].max() - _LONG_AGO_S
+        self.clocks["offset_s"][moved] -= shift_s
         self.placements["from_s"][rows] += shift_s
         self.placements["until_s"][rows] += shift_s
         self.regions["air_time_s"][self.regions["frame"] == frame] += shift_s
