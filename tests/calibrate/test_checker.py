@@ -13,6 +13,7 @@ from soundfix.simulator.laws import DIRECT
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
 
 START_S = 130.0
+TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few sounds have shown the fault")
 
 
 @functools.cache
@@ -55,7 +56,7 @@ def test_a_corrupted_district_is_taken_out_with_a_reason_and_put_right(name):
     assert not drive.last.regions["fault"].any()
 
 
-# These two lie near the limit, and so does the downpour below. Rounding may carry one over it.
+# These two lie near the limit. Rounding may carry one over it.
 @pytest.mark.xfail(
     strict=False, reason="so slight a fault leaves most reports matched, and takes longer to prove"
 )
@@ -221,7 +222,7 @@ def in_a_downpour(world, since_s, until_s):
     return reports
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="in rain an array's misses are excused")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in rain an array's misses are excused")
 def test_a_shifted_district_is_taken_out_within_half_a_minute_in_a_downpour():
     world, good = calibrated_site()
     previous, touched = corrupted(good, "shift 200 m", seed=1)
@@ -239,13 +240,16 @@ def test_a_downpour_that_deafens_every_array_alike_withdraws_nothing():
     assert not faults(drive) and fewest_in_use(drive) > 0.9 * len(calibrated(good))
 
 
-@pytest.mark.parametrize(("is_raining", "within_s"), [(False, 20), (True, 45)])
+@pytest.mark.parametrize(
+    ("is_raining", "within_s"), [(False, 20), (True, 45), pytest.param(False, 5, marks=TOO_SOON)]
+)
 def test_ellipses_soon_hold_a_smooth_bend(is_raining, within_s):
     world, good = calibrated_site()
     previous = corrupted(good, "bend 60 m", seed=1)[0]
     reports = in_a_downpour(world, 0, 50) if is_raining else world.reports
     reports = reports[reports["received_s"] > world.header.start + START_S]
-    found = Drive(world, reports, previous, START_S).until(START_S + within_s).last
+    epochs = Drive(world, reports, previous, START_S).until(START_S + within_s).epochs
+    found = epochs[-1][1] if epochs else previous
     shares = []
     for each in (previous, found):
         least_m2 = np.linalg.eigvalsh(present(each, calibrated(each))["shared_covariance_m2"])[:, 0]
@@ -265,6 +269,11 @@ def widened_after(name, span_s):
     placed = np.flatnonzero(found.arrays["placement"] >= 0)
     wide = present(found, placed)["shared_covariance_m2"][:, 0, 0] > 20**2
     return judge(world, found, START_S + span_s)[0], placed[wide]
+
+
+@TOO_SOON
+def test_the_arrays_that_a_slit_leaves_wrong_have_wide_ellipses_within_seconds():
+    assert not len(np.setdiff1d(*widened_after("crack 150 m", 5)))
 
 
 def test_no_ellipse_of_a_right_map_is_widened():

@@ -77,6 +77,13 @@ def test_ties_without_their_signs_give_no_latitude_through_a_restart_and_until_t
     assert_tied(plain, drive.until(23 * GAP_S).last)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few shots fit a mirror image about as well")
+def test_ties_without_their_signs_give_no_latitude_after_the_first_shot():
+    right = survey(plain := quiet_plain())
+    signless = [replace(tie, lon=-tie.lon) for tie in right]
+    assert not started(plain, signless).until(GAP_S / 2).last.frames[0].origin_lat_lon
+
+
 def test_left_handed_arrays_are_untied_until_the_operator_says_what_they_are():
     ties = survey(plain := quiet_plain())
     for reports in plain._parts:

@@ -17,7 +17,6 @@ def test_a_sweep_after_a_withdrawal_makes_no_one_sound_of_two():
     assert_is_right(7149)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/lines-of-two-shots.md")
-@pytest.mark.parametrize("seed", [7129, 7184])
-def test_no_line_is_made_of_two_shots_that_are_under_a_second_apart(seed):
-    assert_is_right(seed)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lines-of-two-shots.md")
+def test_no_line_is_made_of_two_shots_while_clocks_are_rough_after_a_reboot():
+    assert_is_right(7129)

@@ -24,5 +24,10 @@ def test_a_volley_with_nearly_equal_gaps_makes_no_ghost(slow_radio):
     assert slow_radio["ghosts.ever"] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/quiet-misses.md")
+def test_no_more_than_one_in_twenty_of_that_weeks_ellipses_misses(slow_radio):
+    assert slow_radio["misses.all"] <= 0.05
+
+
 def test_an_array_that_such_vague_sounds_have_placed_is_not_called_calibrated(slow_radio):
     assert slow_radio["arrays.ever_wrong"] == 0 and slow_radio["arrays.calibrated"] > 0.3

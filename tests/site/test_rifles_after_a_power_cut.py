@@ -72,7 +72,7 @@ def test_no_rifle_shot_is_two_incidents_in_the_worst_of_twelve_worlds():
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/bugs/rifle-after-power-cut-stands-twice.md"
+    raises=AssertionError, strict=True, reason="journal/bugs/rifle-after-power-cut-stands-twice.md"
 )
 def test_each_rifle_shot_stands_once_in_the_worst_of_twelve_worlds():
     assert (events_by_shot(8, True) == 1).all()

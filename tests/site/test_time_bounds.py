@@ -152,6 +152,12 @@ def test_bounds_hold_behind_a_link_that_turned_slower_unseen(before_s, change_s,
     assert (latest_s - earliest_s < min(before_s + 8, 45) + CLOSE_S).all()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/time.md#limits")
+def test_bounds_hold_behind_a_link_that_turns_slower_by_a_minute_at_a_reboot():
+    earliest_s, latest_s = shots_behind_a_slower_link(900, -5000.0, lag_s=60.0, boot=1).T
+    assert (earliest_s < 0).all() and (latest_s > 0).all()
+
+
 def test_stated_ages_keep_bounds_close_through_a_reboot_of_all_arrays():
     assert np.abs(shots_behind_a_slower_link(900, -5000.0, boot=1, age_s=8.0)).max() < CLOSE_S / 2
 
