@@ -5,10 +5,11 @@
 | Seed | Cause | State |
 |---|---|---|
 | 7184, 7196 | Half the arrays were withdrawn. An event that had lost most of its reports was located again with the free ones round it, which were scraps of other shots. It moved by 50 and 150 m. | Fixed. Such a fix needs five reports, or the event's old time to 60 ms (`look_round`). Otherwise the event is retracted, and its reports are owed a sweep. |
-| 7149 | With 28 of 49 arrays withdrawn, a sweep made one sound of two shots that were 170 m and 0.47 s apart, in line with the arrays that were left. Its bounds hold the shot that gave two of its five reports, and not the other. | Open. It stood until the withdrawal was cancelled. |
+| 7149 | With 28 of 49 arrays withdrawn, a sweep made one sound of two shots that were 170 m and 0.47 s apart, in line with the arrays that were left. Its bounds hold the shot that gave two of its five reports, and not the other. | Fixed. A sweep may not make one sound of events that two arrays heard apart, if it then explains fewer reports (`site/backfill/mixtures.py`). |
 | 7129 | Forty seconds after a reboot, with clocks good to 21 ms, two reports each of two shots fitted a third place. Its semi-major was 253 m. | Open. It was retracted after 20 s. |
 | 7184 | Two shots were 46 m and 0.06 s apart. One revision had two reports of each, and lay between them. | Open. It was corrected after 1 s. |
+| 7628 | Two shots were 15 m and 1 ms apart, so each array's two reports were within 50 ms. They are one event. | Open. Such a second report is passed over as a [retrigger](../retriggers.md), which is far commoner. |
 
 The open ones are choices of the association, with clocks that were as good as they claimed. No fix was tried in the clocks or the backfill.
 
-- **Tests.** `tests/site/test_any_order_rare_worlds.py`. Seeds 7129, 7149 and 7184 are expected to fail.
+- **Tests.** `tests/site/test_any_order_rare_worlds.py`. Seed 7129 is expected to fail, and so are the cases of 7184 and 7628 in `tests/locate/test_close_shots.py`.

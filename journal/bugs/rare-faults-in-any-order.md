@@ -1,16 +1,16 @@
 # Single shots that end wrong in rare worlds (open)
 
 `python -m bench.any_order --first-seed 7400 --seeds 50` has 57,443 shots and 173,923 lines. At the end 2 shots are lost, 4 are doubled, and 7 lines have a wrong `time`. Two lines on the way miss their bounds.
-The causes are read from the feeds. Those of 7423, 7446 and 7449 are fixed, as the rows say.
+The causes are read from the feeds. Those of 7423, 7437, 7446 and 7449 are fixed, as the rows say.
 
 | Seed | How it shows | Cause |
 |---|---|---|
 | 7423, 7446 | After days of silence, shots come at the peak rate. One event takes reports of several shots, and is 3 s late within its bounds. In 7446 a second shot is lost. | The clocks are unsure by tens of seconds. The event has several reports an array, so it was taken for a lasting source. Fixed: the test against a volley had capped the clocks' spread at 1 s. Past that, the odds are now the prior's, by which a run of shots is rare, until each array has reported it several times. Without that last clause a true running source was never found. |
-| 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. |
+| 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. Fixed, in three parts. The cut could date a backlog before its array's last live delivery. A backlog's last reports passed for live ones. And one queued sound, sent by many arrays at once, passed for the size of the step. |
 | 7449 | One shot stands twice, at one place and time. | Three stepped clocks made a copy. Its correction located it again from the shot's free reports, and nothing merged the two. Fixed: each corrected event is now compared with its neighbours. |
 | 7402 | One shot is lost. | It is 12 m and 0.04 s from another. |
-| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, and was not traced. |
+| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, by a later run's clock. Two guards were added. On vague clocks a sweep may move an event beyond both ellipses only with all its reports, and a refit leaves out reports that it would date after their receipt. |
 
 Seeds 7405 and 7412 each have one [line of two close shots](lines-of-two-shots.md) on the way, and 7448 has one wrong `time` within its bounds.
 
-- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7446 and 7449, and 7437, which is expected to fail. Seed 7421 has none, since it takes four minutes.
+- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7437, 7446 and 7449. Seed 7421 has none, since it takes four minutes.
