@@ -1,6 +1,6 @@
 """Solves clocks together wherever several neighbours have lately stepped, however the steps were found.
 
-A slight step of a whole district shows only along its edge. The repairs of single clocks then move arrays from
+A slight step of a whole district shows only along its edge. Repairs of single clocks then move arrays from
 one side of the edge to the other, and never remove it. A step that was repaired from its first few sounds can
 leave a smooth error, which no two neighbours show. One solve of all the clocks round the steps finds either.
 """
@@ -59,7 +59,7 @@ class StepReview:
         steps = changes[(changes["what"] == Reason.CLOCK_STEPPED) & (changes["time_s"] > now_s - _MEMORY_S)]
         steps = steps[(np.abs(steps["step_s"]) > _LEAST_STEP_S) & (steps["number"] > self._cleared_number)]
         if len(steps) < _LEAST_ARRAYS:
-            return steps[:0]
+            return changes[:0]
         steps = steps[working_map.clock_states()[steps["array"]] == ClockState.TRACKED]
         arrays, firsts, of_step = np.unique(steps["array"], return_index=True, return_inverse=True)
         rows = working_map.arrays["placement"][arrays]
@@ -70,4 +70,4 @@ class StepReview:
             KDTree(places_m[chosen]).query_ball_point(places_m, _FREE_M, return_length=True)
             for chosen in (is_slight, ~is_slight)
         )
-        return steps.compress((num_slight + _LARGE_WEIGHT * num_large)[of_step] >= _LEAST_ARRAYS)
+        return np.asarray(steps[(num_slight + _LARGE_WEIGHT * num_large)[of_step] >= _LEAST_ARRAYS])

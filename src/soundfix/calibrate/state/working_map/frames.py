@@ -202,7 +202,7 @@ class WorkingMap(Placements):
     def shift_time(self, frame: int, shift_s: float, *, was_right: bool = False) -> None:
         """Add to the site time of everything in a frame.
 
-        If its time `was_right` and has strayed, the segments that ended long ago had no part in that, and stay.
+        If its time `was_right` and has strayed, the segments that ended long ago stay as they are.
         """
         rows = self.frame_of_placements() == frame
         moved = rows[self.clocks["placement"]]
