@@ -28,6 +28,8 @@ Twenty districts that were not tuned on, of 25 to 74 of 160 arrays, stepped by 0
 The solve first gave every clock a new segment. Only an array's newest step is dated in its backlog, so a correction of 10 ms hid a step of 20 s.
 A segment that the first repair began is now shifted instead.
 
+It was first adopted if 5% of the clocks were 25 ms out. The clocks then took up part of a district's shift of 75 m, and an array ended 31 m out. That now needs 15%, or errors of 50 ms.
+
 ## Arrays with no place yet
 
 On `quiet` 8103 half the clocks step by 1 s while 59 of 100 arrays are unplaced. No one clock fits the reports of those that stepped, and the map stopped growing.
@@ -38,7 +40,8 @@ On `quiet` 8103 half the clocks step by 1 s while 59 of 100 arrays are unplaced.
 | Receipts alone say whether to undo the known step | 93.0% | not counted |
 | It is made with the step and without, and receipts break a tie | 96.7% | 80 |
 
-The last was kept. On seeds 8201, 8202 and 8204 recall is 100, 100 and 99.2%, and 0.9, 0 and 0% of sounds stay doubled.
+The last was kept. It once gave the step to an array that had not taken it, so it now needs two matches after the step.
+Before that rule, on seeds 8201, 8202 and 8204, recall was 100, 100 and 99.2%, and 0.9, 0 and 0% of sounds stayed doubled.
 
 ## What was not done
 

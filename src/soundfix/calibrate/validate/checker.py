@@ -243,14 +243,14 @@ class Checker:
             return
         found = Resync(arrays, slump.since_s, working_map, self._intake, effort)
         rows = working_map.arrays["placement"][arrays]
-        if found.share_out < _STEPPED_SHARE:
+        if found.share_out() < _STEPPED_SHARE:
             return
         heard = Association.of(found.reports, found.draft, effort)
         trials = hold_trials(heard, heard.trusted(), found.draft)
         if slump.is_cured(trials[np.isin(trials["placement_id"], working_map.placements["id"][rows])]):
             found.adopt(self._evidence)
             self._forget(rows)
-        elif found.share_out > _MISPLACED_SHARE:
+        elif found.share_out() > _MISPLACED_SHARE:
             self._withdraw(rows, slump.since_s, Reason.DOUBLED)
         else:
             self._slumps.put_back(slump)

@@ -73,14 +73,13 @@ class Resync:
             more_s = sharpen(self.reports, self.draft, self._rows, (_ALIKE_S,), effort).steps_s
             self._found = replace(self._found, steps_s=start_s + more_s)
 
-    @property
-    def share_out(self) -> float:
-        """The share of the arrays whose reports are steadily early or late, among those that have shown."""
+    def share_out(self, least_s: float = _LEAST_STEP_S) -> float:
+        """Return the share of the arrays that are steadily so early or late, among those that have shown."""
         steps_s, sigmas_s = self._found.steps_s[self._known], self._found.sigmas_s[self._known]
         if not len(steps_s):
             return 0.0
         apart_s = np.abs(steps_s - steps_s[pile_sizes(steps_s, _ALIKE_S).argmax()])
-        return float(np.mean(apart_s > np.maximum(_LEAST_STEP_S, _STEP_SIGMAS * sigmas_s)))
+        return float(np.mean(apart_s > np.maximum(least_s, _STEP_SIGMAS * sigmas_s)))
 
     def fits_better(self, effort: Effort) -> bool:
         """Return whether more reports are on time with the new clocks than with the present ones."""
@@ -104,11 +103,14 @@ class Resync:
         first_id = self._intake.first_id_after(self._since_s)
         clocks = working_map.clocks[self._rows]
         is_new = clocks["from_array_time_s"] - clocks["offset_s"] > self._since_s - _LATELY_S
+        # A clock that has not stepped is known far better than these few sounds tell it, and holds site time.
+        is_kept = ~is_new & (np.abs(steps_s) < _LEAST_STEP_S)
+        steps_s, ends = steps_s - (np.median(steps_s[is_kept]) if is_kept.any() else 0.0), ~is_new & ~is_kept
         working_map.shift_clocks(self._rows[is_new], steps_s[is_new])
         for k in np.flatnonzero(is_new & (np.abs(steps_s) > _REFINEMENT_S)).tolist():
             working_map.changes.add(int(arrays[k]), Reason.CLOCK_STEPPED, self._since_s, first_id, steps_s[k])
-        rows = self._intake.end_segments(arrays[~is_new], self._since_s, first_id)
-        working_map.step_clocks(rows, steps_s[~is_new], sigmas_s[~is_new])
+        rows = self._intake.end_segments(arrays[ends], self._since_s, first_id)
+        working_map.step_clocks(rows, steps_s[ends], sigmas_s[ends])
         evidence.forget_reports(
             working_map.placements["id"][working_map.arrays["placement"][arrays]], self._since_s
         )

@@ -20,6 +20,7 @@ _LEAST_ARRAYS = 4  # So many do not take one step at one moment by chance.
 _SAME_MOMENT_S = 30.0  # The steps of one group are dated this near to each other.
 _NEWEST_STEPS = 200  # Only so many are compared, since the last group's are among them.
 _LEAST_REPORTS = 3  # Fewer on one side of the step hardly hinder a search.
+_LEAST_LATER_MATCHES = 2  # Fewer sounds after the step cannot vouch for the clock that it gives.
 _TIED_SUPPORT = 1.0  # Two searches that differ by less than one sound have matched only one side.
 _PROMPT_QUANTILE = (
     0.75  # Of times less receipts. Delays have a long tail, so this is sharper than the median.
@@ -42,6 +43,9 @@ class SharedStep(NamedTuple):
     def was_taken(self, sample: Sample, plain: Fit | Refusal, undone: Fit | Refusal) -> bool:
         """Judge by the searches with a sample as it is and `undone`. If they tie, its receipts decide."""
         if isinstance(undone, Refusal):
+            return False
+        matched_s = undone.case.heard["array_time_s"][undone.verdict.explained] - undone.guess.offset_s
+        if np.sum(matched_s > self.time_s) < _LEAST_LATER_MATCHES:
             return False
         if abs(margin := undone.support - (plain.support if isinstance(plain, Fit) else 0.0)) > _TIED_SUPPORT:
             return margin > 0

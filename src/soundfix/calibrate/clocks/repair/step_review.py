@@ -25,7 +25,11 @@ _WAIT_REPORTS = 20  # So many for each array show a smooth error of about 10 ms.
 _MEMORY_S = 120.0  # A site that needs longer for them is slow, and its filter follows all clocks jointly.
 _FREE_M = 2 * REACH_M  # The clocks so near to the steps are solved, which takes in a district's inside.
 _FIRST_QUANTILE = 0.1  # Of the steps' times. Those that were found late are dated late.
-_WRONG_SHARE = 0.05  # The answer is adopted only if it finds this share of the clocks out.
+_TILTED_SHARE = (
+    0.15  # Fewer clocks that seem slightly out may show a fault of the map, which they would hide.
+)
+_DOUBLING_S = 0.05  # Clocks that are so far out make a second copy of a sound.
+_STEPPED_SHARE = 0.03  # Fewer of those are left to the audit.
 
 
 class StepReview:
@@ -48,7 +52,8 @@ class StepReview:
             return
         free = working_map.arrays_near(stepped, _FREE_M) & (working_map.clock_states() == ClockState.TRACKED)
         found, self._solved_s = Resync(np.flatnonzero(free), since_s, working_map, intake, effort), now_s
-        if found.share_out > _WRONG_SHARE and found.fits_better(effort):
+        is_wrong = found.share_out() > _TILTED_SHARE or found.share_out(_DOUBLING_S) > _STEPPED_SHARE
+        if is_wrong and found.fits_better(effort):
             found.adopt(self._evidence)
         else:
             self._cleared_number = int(steps["number"].max())
