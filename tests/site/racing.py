@@ -13,6 +13,7 @@ from collections import Counter, deque
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from soundfix.model.ids import make_id
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.feed import dealer
 from soundfix.site.feed.withdrawals import DONE, Withdrawn, is_withdrawn
 from soundfix.site.parts.checkpoint import withdrawals_progress
 from soundfix.site.replay import Inline
@@ -125,8 +127,8 @@ class NodeHistory(MemoryHistory):
     def page_before(self, cursor, arrays=None):
         return self.archived.page_before(cursor, arrays)
 
-    def news(self, after, batch):
-        return self.inbox.news(after, batch)
+    def news(self, after, sent):
+        return self.inbox.news(after, sent)
 
 
 class Core:
@@ -178,6 +180,7 @@ class Core:
             steps = list(encode_steps(batch, self.run.script.world.roster))
             self.run.append(self, Feed(self.term, self.sequence, steps, seat=part_seat(self.part)))
             self.sequence += 1
+            self.run.counts["hasty"] += batch.is_hasty
 
     def _follow_plan(self):
         run, num_arrays = self.run, len(self.run.script.xy_m)
@@ -379,7 +382,9 @@ def play(script, num_parts):
     """Return the figures of a run, having checked it."""
     with tempfile.TemporaryDirectory() as folder, contextlib.closing(Store(Path(folder, "archive"))) as store:
         run = Run(script, store, num_parts)
-        run.play()
+        # In one seed of four, every part takes itself for the only writer at the first chance.
+        with mock.patch.object(dealer, "_ALONE_DRAFTS", 1 if script.seed % 4 == 1 else dealer._ALONE_DRAFTS):
+            run.play()
         run.check()
         return run.figures()
 

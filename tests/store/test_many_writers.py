@@ -82,6 +82,14 @@ def test_a_checkpoint_counts_only_if_no_deal_of_its_batch_is_void(store):
     assert (store.state.checkpoints, store.state.regions) == ({0: b"first"}, [region("r1")])
 
 
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_hasty_batch_is_void_unless_the_one_before_it_stood_as_written(store, is_overtaken):
+    write(store, 0, *[line(1, 7)] * is_overtaken)
+    write(store, 1, line(1, 8))
+    store.restart()
+    assert len(write(store, 1, line(2, 9), is_hasty=True).lines) == (not is_overtaken)
+
+
 def test_only_the_regions_that_have_changed_are_written(store):
     write(store, 0, regions=[region("r0")])
     write(store, 1, regions=(before := [region("r1"), region("r2"), region("r3")]))

@@ -299,14 +299,17 @@ class Leader:
     def _next_batch(self) -> Batch | None:
         epoch = self._epoch.number
         is_new_epoch = epoch > max(self._epoch_in_force, self._published.epoch)
-        if not (self._published.draft or self._regions_changed or self._checkpoint_changed or is_new_epoch):
+        is_hasty, has_lines = self._dealer.num_sent > 0, self._dealer.num_sent < len(self._published.draft)
+        has_checkpoint = self._checkpoint_changed and not is_hasty
+        if not (has_lines or self._regions_changed or has_checkpoint or is_new_epoch):
             return None
         (lines, deals), regions = self._feed_writer.finish(), self._regions if self._regions_changed else None
-        checkpoint = msgspec.msgpack.encode(self._checkpoint) if self._checkpoint_changed else None
-        rest = self._ground.part, self._checkpoint.plan_number, deals, self._sent_regions
+        checkpoint = msgspec.msgpack.encode(self._checkpoint) if has_checkpoint else None
+        rest = self._ground.part, self._checkpoint.plan_number, deals, self._sent_regions, is_hasty
         self._sent_regions = self._sent_regions if regions is None else regions
-        self._epoch_in_force, self._checkpoint_was_sent = epoch, self._checkpoint_changed
-        self._regions_changed = self._checkpoint_changed = False
+        self._epoch_in_force, self._regions_changed = epoch, False
+        if not is_hasty:
+            self._checkpoint_was_sent, self._checkpoint_changed = has_checkpoint, False
         return Batch(epoch, self._feed_writer.now_s, lines, regions, checkpoint, *rest)
 
     def _owns(self, arrays: Ints) -> Mask:

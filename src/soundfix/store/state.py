@@ -64,6 +64,8 @@ class Seat(msgspec.Struct):
     """The pieces of a block, such as a checkpoint, that has not all arrived."""
     other_parts: dict[str, tuple[bytes, ...]] = {}
     """The same by topic, for what the holder sends meanwhile."""
+    stood_as_written: bool = False
+    """Whether the ledger changed nothing that the holder knew of its last batch of lines."""
 
     def gather(self, part: bytes, last: bool, topic: str = "") -> bytes | None:
         """Take the next piece, and with the last return the whole. Blocks of different topics may overlap."""

@@ -57,7 +57,7 @@ _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
-# Records on their way at once, so that lines do not wait for the commit of a checkpoint before them.
+# Records on their way at once, so that a sole writer's line does not wait for the commit of the one before.
 _IN_FLIGHT = 3
 # After this many crashes in a row the cause is taken to be a stored report, and after so many, the backfill.
 _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6

@@ -133,8 +133,8 @@ class ArchiveHistory:
     def page_before(self, cursor: int) -> Page:
         return self._lines.page_before(cursor, self._mask)
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
-        return self.inbox.news(after, batch)
+    def news(self, after: int | None, sent: list[Batch]) -> News | None:
+        return self.inbox.news(after, sent)
 
     def of(self, arrays: Ints) -> Self:
         view = copy.copy(self)

@@ -3,6 +3,9 @@
 A *deal* is the lines that one piece of work writes, such as the arbitration of a proposal. The writer has one
 batch of deals on its way at a time. Meanwhile it writes nothing, and work waits here. After the verdict the
 view is the committed feed, and the work of each void deal is done again on that, before any newer work.
+
+A writer that has long had the feed to itself does not wait. It adds a few *hasty* batches to its draft,
+which the ledger voids if anything has come between after all.
 """
 
 from collections.abc import Callable, Hashable, Iterable
@@ -14,6 +17,9 @@ from typing import TypeVar
 from soundfix.site.feed.published import Published, Taken
 from soundfix.site.jobs import Steps
 from soundfix.site.storage.history import Batch, History, Verdict
+
+_ALONE_DRAFTS = 20  # A writer is hasty once it has settled so many drafts, and no other has written a line.
+_MOST_BATCHES = 12  # A draft ends after so many, so that one which is overtaken loses only about 0.2 s.
 
 _Item = TypeVar("_Item")
 Work = Callable[[], object]
@@ -46,13 +52,13 @@ class Dealer:
         self._waiting: list[tuple[Work, Hashable]] = []
         self._made: list[tuple[Work, Hashable, int]] = []
         """For each deal of the draft: what to do if it is void, its subject, and the row at which it ends."""
-        self._sent: Batch | None = None
+        self._sent: list[Batch] = []
+        self.num_sent = 0
+        """So many of the draft's lines have gone into batches."""
         self._bookmarks, self._sent_bookmarks = list[Bookmark](), list[Bookmark]()
-        self._least_epoch = 0
+        self._least_epoch = self._num_alone = 0
         self.is_open = False
         """Whether lines may be written now."""
-        self.num_void = 0
-        """Counts the deals that the ledger has voided."""
 
     @property
     def is_idle(self) -> bool:
@@ -61,25 +67,41 @@ class Dealer:
 
     @property
     def joined(self) -> list[int]:
-        """`Deals.joined` for the draft."""
+        """`Deals.joined` for the lines that have not been sent."""
         starts = {0, *(stop for _, _, stop in self._made)}
         assert len(self._published.draft) in starts, "a line was written outside any deal"
-        return [row for row in range(len(self._published.draft)) if row not in starts]
+        return [
+            row - self.num_sent
+            for row in range(self.num_sent, len(self._published.draft))
+            if row not in starts
+        ]
 
     def follow(self) -> Taken | None:
         """Catch up with the committed feed, unless a verdict is still awaited."""
-        taken = self._published.follow(self._sent)
+        own_cursor = self._published.cursor + self.num_sent
+        if taken := self._published.follow(self._sent):
+            self._num_alone = (
+                self._num_alone + bool(self._sent) if self._published.cursor == own_cursor else 0
+            )
         if taken and taken.verdict:
             self._take(taken.verdict)
         return taken
 
     def resume(self, epoch: int) -> None:
         """Do the work that has waited, if lines may be written by the epoch with this number."""
-        self.is_open = self._published.has_begun and self._sent is None and epoch >= self._least_epoch
+        is_awaited = self._bookmarks or self._sent_bookmarks
+        most_batches = _MOST_BATCHES if self._num_alone >= _ALONE_DRAFTS and not is_awaited else 1
+        self.is_open = (
+            self._published.has_begun and len(self._sent) < most_batches and epoch >= self._least_epoch
+        )
         if self.is_open:
             waiting, self._waiting = self._waiting, []
             for work, subject in waiting:
                 self.deal(work, subject)
+
+    def end_haste(self) -> None:
+        """Write no more until the view has caught up, as it must when the part's ground changes."""
+        self._num_alone = 0
 
     def deal(self, work: Work, subject: Hashable = None) -> None:
         """Do some work as soon as lines may be written, and again until it stands.
@@ -118,18 +140,21 @@ class Dealer:
         return self._bookmarks[-1]
 
     def close(self, batch: Batch | None) -> None:
-        """End a step in which lines could be written. Any draft has gone into this batch."""
-        if self._published.draft:
-            self._sent, self._sent_bookmarks = batch, self._bookmarks
-        else:
-            self._made = []
-            self._place(self._bookmarks)
+        """End a step in which lines could be written. Any new ones have gone into this batch."""
+        self._sent_bookmarks += self._bookmarks
         self._bookmarks, self.is_open = [], False
+        if batch and batch.revisions:
+            self._sent.append(batch)
+            self.num_sent = len(self._published.draft)
+        elif not self._sent:
+            self._made = []
+            self._place_bookmarks()
 
     def _take(self, verdict: Verdict) -> None:
-        made, self._made, self._sent, self._least_epoch = self._made, [], None, verdict.least_epoch
+        made, self._least_epoch = self._made, verdict.least_epoch
+        self._made, self._sent, self.num_sent = [], [], 0
         if all(cursors := verdict.cursors):
-            self._place(self._sent_bookmarks)
+            self._place_bookmarks()
             return
         again, start, first_void = list[tuple[Work, Hashable]](), 0, cursors.index(0)
         for work, subject, stop in made:
@@ -138,10 +163,10 @@ class Dealer:
             elif stop > first_void:
                 # Work that wrote nothing may have found a void line that made it needless.
                 again.append((work, subject))
-                self.num_void += start < stop
             start = stop
         self._waiting[:0], self._bookmarks[:0] = again, self._sent_bookmarks
+        self._sent_bookmarks = []
 
-    def _place(self, bookmarks: list[Bookmark]) -> None:
-        for bookmark in bookmarks:
-            bookmark.cursor = self._published.cursor
+    def _place_bookmarks(self) -> None:
+        while self._sent_bookmarks:
+            self._sent_bookmarks.pop().cursor = self._published.cursor

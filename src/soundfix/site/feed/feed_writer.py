@@ -75,10 +75,11 @@ class FeedWriter:
         return self._wide
 
     def finish(self) -> tuple[list[Revision], Deals]:
-        """Complete the draft, and return it as a batch has it."""
+        """Complete the lines that have not been sent, and return them as a batch has them."""
         self._date()
-        lines, deals = self._published.draft, Deals(self.dealer.joined, {}, [])
-        for row, (line, old) in enumerate(zip(lines, self._published.replaced, strict=True)):
+        unsent = slice(self.dealer.num_sent, None)
+        lines, deals = self._published.draft[unsent], Deals(self.dealer.joined, {}, [])
+        for row, (line, old) in enumerate(zip(lines, self._published.replaced[unsent], strict=True)):
             if old is None:
                 continue
             if old.location.status != "located":
@@ -88,7 +89,7 @@ class FeedWriter:
                 force_setattr(
                     line, "freed_arrays", sorted(old.arrays - line.arrays if old.labels else [ANY_ARRAY])
                 )
-        return self._named(lines) if self.labels.are_named and lines else list(lines), deals
+        return self._named(lines) if self.labels.are_named and lines else lines, deals
 
     def advance(self, now_s: float) -> None:
         """Stamp further lines with this time, unless it is earlier than the last."""

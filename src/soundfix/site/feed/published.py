@@ -11,7 +11,7 @@ Invariants:
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -135,10 +135,10 @@ class Published:
         self._keep(revision)
         self.incidents.learn(revision.location, is_draft=True)
 
-    def follow(self, sent: Batch | None = None) -> Taken | None:
-        """Catch up with the committed feed. Any draft has been `sent`, and that waits for its verdict."""
+    def follow(self, sent: Sequence[Batch] = ()) -> Taken | None:
+        """Catch up with the committed feed. Any draft has been `sent`, and that waits for its verdicts."""
         assert bool(sent) == bool(self.draft), "the feed must not move under a draft"
-        if (news := self._history.news(self.cursor if self.has_begun else None, sent)) is None:
+        if (news := self._history.news(self.cursor if self.has_begun else None, list(sent))) is None:
             return None
         if not self.has_begun:
             self._buckets.clear()

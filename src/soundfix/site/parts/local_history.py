@@ -63,8 +63,8 @@ class LocalHistory:
     def page_before(self, cursor: int) -> Page:
         return self._near.page_before(cursor)
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
-        return self._site.news(after, batch)
+    def news(self, after: int | None, sent: list[Batch]) -> News | None:
+        return self._site.news(after, sent)
 
     def of(self, arrays: Ints) -> History:
         view = copy(self)

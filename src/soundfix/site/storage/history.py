@@ -56,7 +56,7 @@ class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class Batch(msgspec.Struct, frozen=True):
     """One step of a part's leader. Its lines are numbered on from the last that the leader knew of.
 
-    The ledger may renumber them, or void some. So no batch follows one with lines until its `Verdict`.
+    The ledger may renumber or void them. So the next batch waits for the `Verdict`, unless it `is_hasty`.
     """
 
     epoch: int
@@ -73,6 +73,8 @@ class Batch(msgspec.Struct, frozen=True):
     deals: Deals = Deals()
     earlier_regions: list[RegionState] | None = None
     """The part's last `regions`, if they are known to have been committed."""
+    is_hasty: bool = False
+    """Whether its lines are void unless those of the batch before it stood exactly as written."""
 
 
 class Verdict(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -188,11 +190,11 @@ class History(Protocol):
     def page_before(self, cursor: int) -> Page:
         """Return the stretch of the feed that ends just before a cursor."""
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
+    def news(self, after: int | None, sent: list[Batch]) -> News | None:
         """Return what has been committed since the last news, whose cursor is `after`; or None to wait.
 
-        A new reader gives None, and gets all that the other answers may lack. One that has sent a `batch`
-        with lines waits for its verdict.
+        A new reader gives None, and gets all that the other answers may lack. One that has `sent` batches
+        with lines waits for all their verdicts, and gets them as one.
         """
 
     def of(self, arrays: Ints) -> "History":

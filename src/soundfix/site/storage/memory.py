@@ -192,14 +192,15 @@ class MemoryHistory:
             self._read(cursors, arrays), cursors[0], self._read(cursors[:1], None)[0].location.published
         )
 
-    def news(self, after: int | None, batch: Batch | None, arrays: Mask | None = None) -> News | None:
+    def news(self, after: int | None, sent: list[Batch], arrays: Mask | None = None) -> News | None:
         head, verdict = self._head, None
         after = head.cursor if after is None else after
-        if batch:
-            if head.cursor == after:
+        if count := sum(len(batch.revisions) for batch in sent):
+            if head.cursor < after + count:
                 return None
-            verdict = Verdict(
-                batch.published_s, list(range(after + 1, (after := after + len(batch.revisions)) + 1))
+            verdict, after = (
+                Verdict(sent[0].published_s, list(range(after + 1, after + count + 1))),
+                after + count,
             )
         return News(
             head.cursor,
@@ -266,8 +267,8 @@ class MemoryView:
     def page_before(self, cursor: int) -> Page:
         return self._history.page_before(cursor, self._mask)
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
-        news = self._history.news(after, batch, self._told)
+    def news(self, after: int | None, sent: list[Batch]) -> News | None:
+        news = self._history.news(after, sent, self._told)
         if news and self._told is not self._mask:
             self._told = self._mask
             news.changes.append(Following(self._mask, self._history.head().next_report_id, []))

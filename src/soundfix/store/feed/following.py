@@ -6,6 +6,7 @@ frees one. A node has a `Follower` for each core, whose messages go, in order, t
 
 from collections import deque
 from collections.abc import Sequence
+from functools import reduce
 
 import msgspec
 import numpy as np
@@ -103,12 +104,13 @@ class Inbox:
         self._last = _decode(data)
         self._unread.append(self._last)
 
-    def news(self, after: int | None, batch: Batch | None) -> News | None:
+    def news(self, after: int | None, sent: list[Batch]) -> News | None:
         """Implements `History.news`, for one reader at a time."""
-        verdicts = (each for message in self._unread for each in message.verdicts)
-        verdict = next((each for each in verdicts if each.is_for(batch)), None) if batch else None
-        if (last := self._last) is None or (batch and not verdict):
+        # Any earlier verdicts are those of a term that has ended.
+        verdicts = [each for message in self._unread for each in message.verdicts][-len(sent) :]
+        if (last := self._last) is None or sum(map(Verdict.is_for, verdicts, sent)) < len(sent):
             return None
+        verdict = reduce(_joined, verdicts) if sent else None
         news = News(last.cursor, last.epoch, last.archived, [], verdict, [])
         if after is None:
             news.changes.append(self._change.unpacked())
@@ -126,6 +128,12 @@ class Inbox:
         while self._read and self._read[0].cursor <= last.archived:
             self._change = self._read.popleft().change or self._change
         return news
+
+
+def _joined(first: Verdict, second: Verdict) -> Verdict:
+    marked = [*first.marked, *(len(first.cursors) + row for row in second.marked)]
+    least_epoch = max(first.least_epoch, second.least_epoch)
+    return Verdict(first.written_s, first.cursors + second.cursors, marked, least_epoch)
 
 
 def _hand_on(parts: list[PackedLines], news: News) -> None:

@@ -21,7 +21,7 @@ from soundfix.store.feed.recent import RecentLines
 from soundfix.store.feed.stamping import stamped
 from soundfix.store.feed.steps import ENDS, OldStep, PackedBatch, decode_batch, decode_old_step
 from soundfix.store.records import LEADER, SeatName, part_seat, seat_kind, seat_number
-from soundfix.store.state import MOST_EPOCHS_BEHIND, NOBODY, Changes, State
+from soundfix.store.state import MOST_EPOCHS_BEHIND, NOBODY, Changes, Seat, State
 
 # Verdicts rest on this, so it is part of the log's format.
 _MOMENT_S = 10.0  # A batch that has missed a line for one to two times this long is void.
@@ -82,7 +82,7 @@ class FeedLedger:
         self._advance(batch.epoch if batch.epoch <= state.stored_epoch else 0, batch.published_s)
         if not state.moments or state.published_s >= state.moments[-1][1] + _MOMENT_S:
             state.moments = (*state.moments[-1:], (state.cursor, state.published_s))
-        verdicts = [self._add_lines(batch)] if batch.heads else []
+        verdicts = [self._add_lines(batch, state.seats[part_seat(part)])] if batch.heads else []
         if batch.regions is not None:
             state.put_regions(part, batch.regions.changed, batch.regions.gone)
         # A checkpoint takes all of its batch's deals as done.
@@ -92,9 +92,12 @@ class FeedLedger:
             self._forget_former_parts(plan)
         return verdicts
 
-    def _add_lines(self, batch: PackedBatch) -> Verdict:
+    def _add_lines(self, batch: PackedBatch, seat: Seat) -> Verdict:
         state, lines, least_epoch = self.state, batch.lines(), self._least_epoch(batch)
-        if state.least_seen <= batch.seen <= state.cursor and least_epoch <= batch.epoch <= state.epoch:
+        is_founded = state.least_seen <= batch.seen <= state.cursor and (
+            seat.stood_as_written or not batch.is_hasty
+        )
+        if is_founded and least_epoch <= batch.epoch <= state.epoch:
             stands = self._touches.standing(lines, batch.deals, batch.seen)
         else:
             stands = np.zeros(len(lines), np.bool_)
@@ -102,6 +105,7 @@ class FeedLedger:
         lines, cursors, is_marked = stamped(lines, stands, batch.deals.first_fixes, state.cursor, *stamps)
         self._append(lines)
         marked = is_marked.nonzero()[0].tolist()
+        seat.stood_as_written = len(lines) == len(cursors) == state.cursor - batch.seen and not marked
         return Verdict(batch.published_s, cursors.tolist(), marked, least_epoch)
 
     def _least_epoch(self, batch: PackedBatch) -> int:

@@ -44,6 +44,7 @@ class PackedBatch(msgspec.Struct, array_like=True, frozen=True, gc=False):
     regions: RegionChanges | None = None
     checkpoint: bytes | None = None
     plan: int = 0
+    is_hasty: bool = False
 
     def lines(self) -> PackedLines:
         """Return its lines with their writer's own numbers."""
@@ -86,7 +87,7 @@ def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
     assert not revisions or int(revisions[-1].location.cursor) == seen + len(revisions), "a cursor is skipped"
     heads, bodies = pack(revisions, names, batch.epoch, batch.published_s).encode()
     frames = {each.location.frame or "" for each in revisions if each.report_ids}
-    rest = batch.deals, sorted(frames), _region_changes(batch), batch.checkpoint, batch.plan
+    rest = batch.deals, sorted(frames), _region_changes(batch), batch.checkpoint, batch.plan, batch.is_hasty
     return PackedBatch(batch.epoch, batch.published_s, seen, heads, bodies, *rest).steps()
 
 
