@@ -180,7 +180,7 @@ class Site:
         """Return until when nothing new will be published, unless a sound comes or certain arrays report."""
         steady_until_s, awaited = self._reachability.outlook()
         if (site_numbers := self.ground.site_numbers) is not None:
-            awaited = np.bincount(site_numbers[np.flatnonzero(awaited)]) > 0
+            awaited = np.bincount(site_numbers[np.flatnonzero(awaited[: len(site_numbers)])]) > 0
         if self._leader is None or self._chores_s < self._received_s:
             return -math.inf, awaited
         return min(steady_until_s, self._leader.idle_until_s), awaited

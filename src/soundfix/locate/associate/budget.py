@@ -42,11 +42,14 @@ def can_afford(scene: Scene, memory: Memory, heard: Record) -> bool:
 
 @kernel
 def pay(memory: Memory, heard: Record) -> None:
-    """Charge the search that has just ended to the array of the report that started it."""
+    """Charge the surge's share of the last search to the array of the report that started it."""
     scratch = memory.scratch
     if heard["surge_hz"]:
-        heard["work"] = scratch["work"]
-        memory.listeners[heard["array"]]["spent"] += scratch["work"]
+        # A busy district's echoes and faint sounds pass for a slight surge, and must not use its savings up.
+        heard["work"] = (
+            scratch["work"] * heard["surge_hz"] / (heard["surge_hz"] + heard["usual_hz"] + heard["echo_hz"])
+        )
+        memory.listeners[heard["array"]]["spent"] += heard["work"]
     scratch["total_work"] += scratch["work"]
     scratch["work"] = 0
 

@@ -29,7 +29,7 @@ _MIXED_M = 200.0
 # Where the wait would make the sound late, only the second is asked, which stops the likeliest mixtures.
 _FIRST_ODDS, _HURRIED_ODDS = 5.0, 2.0
 # By this age most true tracks have another report, and most mixtures have lost theirs to the true sounds.
-_LONGEST_WAIT_S = 0.45
+_LONGEST_WAIT_S = 0.23  # It is just before a track's second check.
 # A sound is promised within 2 s. This leaves room for the error of its time, and for the way to the feed.
 _IN_TIME_S, _LATE_S = 1.95, 2.0
 

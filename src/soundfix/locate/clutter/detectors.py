@@ -36,6 +36,10 @@ _MOST_CREEP = 4.0
 _SETTLED_S = 5.0
 # In a surge of more reports a second than this, one real report in 300 follows a stray like a retrigger.
 _CHANCE_HZ = 1.0
+# Among thousands of busy arrays, a few prove a window by chance. They are far fewer than this share.
+_LEAST_PROVEN_SHARE = 0.03
+_SEEN_KEPT = 0.998  # That share is of about the last 500 reports.
+_NEVER_ZERO = 1e-30  # A count that faded for ever would reach the tiniest floats, which are slow.
 
 
 @kernel
@@ -51,10 +55,20 @@ def settle_reports(laws: Record, memory: Memory, listener: Record, time_s: float
                 unshared = report["kind"] == GUNSHOT_KIND and _has_unshared_gap(laws, memory, track, heard)
             follow_chains(listener["chains"], report, memory.scratch["retrigger_s"], bearing_rad, unshared)
             count_stray(listener, heard, report)
-    window_s = listener["chains"]["window_s"]
-    if listener["chains"]["proven"]:
-        memory.scratch["retrigger_s"][0], memory.scratch["retrigger_s"][1] = window_s[0], window_s[1]
+    _share_window(memory.scratch, listener["chains"])
     listener["settled_s"] = max(listener["settled_s"], time_s - _SETTLED_S)
+
+
+@kernel
+def _share_window(scratch: Record, chains: Record) -> None:
+    """Make an array's proven window that of the arrays which have shown none, unless it is a rare one."""
+    if has_shown(chains):
+        scratch["shown_seen"] = _SEEN_KEPT * scratch["shown_seen"] + 1
+        scratch["proven_seen"] = _SEEN_KEPT * scratch["proven_seen"] + chains["proven"] + _NEVER_ZERO
+        is_common = scratch["proven_seen"] >= _LEAST_PROVEN_SHARE * scratch["shown_seen"]
+        if chains["proven"] or not is_common:
+            for end in range(2):
+                scratch["retrigger_s"][end] = chains["window_s"][end] * is_common
 
 
 @kernel

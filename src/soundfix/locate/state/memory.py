@@ -256,7 +256,12 @@ SCRATCH = np.dtype(
         ("num_delays", "i8"),
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
-        ("retrigger_s", "f4", 2),  # the window of the last array that has proven to retrigger, or zeros
+        ("retrigger_s", "f4", 2),  # the last proven window, if enough arrays have one; or zeros
+        (
+            "shown_seen",
+            "f8",
+        ),  # fading counts of the reports of arrays that have shown whether they retrigger,
+        ("proven_seen", "f8"),  # and of those that do
         ("marks", MARKS),
         ("rain_marks", MARKS),  # only its tallies of looks are used
         (
