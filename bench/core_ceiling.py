@@ -1,7 +1,7 @@
-"""How many reports a second the core can carry, how long it pauses, and what cutting it into parts costs.
+"""How many reports a second one core can carry, and how long it pauses.
 
-    python -m bench.core_ceiling --arrays 800 5000 20000 --parts 1 4
-    python -m bench.core_ceiling --arrays 20000 --parts 1 4 --crowd-at 20
+    python -m bench.core_ceiling --arrays 800 5000 20000
+    python -m bench.core_ceiling --arrays 20000 --crowd-at 20
 
 A leader and a standby read a world at its peak rate, with the true calibration. Each step takes what came
 during the last, or in 10 ms; a report's wait is until the end of its step. The ceiling is the rate of a

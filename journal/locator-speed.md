@@ -78,3 +78,22 @@ the copies in whichever entry point had been loaded first. With private copies, 
 
 **The wait is not the locator's speed.** With no service at all, 1% of that park's sounds wait 433 ms or more after their third report, and 5% wait 161 ms, for a fourth report or for silence to tell.
 A p99 of 400 ms there needs a bolder locator, which is a trade against ghosts.
+
+## The slowest first lines
+
+The paragraph above was a wrong guess. A copy of the locator recorded why each first line was held. On the uneven park of 9,000 arrays (8101), two thirds of the
+sounds that waited over 0.3 s had no track at all at their third report, though the three reports were good.
+
+- A busy district's echoes and faint sounds pass for a slight surge, and any surge made an array pay in full for its searches. Its savings ran out, and true reports started none.
+  It now pays only the surge's share of its strays and echoes.
+- Among thousands of busy arrays, one proves a window of retriggers by chance. Every array that had not yet shown its habit took that window, and dropped true reports.
+  The window is now shared only if 3% of the arrays that have shown their habit have one.
+- A track that may be a mixture waited until its third check, at 0.48 s. It now waits until its second.
+
+| p99 of the wait in ms; twins; ghosts | Before | The first two, which were not tried apart | All three |
+|---|---|---|---|
+| Uneven park of 9,000 (8101) | 435; 0.23%; 0.14% | 290; 0.26%; 0.14% | 251; 0.27%; 0.15% |
+| Uneven park of 24,000 (8201) | 356; 0.24%; 0.06% | 325; 0.25%; 0.06% | 240; 0.25%; 0.06% |
+| `camps` (8205) | 507; 0.52%; none | 497; 0.52%; none | 474; 0.52%; none |
+
+The figures for `rain` (8206) did not change. Misses moved by 0.02 points at most, and the CPU by less than the machine's noise.

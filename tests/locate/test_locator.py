@@ -288,6 +288,31 @@ def test_an_open_track_carries_on_in_a_new_frame():
     assert error_m(last, 5100, -70) < 0.2
 
 
+def test_an_open_track_follows_its_placements_and_its_region_to_other_rows():
+    placements, clocks, regions = SITE.placements[::-1].copy(), SITE.clocks[::-1].copy(), SITE.regions[[0, 0]]
+    placements["region"], clocks["placement"] = 1, len(placements) - 1 - clocks["placement"]
+    regions["number"][0], regions["speed_mps"][0] = 99, 100.0
+    locator, reports = Locator(SITE), hear(SITE, 100, -70)
+    (first,) = locator.step(reports[:3], reports["received_s"][2])
+    setting = locator.prepare(replace(SITE, placements=placements, clocks=clocks, regions=regions))
+    locator.enter(setting)
+    (last,) = standing(play(locator, reports[3:]))
+    assert setting.steady.all() and (last.track, last.region) == (first.track, 1)
+    assert error_m(last, 100, -70) < 0.2
+
+
+def test_a_locator_takes_over_anothers_crags_and_radio():
+    strays = np.repeat(hear(SITE, 100, -70, count=1), 100)
+    for name in ("array_time_s", "received_s"):
+        strays[name] += 20.0 * np.arange(100)
+    elder, heir, arrays = Locator(SITE), Locator(SITE), strays["array"][:1]
+    play(elder, numbered(strays))
+    heir.learn(elder.site_habits(), *elder.crags(arrays))
+    (theirs,), (ours,) = (each._memory.listeners["strays"][arrays] for each in (elder, heir))
+    assert theirs.max() > 20 and np.abs(ours - theirs).max() < 1
+    assert heir.site_habits() == elder.site_habits() != Locator(SITE).site_habits()
+
+
 def test_an_array_that_loses_its_clock_leaves_an_open_track():
     locator, reports = Locator(SITE), hear(SITE, 100, -70, count=16)
     first = locator.step(reports[:5], reports["received_s"][4])[0]

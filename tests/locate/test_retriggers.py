@@ -195,3 +195,12 @@ def test_the_epoch_holds_the_dead_time_of_the_detectors(dead_s):
         reports = numbered(reports[kept])
         site = stored(learn_noise(reports, associate(reports, site), site))
     assert site.noise.dead_s == pytest.approx(dead_s, rel=0.2, abs=0.025)
+
+
+def test_the_gap_of_one_array_among_many_is_not_taken_for_the_sites():
+    site, spots_m = forest(13), np.random.default_rng(0).uniform(-1700, 1700, (600, 2))
+    reports = numbered(*(hear(site, *spot_m, GAP_S * turn, count=16) for turn, spot_m in enumerate(spots_m)))
+    reports["level_db"], odd, locator = 90, 84, Locator(site)
+    play(locator, numbered(reports, retriggers(reports[reports["array"] == odd], 0.6, fainter_db=12)))
+    assert np.flatnonzero(locator._memory.listeners["chains"]["proven"]).tolist() == [odd]
+    assert not locator._memory.scratch["retrigger_s"].any()

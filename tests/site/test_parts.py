@@ -195,4 +195,4 @@ def test_a_replay_cuts_a_busy_site_into_parts_and_threads_do_not_change_its_feed
             assert (len({batch.part for batch in batches if batch.revisions}) > 1) == (load_hz < 9000)
     assert runs[1].feed == runs[2].feed
     assert_as_good(runs[1], runs[0])
-    assert share_held_up(runs[1], runs[0], 0.02) <= 0.02
+    assert share_held_up(runs[1], runs[0], 0.045) <= 0.02

@@ -49,6 +49,7 @@ from soundfix.site.storage.labels import Labels
 # A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
 # part of it are cut short, so their tracks are left to the backfill.
 _REREAD_S = 10.0
+_MOST_REREAD = 40_000  # More reports would take seconds, so a busier part reads only the next span.
 # A cold core that must lead at once reads this much. One that is to stand by reads as far back
 # as a locator remembers saws and known spots, but within the next bounds only about half a second's work.
 _REPLAY_S = 6.0
@@ -132,6 +133,8 @@ class Site:
         self._name_arrays()
         self._begin_reading(np.arange(len(self._roster.arrays)))
         recent = _recent_past(self._history, self.next_report_id, reread_s)
+        if len(recent) > _MOST_REREAD:
+            recent = recent[recent["received_s"].searchsorted(recent["received_s"][-1] - _REPLAY_S) :]
         self._unread, self._read_id = [recent], 0
         if len(recent):
             self._tracks.begin_at(float(recent["received_s"][0]))

@@ -24,7 +24,7 @@ from soundfix.site.storage.memory import MemoryHistory, MemoryView
 
 _PLANNING_S = 6.0  # The plan is looked at this often, so a part reads its future arrays for this long.
 # A part writes the lines of this long in one turn. Its neighbours' lines are stamped up to as much too late.
-_TURN_S = 0.015
+_TURN_S = 0.04
 
 Run = Callable[..., Iterator[Any]]
 """Works like `map`, and may share the calls among threads."""

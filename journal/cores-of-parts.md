@@ -1,0 +1,59 @@
+# The core of one part
+
+**Problem.** One process arbitrated and backfilled for the whole site, and every core held tables for every array. More machines held no more
+than about 20,000 arrays, and a core with a map of 260,000 took 13 GB. The design is in `docs/parts.md`. It replaces that of
+[crews.md](crews.md), whose code and benches were last in 46e0feda.
+
+Times are CPU times from single runs, on a shared machine.
+
+## Handing work over
+
+Debts, doubts and suspects must follow their arrays through splits, merges, crashes and plans that nobody has acted on. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A plan applies from a report id, and the loser hands over at that id | A loser that has crashed hands nothing over, so the takeover is needed anyway. |
+| A checkpoint for each region | Regions change with epochs, and arrays with no place have none. |
+| The ledger keeps a checkpoint for each part and plan, until all parts are past that plan | An array that goes from P to Q to R is lost if Q never acts. One stuck part also makes the rest pile up. |
+| A checkpoint names its arrays, and the loser carries its last one until it sees a later one | Chosen. It needs no report id, any staleness only adds work, and the ledger keeps one checkpoint for each part. |
+
+Its cost is that the gainer sweeps the last 5 to 15 s of the gained ground again, even when the loser had finished them.
+
+## What the comparison with one part found
+
+`tests/site/test_parts.py` plays 1,000 arrays to one part and to several. One part publishes 3 of its sounds under two ids. Fixed borders matched that at once. Moving ones did not.
+
+| Fault | Sounds under two ids | Repair |
+|---|---|---|
+| A gainer had long read the arrays of its old margin, but not their neighbours. It took the far reports of a sound for a new one. | 6, then 3 | An array counts as newly read if three neighbours are. |
+| A loser's sweep went on, with reports that now lay at the edge of its margin. | 16, then 6 together with the row above | Sweeps that hold a lost array begin again. |
+| A gainer published echoes, from crags that it had had only 10 s to learn. | 6, then within the test's bound of 5 | The loser's checkpoint gives five bearings for each array that others read. |
+| Part 0 was home to 26 arrays that first reported after the plan was made, scattered over another part's ground. | 17, then 3 | It does not use an array whose region and neighbours it does not read. |
+| A loser's locator gave up the tracks that it could no longer read, and the arbiter retracted their events. | It broke the order of revisions in a replay. | The arbiter forgets those tracks. |
+
+The guess, from [standbys.md](standbys.md), was that habits matter only on quiet sites. The third row refutes it. A busy part whose core moves whole to another node still loses its
+crags, for about a minute: storing them always would add 11 bytes an array to the ledger's state.
+
+## Pauses
+
+A part that reads 13,000 arrays of an uneven park of 24,000 (seed 8201), with an epoch every 4 s whose rows of clocks have all moved.
+
+| | Before | After | Change |
+|---|---|---|---|
+| The locator enters an epoch, median | 35 ms | 4 ms | Rows are matched by array, so unchanged arrays' reports are not read again. The ring of reports is also half as long. |
+| The whole of entering | 46 ms | 14 ms | The same. |
+| Indexing the arrays, after they change | 19 to 26 ms | None on the feed's thread | It is done with the epoch's other preparation. |
+| Each second's chores | 17 ms | | |
+| Reviewing doubts, each second after all arrays reboot | 289 ms | 10 ms | They are one table. |
+| The checkpoint then | 790 kB | 77 kB | Unread reports are stored as shared debts. It is otherwise about 20 kB. |
+
+An epoch that moves every array by 0.3 m, or every clock by 1 ms, still has the last 18 s of reports read again.
+The core took 416 MB above the 276 MB of its loaded code, with the feed's lines in the same process.
+
+Matching rows also mended a fault: a run kept its placement's row through an epoch that had moved the rows.
+
+## Replay
+
+A replay runs one core for each part. They locate half a second side by side on threads, and then take turns at the feed in order of time.
+Stamps may never fall, so a turn makes its neighbours' lines as late as it is long. Turns of 15 ms cost 0.6 as much again as the arbitration in them, so they are 40 ms.
+One process for each part would scale further, but needs the ledger's voiding in the replay. It was not built.
