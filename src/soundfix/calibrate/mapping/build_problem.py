@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from soundfix.calibrate.mapping.thin_evidence import have_thin_evidence
 from soundfix.calibrate.mapping.warmth import mean_readings, with_local_speeds
 from soundfix.calibrate.solve.problem import AIR, OBSERVATION, POSE, SOUND, TIMEBASE, Problem, blank
 from soundfix.calibrate.state.gaps import last_reboots_s
@@ -66,10 +67,9 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
     behind = working_map.placements["num_observations"]
     working_map.disinherit(counts >= np.maximum(behind, np.minimum(_OUTGROWN * behind, _AMPLE_OBSERVATIONS)))
     if inherited[own].mean() <= _ANCHORING_SHARE:
+        own &= ~have_thin_evidence(row, working_map, evidence)
         working_map.disinherit(own)
-    used = (working_map.frame_of_placements() == frame) & (
-        counts >= np.where(working_map.placements["shown"], SHOWN_OBSERVATIONS, _MIN_OBSERVATIONS)
-    )
+    used = own & (counts >= np.where(working_map.placements["shown"], SHOWN_OBSERVATIONS, _MIN_OBSERVATIONS))
     pose = renumbering(used)[row]
     sound = evidence.reports["sound"]
     heard = np.bincount(sound[pose != NO_ROW], minlength=len(evidence.sounds)) >= MIN_SUPPORT
