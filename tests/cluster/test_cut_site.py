@@ -120,11 +120,14 @@ def test_every_district_is_given_the_test_sounds(resume, monkeypatch):
     cluster.until(lambda: given == [sounds] * 3, 2.0)
 
 
-def test_a_withdrawal_reaches_every_district_and_its_place_is_forgotten(resume, started, monkeypatch):
+def test_a_withdrawal_reaches_the_districts_that_read_its_array_and_its_place_is_forgotten(
+    resume, started, monkeypatch
+):
     cluster, observe, read = resume(), District.observe, set()
     node, before = cluster.leader(), hosts(cluster)
-    margin = before[0]._work.district.assignment.margin
-    array = int(margin[in_use(started[1])[margin]][0])
+    readers = np.bincount(np.concatenate([host._known_arrays() for host in before]))
+    array = int(np.flatnonzero((readers == 2) & in_use(started[1]))[0])
+    unconcerned = {host for host in before if array not in host._known_arrays()}
     name = node.service.roster.arrays.names[array]
     withdrawal = cluster.call(node, node.service.withdraw(None, name, 0.0, None, "Ada", places="forget"))
     monkeypatch.setattr(
@@ -133,7 +136,7 @@ def test_a_withdrawal_reaches_every_district_and_its_place_is_forgotten(resume, 
     found = until_epoch(cluster, lambda found: array not in found.placements["array"])
     assert found.forgotten == (withdrawal.id,) and in_use(found).sum() >= in_use(started[1]).sum() - 1
     cluster.run(10)
-    assert read and array not in read and not set(before) & set(hosts(cluster))
+    assert read and array not in read and set(before) & set(hosts(cluster)) == unconcerned
     assert not any(array in host._work.newest.placements["array"] for host in hosts(cluster))
 
 

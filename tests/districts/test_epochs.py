@@ -15,7 +15,7 @@ from soundfix.districts.assignment import assign
 from soundfix.districts.compose import compose
 from soundfix.districts.district import District
 from soundfix.districts.epochs import EpochMaker
-from soundfix.districts.handover import with_homes_kept
+from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import NO_DISTRICT
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
@@ -140,13 +140,21 @@ def test_a_silent_district_holds_no_epoch_up_and_an_old_version_changes_nothing(
     maker = site.maker()
     maker.offer(replace(site.versions[1], number=1), site.now_s)
     assert maker.due_s == np.inf
-    maker.follow(2, site.plan, site.now_s)
+    maker.follow(2, site.plan, site.now_s, heirs=[4])
     for district in 1, 2, 3:
         maker.offer(replace(site.versions[district], plan=2, number=1), site.now_s)
     assert site.now_s + 5 < maker.due_s <= site.now_s + 10
     epoch = maker.advance(maker.due_s)
     assert epoch.versions == {1: (2, 1), 2: (2, 1), 3: (2, 1), 4: site.epoch.versions[4]}
     assert (epoch.number, epoch.plan, epoch.stitch.frames) == (site.epoch.number + 1, 2, site.whole.frames)
+
+
+def test_a_plan_that_moves_no_placed_array_waits_for_nobody(site):
+    maker = site.maker()
+    maker.follow(2, site.plan, site.now_s, heirs_of(site.plan, site.plan, timed(site.whole)))
+    assert maker.due_s < site.now_s + 1
+    maker.advance(maker.due_s)
+    assert not maker.is_settled
 
 
 def test_an_array_that_a_plan_leaves_out_keeps_its_home(site):

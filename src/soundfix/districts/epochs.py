@@ -8,8 +8,6 @@ import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.districts.assignment import assign
@@ -22,9 +20,9 @@ from soundfix.model.calibration import last_numbers
 
 _GATHER_S = 0.5  # A new version waits this long for others, which one cause may bring together.
 _LEAST_GAP_S = 4.0  # Every reader works on every epoch, and a reboot must still be mended within 20 s.
-_PLAN_WAIT_S = 10.0  # A new plan's first epoch waits this long for its districts to answer it.
-# It waits this long for a new district that takes over mapped ground, which would otherwise go out of use.
-_HEIR_WAIT_S = 60.0
+# A new plan's first epoch waits for its heirs, which are the districts that become home to placed arrays.
+_HEIR_WAIT_S = 10.0
+_NEW_HEIR_WAIT_S = 60.0  # All the ground of an heir that has no version yet would go out of use.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -51,7 +49,7 @@ class EpochMaker:
         """Each district's newest version."""
         self._plan, self._districts = epoch.plan, set(self.versions)
         self._heirs = set[int]()
-        """The districts that were home to a placed array when the plan came into force."""
+        """The districts that the plan in force has made home to placed arrays."""
         self._made_s = self._planned_s = -math.inf
         self._changed_s = math.inf
         """When the first news came that no epoch has yet."""
@@ -63,34 +61,35 @@ class EpochMaker:
             return self._changed_s
         due_s = max(self._changed_s + _GATHER_S, self._made_s + _LEAST_GAP_S)
         if self._heirs - self.newest.keys():
-            return max(due_s, self._planned_s + _HEIR_WAIT_S)
-        return due_s if self._have_answered(self.newest) else max(due_s, self._planned_s + _PLAN_WAIT_S)
+            return max(due_s, self._planned_s + _NEW_HEIR_WAIT_S)
+        is_awaited = any(self.newest[heir].plan < self._plan for heir in self._heirs)
+        return max(due_s, self._planned_s + _HEIR_WAIT_S) if is_awaited else due_s
 
     @property
     def is_settled(self) -> bool:
         """Whether the plan may be replaced, since the newest epoch has all that seeds are cut from."""
         if not self.epoch.number or not self._plan:
             return self._changed_s == math.inf
-        return self.epoch.plan == self._plan and self._have_answered(self.versions)
+        answered = {each.district for each in self.versions.values() if each.plan == self._plan}
+        return self.epoch.plan == self._plan and answered == self._districts
 
-    def _have_answered(self, versions: Mapping[int, Version]) -> bool:
-        return {each.district for each in versions.values() if each.plan == self._plan} == self._districts
-
-    def follow(self, number: int, plan: Plan, now_s: float, placed: Iterable[int] = ()) -> None:
-        """Take the plan in force, and the arrays that the newest epoch has `placed`."""
+    def follow(self, number: int, plan: Plan, now_s: float, heirs: Iterable[int] = ()) -> None:
+        """Take the plan in force, with its number and its `heirs_of`."""
         self._districts = set(plan.districts)
         if number != self._plan:
             self._plan, self._planned_s = number, now_s
-            self._heirs = self._districts.intersection(plan.home_of(np.fromiter(placed, int)).tolist())
+            self._heirs = set(heirs)
             self._changed_s = min(self._changed_s, now_s if self.epoch.number else math.inf)
+            # Seeds are cut from the last epoch, so what a later version of that plan adds might not last.
+            earlier = (self.versions if self.epoch.number else self.newest).values()
             # A version of the uncut site has no pieces, and cannot be stitched.
-            kept = (each for each in self.newest.values() if each.district in self._districts and each.plan)
+            kept = (each for each in earlier if each.district in self._districts and each.plan)
             self.newest = {version.district: version for version in kept}
 
     def offer(self, version: Version, now_s: float) -> None:
-        """Take a district's version. One that comes twice, late or after its district's end is ignored."""
+        """Take a district's version. One that comes twice, late or under an earlier plan is ignored."""
         newest = self.newest.get(version.district)
-        is_current = version.district in self._districts and (version.plan == 0) == (self._plan == 0)
+        is_current = version.district in self._districts and version.plan == self._plan
         if is_current and (newest is None or version.serial > newest.serial):
             self.newest[version.district] = version
             if self.epoch.number or self._plan == 0 or version.pieces:

@@ -4,7 +4,7 @@ A district works that out alone, from the new plan and the last epoch before it.
 past, because no plan is replaced until each of its districts has answered it.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -32,15 +32,6 @@ class Inheritance(NamedTuple):
     """Returns the versions that the epoch names, of those of some districts that have one."""
 
 
-def placed_by(plan: Plan, versions: Iterable[Version]) -> Ints:
-    """Return, rising, the arrays to which the version of their home has ever given a place."""
-    placed = [np.zeros(0, np.int64)]
-    for version in versions:
-        arrays = version.arrays[version.calibration.placements["array"]]
-        placed.append(arrays[plan.home_of(arrays) == version.district])
-    return np.unique(np.concatenate(placed))
-
-
 def with_homes_kept(plan: Plan, earlier: Plan, placed: Ints) -> Plan | None:
     """Return a plan in which every array that has ever been `placed` has a home, where its past is kept.
 
@@ -61,6 +52,12 @@ def with_homes_kept(plan: Plan, earlier: Plan, placed: Ints) -> Plan | None:
     return replace(
         plan, margins={each: rows[plan.home_of(rows) != each] for each, rows in plan.margins.items()}
     )
+
+
+def heirs_of(plan: Plan, earlier: Plan, placed: Ints) -> set[int]:
+    """Return the districts that a plan makes home to `placed` arrays which had another home."""
+    homes = plan.home_of(placed)
+    return set(np.unique(homes[homes != earlier.home_of(placed)]).tolist())
 
 
 def seed_for(

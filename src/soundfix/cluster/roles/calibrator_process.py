@@ -24,6 +24,7 @@ _PROGRESS_FILE = "calibrator.progress"
 # epoch holds nearly all that matters, and saving for ever would wear out a small machine's flash.
 _GROWING_S, _GROWTH = 120.0, 1.01
 _WORTH_SAVING_S = 0.1  # of work, by the calibrator's own count
+_STOPPED_PAUSE_S = 15.0  # A calibrator that is too large only waits to be ended.
 
 
 class CalibratorHost(Rounds):
@@ -61,6 +62,8 @@ class CalibratorHost(Rounds):
         self._pool.roster = self._work.district.roster
 
     def run(self, request: Calibrate) -> Calibrated:
+        if self._is_too_large():
+            return Calibrated(None, False, _STOPPED_PAUSE_S, outgrown=True)
         try:
             result = super().run(request)
         except Exception:

@@ -12,9 +12,14 @@ from soundfix.calibrate.state.gaps import Gaps
 from soundfix.model.arrays import Mask
 from soundfix.model.calibration import NO_ROW, Calibration, Reason, State
 from soundfix.model.tables import renumbering
-from soundfix.site.feed.withdrawals import Withdrawn
+from soundfix.site.feed.withdrawals import Withdrawn, names_of
 from soundfix.store.archive import Archive
 from soundfix.store.unfounded import unfounded
+
+
+def changes_with(withdrawals: Sequence[Withdrawn]) -> object:
+    """Return what differs whenever a calibrator must start again."""
+    return names_of(withdrawals), [each.forgets for each in withdrawals]
 
 
 def with_places_forgotten(

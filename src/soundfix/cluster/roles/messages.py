@@ -202,7 +202,7 @@ class Calibrated(_Message):
     key_frame: bool
     pause_s: float
     crowded: bool = False
-    """Whether it holds many names that have come to nothing, which a new calibrator would be without."""
+    """Whether it holds withdrawn reports, or many names that came to nothing, and must be replaced."""
     lacking: bool = False
     """Whether it passed over reports that a new calibrator would read, since their array is back."""
     frames: list[str] = []

@@ -5,36 +5,31 @@ Earth and from the others, so that arrays whose distance is unknown never seem t
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.districts.cutting.site_map import STANDING, SiteMap
-from soundfix.districts.plan import Plan
-from soundfix.districts.stitching.stitch import Stitch
+from soundfix.districts.overview import Overview
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.arrays import Floats, Ints, Mask
+from soundfix.model.calibration import NO_ROW, State
 from soundfix.model.report import Roster
-from soundfix.model.tables import joined
+from soundfix.model.tables import recast
 from soundfix.model.tie import Tie
 
 _SPACES_APART_M = 1e8  # This is many times the Earth's diameter.
 _GATEWAY_GAP_M = 1500.0  # An array that changes between two gateways in its reach is nearer to their others.
 
 
-def site_map(plan: Plan, stitch: Stitch, standings: Mapping[int, Table]) -> SiteMap:
-    """Return the map of a site that is cut, given by district the standings of the version in the stitch."""
-    own = {district: rows[plan.home_of(rows["array"]) == district] for district, rows in standings.items()}
-    tables = [rows[rows["frame"] == NO_ROW] for rows in own.values()]
-    for (district, index), alignment in stitch.alignments.items():
-        rows = own[district][own[district]["frame"] == index]
-        rows["frame"] = alignment.frame
-        rows["position_m"] = alignment.site_from_district.apply(rows["position_m"])
-        tables.append(rows)
-    return SiteMap(stitch.frames, joined(np.zeros(0, STANDING), *tables))
+def site_map(overview: Overview) -> SiteMap:
+    """Return the map of a stored epoch, for which no district need be composed."""
+    rows = recast(overview.arrays, STANDING)
+    is_doubted = np.isin(overview.arrays["state"], (State.CALIBRATING, State.SUSPECT))
+    rows["array"], rows["in_use"] = np.arange(len(rows)), (rows["frame"] != NO_ROW) & ~is_doubted
+    return SiteMap(overview.frames, rows)
 
 
 def are_known(points_m: Floats) -> Mask:

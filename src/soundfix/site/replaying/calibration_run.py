@@ -19,7 +19,7 @@ from soundfix.districts.compose import compose
 from soundfix.districts.cutting.search import RunSearches, Search
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.epochs import EpochMaker, SiteEpoch
-from soundfix.districts.handover import Inheritance, placed_by, seed_for, with_homes_kept
+from soundfix.districts.handover import Inheritance, heirs_of, seed_for, with_homes_kept
 from soundfix.districts.plan import WHOLE_SITE, Plan, Planner
 from soundfix.districts.version import Version
 from soundfix.model.arrays import Table
@@ -142,10 +142,10 @@ class CalibrationRun:
             self._next_plan, delay_s = self._planner.replan(now_s, self.plans[-1], self._map)
             self._planned_s = now_s + delay_s
         if self._next_plan and now_s >= self._planned_s and self.epochs.is_settled:
-            placed = placed_by(self.plans[-1], self.epochs.versions.values())
+            placed = np.unique(self._site.placements["array"])
             if plan := with_homes_kept(self._next_plan, self.plans[-1], placed):
                 self._hand_over(plan)
-                self.epochs.follow(len(self.plans) - 1, plan, now_s, placed)
+                self.epochs.follow(len(self.plans) - 1, plan, now_s, heirs_of(plan, self.plans[-2], placed))
             self._next_plan = None
 
     def _run_searches(self, searches: Sequence[Search]) -> Iterable[Table]:

@@ -9,7 +9,8 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster, read_slices
-from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
+from soundfix.cluster.roles.forgetting import changes_with
+from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.districts.assignment import assign
 from soundfix.districts.handover import Inheritance, seed_for
 from soundfix.districts.version import Version
@@ -41,11 +42,33 @@ class DistrictHost(Rounds):
         began_s, districts = time.thread_time(), self._archive.state().districts
         if self._prepare.district not in districts.numbers:
             return Calibrated(None, False, _ENDED_PAUSE_S)
+        if request.exclude and not self._can_follow(request.exclude):
+            return Calibrated(None, False, 0.0, crowded=True)
         if districts.plan != self._plan:
             self._follow(districts.plan, request)
         result = super().run(request)
         result.cpu_s = time.thread_time() - began_s
         return result
+
+    def _can_follow(self, exclude: Exclude) -> bool:
+        """Take what does not count now. Return False if a withdrawal of any of its reports has changed."""
+        before, self._prepare.exclude = self._prepare.exclude.withdrawals, exclude
+        if not self._plan or changes_with(before) == changes_with(exclude.withdrawals):
+            return True
+        known, newest = self._known_arrays(), self._work.newest
+        old, new = (
+            [each for each in withdrawals if each.column != "array" or each.number in known]
+            for withdrawals in (before, exclude.withdrawals)
+        )
+        if is_unconcerned := changes_with(old) == changes_with(new):
+            done = [*newest.forgotten, *(each.forgets for each in exclude.withdrawals if each.forgets)]
+            self._work.newest = replace(newest, forgotten=tuple(dict.fromkeys(done)))
+        return is_unconcerned
+
+    def _known_arrays(self) -> Ints:
+        """Return the arrays that it reads, or that its calibrator has ever been told of."""
+        district = self._work.district
+        return np.union1d(district.assignment.read(len(self._roster.arrays)), district.shortlist.arrays)
 
     def _follow(self, plan: int, request: Calibrate) -> None:
         reader, number = self._archive.districts, self._prepare.district
@@ -56,26 +79,24 @@ class DistrictHost(Rounds):
             seed = seed_for(assignment, last, self._before(plan), len(self._roster.arrays))
         if seed or not self._plan:
             start = self._with_places_forgotten((seed or last).in_site_numbers())
-            self._begin(
-                self._roster, assignment, seed or last, start, request.exclude or self._prepare.exclude
-            )
+            self._begin(self._roster, assignment, seed or last, start, self._prepare.exclude)
         else:
             self._recall(assignment.read(len(self._roster.arrays)), request)
         self._read_fixes(request)
         self._work.district.follow(assignment)
         self._plan, self._unsent = plan, True
-        self._pace.wake()
 
     def _recall(self, arrays: Ints, request: Calibrate) -> None:
         """Give the calibrator the recent reports of those of some arrays that it has never been given."""
-        work, withdrawals = self._work, (request.exclude or self._prepare.exclude).withdrawals
-        if len(new := np.setdiff1d(arrays, work.district.shortlist.arrays)):
+        work, withdrawals = self._work, self._prepare.exclude.withdrawals
+        if len(new := np.setdiff1d(arrays, self._known_arrays())):
             first_id = self._archive.first_id_since(request.now_s - Calibrator.MEMORY_S, work.next_id)
             slices = read_slices(
                 self._archive, self._roster, new, max(first_id, self._first_id()), work.next_id
             )
             past = joined(np.zeros(0, REPORT), *(reports for reports, _ in slices))
             work.district.observe(work.absentees.pass_over(without_withdrawn(past, withdrawals)))
+            self._pace.wake()
 
     def _before(self, plan: int) -> Inheritance:
         reader = self._archive.districts

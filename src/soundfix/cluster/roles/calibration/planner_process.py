@@ -13,26 +13,23 @@ from soundfix.cluster.roles.messages import Calibrate, Calibrated, Prepare
 from soundfix.districts.cutting.places import site_map
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.search import RunSearches
-from soundfix.districts.cutting.site_map import SiteMap, standings_of
+from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import Plan, Planner
 from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import Chain
-from soundfix.store.district_reader import DistrictReader
 from soundfix.store.fix_sets import TIES
 
 _PAUSE_S = 2.0  # The planner itself decides how seldom it really looks.
 _REREAD_AN_ARRAY = 100  # A planner that starts is given about so many reports of each, enough for a screen.
 # The site's map and gateways are read again after the first of these, and the second for each of its arrays.
 _MAP_AGE_S = 4.0
-_MAP_AGE_AN_ARRAY_S = 1e-4
+_MAP_AGE_AN_ARRAY_S = 4e-5
 # A quiet site is looked at for the first of these after anything has changed, and otherwise after the second.
 _AWAKE_S = 120.0
 _QUIET_LOOK_S = 900.0
 _STIRRING_SHARE = 0.1  # So many detections for each array count as a change.
-
-_MAP_TABLES = ("arrays", "placements", "regions")
 
 
 class PlannerHost:
@@ -56,7 +53,7 @@ class PlannerHost:
         if self._is_quiet(now_s, (state.districts.plan, num_arrays, request.ties)):
             return Calibrated(None, False, _PAUSE_S)
         if now_s >= self._map_s + _MAP_AGE_S + _MAP_AGE_AN_ARRAY_S * num_arrays:
-            self._map, self._map_s = _read_map(self._archive.districts, state.stored_epoch), now_s
+            self._map, self._map_s = site_map(self._archive.districts.overview(state.stored_epoch)), now_s
             read_roster(self._roster, self._archive)
         plan = self._planner.replan(now_s, self._archive.districts.plan(), self._map).plan
         return Calibrated(Chain(Plan).pack(plan) if plan else None, False, _PAUSE_S)
@@ -77,17 +74,6 @@ class PlannerHost:
         if is_stirred or now_s >= self._stirred_s + _QUIET_LOOK_S:
             self._seen, self._num_detections, self._stirred_s = seen, 0, now_s
         return now_s > self._stirred_s + _AWAKE_S
-
-
-def _read_map(reader: DistrictReader, number: int) -> SiteMap:
-    """Return the map of an epoch, loading one district at a time."""
-    epoch, standings = reader.site_epoch(number), {}
-    for district in epoch.versions:
-        (version,) = reader.versions(number, [district], _MAP_TABLES)
-        if not epoch.plan:
-            return SiteMap.of(version.calibration)
-        standings[district] = standings_of(version.calibration, version.arrays)
-    return site_map(reader.plan_of(number), epoch.stitch, standings)
 
 
 if __name__ == "__main__":

@@ -3,11 +3,13 @@
 import math
 from pathlib import Path
 
+import numpy as np
+
 from soundfix.cluster.roles.calibration.child import run_host
 from soundfix.cluster.roles.calibration.rounds import after_restores
 from soundfix.cluster.roles.messages import Prepare, Stitch, Stitched
 from soundfix.districts.epochs import EpochMaker
-from soundfix.districts.handover import placed_by, with_homes_kept
+from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Ints
 from soundfix.store.archive import Archive
@@ -43,17 +45,16 @@ class StitcherHost:
         maker, reader, districts = self._maker, self._archive.districts, self._archive.state().districts
         if districts.plan != self._plan:
             self._plan = districts.plan
-            maker.follow(districts.plan, reader.plan(), now_s, self._placed())
+            heirs = heirs_of(reader.plan(), reader.plan_of(maker.epoch.number), self._placed())
+            maker.follow(districts.plan, reader.plan(), now_s, heirs)
         for district in districts.numbers:
             known = maker.newest.get(district)
             if (serial := districts.newest(district)) and (known is None or known.serial < serial):
                 maker.offer(reader.version_at(districts.newest_block(district), ()), now_s)
 
     def _placed(self) -> Ints:
-        """Return the arrays that the newest epoch has placed, loading one district at a time."""
-        reader, epoch = self._archive.districts, self._maker.epoch
-        versions = (reader.versions(epoch.number, [each], ("placements",))[0] for each in epoch.versions)
-        return placed_by(reader.plan_of(epoch.number), versions)
+        """Return the arrays that have a place in the newest epoch, or have had one."""
+        return np.flatnonzero(self._archive.districts.overview(self._maker.epoch.number).arrays["was_placed"])
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from soundfix.cluster.roles.forgetting import changes_with
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.worker import Crashes, Worker, WorkerEnded
 from soundfix.cluster.serving.archiver import WRITE_EVERY_S
@@ -19,7 +20,6 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost
-from soundfix.site.feed.withdrawals import Withdrawn, names_of
 from soundfix.store.records import CALIBRATOR
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
@@ -121,11 +121,12 @@ class Supervisor:
             async with start() as worker:
                 await node.replica.archiver.flush()
                 reread, exclude = len(self._crashes) < _CRASHES_TO_SKIP, self._exclude()
-                worker.send(
-                    replace(node.prepare, reread=reread, exclude=exclude, resumes=resumes, district=district)
+                prepare = replace(
+                    node.prepare, reread=reread, exclude=exclude, resumes=resumes, district=district
                 )
+                worker.send(prepare)
                 resumes = True
-                return await self._until_spent(worker, take, exclude, return_wait_s)
+                return await self._until_spent(worker, take, prepare, return_wait_s)
 
         while True:
             last = await self.until_done(run_child)
@@ -133,10 +134,14 @@ class Supervisor:
             return_wait_s = max(2 * return_wait_s, _FIRST_RETURN_WAIT_S) if last.lacking else 0.0
 
     async def _until_spent(
-        self, worker: Worker, take: Take, exclude: Exclude, return_wait_s: float
+        self, worker: Worker, take: Take, prepare: Prepare, return_wait_s: float
     ) -> Calibrated:
         """Return the last result once another calibrator must start: one cannot unlearn, or read back."""
-        names, begun_s, rest = _changes_with(exclude.withdrawals), time.monotonic(), self._node.replica.rest
+        names, begun_s, rest = (
+            changes_with(prepare.exclude.withdrawals),
+            time.monotonic(),
+            self._node.replica.rest,
+        )
         while True:
             round_began_s = time.monotonic()
             await take(result := await self._run_round(worker))
@@ -145,7 +150,8 @@ class Supervisor:
             await self.pause(result.pause_s)
             if result.pause_s and rest.woken_s < round_began_s:
                 await rest.sleep(0.0, _RESTING_ROUND_S)
-            if _changes_with(self._node.census.withdrawals) != names:
+            # A district judges for itself whether a withdrawal concerns it.
+            if not prepare.district and changes_with(self._node.census.withdrawals) != names:
                 return result
 
     async def _run_round(self, worker: Worker) -> Calibrated:
@@ -166,8 +172,3 @@ class Supervisor:
 
     def _exclude(self) -> Exclude:
         return Exclude.of(self._node.census.withdrawals, self._node.census.absent())
-
-
-def _changes_with(withdrawals: list[Withdrawn]) -> object:
-    """Return what differs whenever a calibrator must start again."""
-    return names_of(withdrawals), [each.forgets for each in withdrawals]
