@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
+from soundfix.calibrate.stage_options import STAGES
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.cluster.roles.calibrator import DISTRICTS
 from soundfix.districts.district import District
@@ -154,7 +155,8 @@ def test_a_report_that_crashes_a_district_is_passed_over_and_harms_no_other(resu
     cluster.run(20)
     assert cluster.leader().gauge("worker_restarts_total", worker="calibrator") == 2
     (successor,) = set(hosts(cluster)) - set(others)
-    assert len(hosts(cluster)) == 3 and successor._work.next_id > first_id + 500
+    cluster.until(lambda: successor._work.next_id > first_id + 500, STAGES.rounds.quiet_pause_s + 1)
+    assert set(hosts(cluster)) == {successor, *others}
     assert in_use(newest(cluster)).mean() >= 0.9
 
 
