@@ -182,6 +182,7 @@ class Leader:
         self.backfill.release(np.flatnonzero(was_own & ~own | ~ground.reads(arrays)))
         self._ground, self._covered, self._own, self._checkpoint_s = ground, covered, own, -math.inf
         self._invalidations.share, self._moving_until_s = ground.share, self._chores_s + _MOVING_S
+        self._dealer.end_haste()
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
         if np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan

@@ -27,7 +27,7 @@ from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
 _IN_FLIGHT_S = 3.0  # the locators may still propose what they read by the old clocks
 _RETRY_S = 30.0
-_LINES_A_JOB = 5000
+_PAGES_A_JOB = 20  # That is about 5,000 of a part's lines.
 # Where an event's position does not say how long its sound took, a report is within this of its time.
 _LONGEST_WAY_S = 12.0
 _SPEED_MPS, _SPEED_SHARE = 340.0, 0.15
@@ -147,21 +147,20 @@ def find_misread(
     Then the cursor to go on from, which is 0 at the end.
     """
     history, index, found = opener(), ClockIndex(calibration.clocks), list[Revision]()
-    first_id, last_cursor = int(spans["first_id"].min()), cursor - _LINES_A_JOB
+    first_id = int(spans["first_id"].min())
     since_s = history.reports_by_id(first_id, first_id + 1)["received_s"].min(initial=np.inf) - CLOCK_SLACK_S
-    while cursor > last_cursor:
-        lines, first, published_s = history.page_before(cursor + 1)
-        recent = [line for line in lines if line.report_ids and line.report_ids[-1] >= first_id]
-        if ids := sorted({each for line in recent for each in line.report_ids}):
+    for _ in range(_PAGES_A_JOB):
+        page = history.page_before(cursor + 1)
+        if ids := page.report_ids(first_id):
             reports = read_reports(ids, history)
             suspect_ids = set(reports["id"][in_spans(reports, spans)].tolist())
-            for line in reversed(recent):
+            for line in reversed(page.lines):
                 if own_ids := sorted(suspect_ids.intersection(line.report_ids)):
                     own = reports.take(reports["id"].searchsorted(own_ids))
                     found += [line] * bool(_misfits(line, own, history, calibration, index).any())
-        if published_s < since_s:
+        if page.published_s < since_s:
             return found, 0
-        cursor = first - 1
+        cursor = page.cursor - 1
     return found, cursor
 
 

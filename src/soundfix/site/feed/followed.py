@@ -3,7 +3,7 @@
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask
-from soundfix.site.storage.history import LABEL_BYTES, Following, Revision
+from soundfix.site.storage.history import LABEL_BYTES, Following, Revision, arrays_listed
 
 NEVER = np.iinfo(np.int64).max
 
@@ -41,9 +41,7 @@ class Followed:
         """Return some lines, with no reports left in those that list only other arrays'."""
         if self.arrays is None or not lines:
             return lines
-        labels = [line.labels for line in lines]
-        arrays = np.frombuffer(b"".join(labels), np.int64)[:: LABEL_BYTES // 8]
-        flags, kept, start = self.arrays.take(arrays, mode="clip").tobytes(), [], 0
+        flags, kept, start = self.arrays.take(arrays_listed(lines), mode="clip").tobytes(), [], 0
         for line in lines:
             stop = start + len(line.labels) // LABEL_BYTES
             kept.append(line if start == stop or 1 in flags[start:stop] else Revision(line.location, []))

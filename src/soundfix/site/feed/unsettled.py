@@ -121,7 +121,7 @@ class Unsettled:
         while self._history.head().cursor + 1 < cursor:
             yield False
         while cursor > self._inherited_cursor + 1:
-            lines, cursor, _ = self._history.page_before(cursor)
+            lines, cursor, *_ = self._history.page_before(cursor)
             for line in reversed(lines):
                 if (at := line.location).event not in revised and at.event not in self._open:
                     self._keep(line)

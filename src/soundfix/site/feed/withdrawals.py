@@ -23,7 +23,7 @@ from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import in_place_of, read_reports
 from soundfix.site.jobs import Steps
-from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
+from soundfix.site.storage.history import CLOCK_SLACK_S, History, Page, Revision
 
 DONE = 0
 """In place of a cursor, once a withdrawal has been carried out."""
@@ -150,6 +150,8 @@ class Withdrawals:
 
     def inherit(self, progress: dict[str, int]) -> None:
         """Go back to a former owner's progress wherever that is behind. Then call `take`."""
+        for name in self._readings.keys() - self.progress.keys():
+            del self._readings[name]
         for name, own in list(self.progress.items()):
             if name.endswith("/spared") and progress.get(name, 0) < own:
                 self._spared.pop(name, None)
@@ -237,8 +239,9 @@ class Withdrawals:
         writer, others, published_s = self._feed_writer, list[Revision](), math.inf
         cursor = self.progress.get(withdrawn.name, (yield from end.until_in(self._history)) + 1)
         while cursor and published_s >= withdrawn.since_s - CLOCK_SLACK_S:
-            (lines, cursor, published_s), own = self._history.page_before(cursor), list[Revision]()
-            for line in self._resting_on(withdrawn, lines):
+            page, own = self._history.page_before(cursor), list[Revision]()
+            cursor, published_s = page.cursor, page.published_s
+            for line in self._resting_on(withdrawn, page):
                 (own if writer.labels.is_home(line) else others).append(line)
             yield from writer.dealer.until_it_stands(self._put_right, own)
             if len(others) >= _MOST_LEFT:
@@ -256,14 +259,13 @@ class Withdrawals:
         yield from self._feed_writer.dealer.until_it_stands(self._put_right, others)
         others.clear()
 
-    def _resting_on(self, withdrawn: Withdrawn, lines: list[Revision]) -> list[Revision]:
+    def _resting_on(self, withdrawn: Withdrawn, page: Page) -> list[Revision]:
         """Return the lines that hold a withdrawn report, newest first."""
-        ids = sorted({each for line in lines for each in line.report_ids if each >= withdrawn.first_id})
-        if not ids:
+        if not (ids := page.report_ids(withdrawn.first_id)):
             return []
         reports = read_reports(ids, self._history)
         bad_ids = set(reports["id"][is_withdrawn(reports, [withdrawn])].tolist())
-        return [line for line in reversed(lines) if not bad_ids.isdisjoint(line.report_ids)]
+        return [line for line in reversed(page.lines) if not bad_ids.isdisjoint(line.report_ids)]
 
     def _put_right(self, line: Revision) -> Steps[None]:
         """The event may have been revised since this line, so it is judged as it stands."""

@@ -4,6 +4,7 @@ The archive answers for a running node, and memory answers in a replay. Both hol
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import chain, compress
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -39,7 +40,7 @@ class Revision(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def arrays(self) -> set[int]:
         """The arrays among its `labels`."""
-        return set(np.frombuffer(self.labels, np.int64)[::3].tolist())
+        return set(arrays_listed([self]).tolist())
 
 
 class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -126,6 +127,19 @@ class Page(NamedTuple):
     cursor: int
     published_s: float
     """These two are of its first line. They are 0 and minus infinity if the feed has none so early."""
+    arrays: Mask | None = None
+    """The reader's, as in `Following`."""
+
+    def report_ids(self, first_id: int) -> list[int]:
+        """Return the rising ids of its reports from one on. Other ground's are dear to read, and left out."""
+        ids = {each for line in self.lines for each in line.report_ids if each >= first_id}
+        if ids and self.arrays is not None:
+            numbered = [line for line in self.lines if line.labels]
+            is_foreign = ~self.arrays.take(arrays_listed(numbered), mode="clip")
+            ids.difference_update(
+                compress(chain(*(line.report_ids for line in numbered)), is_foreign.tolist())
+            )
+        return sorted(ids)
 
 
 class Head(msgspec.Struct, frozen=True):
@@ -205,6 +219,11 @@ class History(Protocol):
 
     def opener(self) -> Callable[[], "History"]:
         """Return what gives the backfill's executor, wherever it runs, at least all that is here now."""
+
+
+def arrays_listed(lines: Sequence[Revision]) -> Ints:
+    """Return the array of each of some lines' `labels`, end to end."""
+    return np.frombuffer(b"".join([line.labels for line in lines]), np.int64)[:: LABEL_BYTES // 8]
 
 
 def merged_regions(by_part: Mapping[int, list[RegionState]]) -> list[RegionState]:

@@ -50,7 +50,7 @@ class GroundLines:
             cursor, published_s = (
                 lines.heads[["cursor", "published_s"]][0].item() if lines else (0, -math.inf)
             )
-        return Page(as_revisions(PackedLines.join(parts[::-1])), cursor, published_s)
+        return Page(as_revisions(PackedLines.join(parts[::-1])), cursor, published_s, arrays)
 
     def _sifted(self, cursors: Ints, arrays: Mask) -> PackedLines:
         """Return the lines that concern the arrays, among at least those with these cursors."""
