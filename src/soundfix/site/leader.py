@@ -35,7 +35,7 @@ from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.refit import in_place_of, read_reports, refit
+from soundfix.site.feed.refit import in_place_of, refit
 from soundfix.site.feed.unplaced import Unplaced
 from soundfix.site.feed.unsettled import Unsettled
 from soundfix.site.feed.withdrawals import DONE, ScreenedArbiter, Withdrawals, Withdrawn
@@ -161,7 +161,7 @@ class Leader:
                 self._checkpoint_changed |= self._checkpoint_was_sent
             # A neighbour may have read too few of an event's reports to locate it again.
             for line in filter(self._labels.is_home, taken.ended):
-                self._owe_reports(line.report_ids)
+                self._owe_reports(self._published.followed.report_ids(line))
         self._dealer.resume(self._epoch.number)
 
     def cover(
@@ -438,7 +438,7 @@ class Leader:
 
     def _owe_reports(self, report_ids: list[int]) -> None:
         if report_ids:
-            self.backfill.owe_reports(read_reports(report_ids, self._history))
+            self.backfill.owe_reports(self._labels.reports(report_ids))
 
 
 def _conditions(states: list[RegionState]) -> set[tuple[str, str]]:

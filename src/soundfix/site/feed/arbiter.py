@@ -204,7 +204,8 @@ class Arbiter:
             if _is_twin(proposal, rival, shared):
                 self._feed_writer.retract(rival, merged_into=event)
             elif rest := self._refit(
-                sorted(set(rival.report_ids).difference(proposal.report_ids)), sort_of(rival)
+                sorted(set(self._published.followed.report_ids(rival)).difference(proposal.report_ids)),
+                sort_of(rival),
             ):
                 self._feed_writer.write(*rest, rival)
             else:

@@ -11,6 +11,7 @@ _STRETCH_S = 4.0
 _REACH = math.ceil(LONGEST_GAP_S / _STRETCH_S) + 1
 _STEPS = sorted(range(-_REACH, _REACH + 1), key=abs)
 _EVENTS_AN_AGE = 2000  # The largest part has a hundred thousand within reach.
+_STEPS_AN_AGE = 3  # That is a twentieth of the core's time.
 INCIDENT_AGES = round(1.25 * LONGEST_GAP_S)
 """An incident is remembered for at least so many calls of `age`."""
 
@@ -21,7 +22,7 @@ class PastIncidents:
     def __init__(self, newest_s: float) -> None:
         self.num_events = 0
         """How many the caller has read in this age."""
-        self._newest_s, self._age = newest_s, 0
+        self._newest_s, self._age, self._num_steps = newest_s, 0, 0.0
         self._read: dict[int, int] = {}
         """The age at which each stretch was begun."""
         self._slices = deque[tuple[float, float]]()
@@ -32,7 +33,7 @@ class PastIncidents:
         self._newest_s, read_s = max(self._newest_s, time_s), 0.0
         numbers = (math.floor(time_s / _STRETCH_S) + step for step in _STEPS)
         unread = (each for each in numbers if each not in self._read and each * _STRETCH_S <= self._newest_s)
-        while self.num_events < _EVENTS_AN_AGE and 2 * read_s < step_s:
+        while self.num_events < _EVENTS_AN_AGE and self._num_steps < _STEPS_AN_AGE and 2 * read_s < step_s:
             if not self._slices:
                 if (number := next(unread, None)) is None:
                     return
@@ -40,6 +41,7 @@ class PastIncidents:
                 self._slices += pairwise((number + each / count) * _STRETCH_S for each in range(count + 1))
             yield (span_s := self._slices.popleft())
             read_s += span_s[1] - span_s[0]
+            self._num_steps += (span_s[1] - span_s[0]) / step_s
 
     def forget(self) -> None:
         """Have every stretch read again."""
@@ -47,5 +49,5 @@ class PastIncidents:
 
     def age(self) -> None:
         """Call it about once a second."""
-        self._age, self.num_events = self._age + 1, 0
+        self._age, self.num_events, self._num_steps = self._age + 1, 0, 0.0
         self._read = {number: age for number, age in self._read.items() if self._age - age < INCIDENT_AGES}

@@ -36,7 +36,8 @@ _CROWDED_IDLE_AGES = 15
 _EVENTS_A_STEP = 200
 # History sifts the whole feed for a part's lines. It gets through so many in 15 ms.
 _SIFTED_LINES_A_STEP = 8000
-_LONGEST_STEP_S = 1000.0  # This is more than any one sound needs.
+_NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incidents are known.
+_LONGEST_STEP_S = 1e6  # This stands for no limit.
 
 
 @dataclass(slots=True)
@@ -170,7 +171,7 @@ class Published:
                 self._partial.discard(number)
         num_sifted = 0 if self.followed.arrays is None else self.cursor - self._aged_cursor
         self.step_s, self._aged_cursor = (
-            min(_SIFTED_LINES_A_STEP / (num_sifted + 1), _LONGEST_STEP_S),
+            _SIFTED_LINES_A_STEP / num_sifted if num_sifted > 0 else _LONGEST_STEP_S,
             self.cursor,
         )
         if self.step_s < _REACH_BUCKETS * _BUCKET_S:
@@ -229,12 +230,13 @@ class Published:
         return taken
 
     def _follow_anew(self, change: Following) -> None:
-        has_gained, has_lost = self.followed.change(change, self._history.head().next_report_id)
+        gained_share, has_lost = self.followed.change(change, self._history.head().next_report_id)
         for line in self.followed.narrowed(list(self.events.values())) if has_lost else ():
             if line is not self.events[line.location.event]:
                 self._replace(line)
-        if has_gained:
+        if gained_share:
             self._partial = {number for number, bucket in self._buckets.items() if bucket.is_loaded}
+        if gained_share > _NEW_GROUND_SHARE:
             self._past_incidents.forget()
 
     def _recall_incidents(self, time_s: float) -> None:

@@ -10,7 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
-from soundfix.model.tables import joined, rows_of
+from soundfix.model.tables import rows_of
 from soundfix.site.parts.ground import Ground
 from soundfix.site.storage.history import History, Revision
 
@@ -62,9 +62,10 @@ class Labels:
             self._first = self._marks.popleft()[1]
 
     def recall(self, reports: Table) -> None:
-        """Have these older reports at hand for a while. Their ids rise."""
+        """Have these older reports at hand for a while."""
         if len(reports):
-            self._recalled.appendleft((joined(reports), reports["id"].copy()))
+            ids, rows = np.unique(reports["id"], return_index=True)
+            self._recalled.appendleft((rows_of(reports, rows), ids))
 
     def reports(self, report_ids: list[int]) -> Table:
         """Return the `REPORT` rows of these ids, which may be in any order."""
