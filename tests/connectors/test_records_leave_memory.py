@@ -5,6 +5,7 @@ import pytest
 from soundfix.connectors import courier
 from soundfix.connectors.earthranger import event_id
 from soundfix.connectors.outbox import Outbox
+from soundfix.connectors.told import Records, page_of
 from soundfix.store.state import PAGE_PREFIX
 from tests.connectors.test_alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.web.maps import Axes, adopt, beat, shot
@@ -52,3 +53,23 @@ def test_an_old_incident_is_corrected_but_neither_doubled_nor_overwritten(site, 
         assert (count(node, "first", "opened"), count(node, "first", "updated")) == (None, 12)
     assert [event["location"]["latitude"] for event in site.ranger.all] == [right.degrees(400 + 600j)[0]] * 12
     assert [event["title"] for event in site.ranger.all].count(TITLE) == 1
+
+
+def test_a_new_leader_reads_only_the_pages_from_the_oldest_with_something_pending(
+    site,  # noqa: F811
+    outboxes,
+    monkeypatch,
+):
+    with site.node() as node:
+        until_placed(node)
+        lines = node.publish(*(node.line() for _ in range(12)))
+        until_none_is_in_memory(node, outboxes)
+        site.first.status = 503
+        node.publish(node.line(revises=lines[8], status="retracted"))
+        wait_for(lambda: count(node, "first", "failed"))
+        until_served(node, but=["first"])
+    site.first.status, read, add_page = None, [], Records.add_page
+    monkeypatch.setattr(Records, "add_page", lambda *given: read.append(given[1]) or add_page(*given))
+    with site.node() as node:
+        wait_for(lambda: count(node, "first", "retracted"))
+    assert min(read) == page_of(lines[8].incident)

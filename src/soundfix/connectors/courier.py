@@ -5,6 +5,7 @@ been replaced unawares begins no new write.
 """
 
 import asyncio
+import bisect
 import dataclasses
 import logging
 import time
@@ -77,11 +78,14 @@ class Shelf:
         """Return what the log has, with only the pages that are new or have something pending."""
         numbers, self._unstored = await self.page_numbers(), {}
         records, since_s = Records(last_stored=max(numbers, default=-1)), self._service.now_s() - PERIOD_S
-        for start in range(0, len(numbers), _READ_AT_ONCE):
+        self._stored_place = await self._service.get_value(self._place_key) or b""
+        place = msgspec.msgpack.decode(self._stored_place, type=Place)
+        for start in range(
+            bisect.bisect_left(numbers, place.first_pending_page), len(numbers), _READ_AT_ONCE
+        ):
             await self.read(records, numbers[start : start + _READ_AT_ONCE])
             records.release(_KEPT_PAGES, lambda name: records[name].is_pending(since_s))
-        self._stored_place = await self._service.get_value(self._place_key) or b""
-        return msgspec.msgpack.decode(self._stored_place, type=Place), records
+        return place, records
 
     async def page_numbers(self) -> list[int]:
         """Return those of the stored pages, rising."""

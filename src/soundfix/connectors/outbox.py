@@ -88,6 +88,7 @@ class Outbox:
     def place(self) -> Place:
         """What a successor needs besides the records."""
         self._place.correcting = bool(self._correcting or self.unread_pages)
+        self._place.first_pending_page = self.records.first_page(self._place.cursor)
         return self._place
 
     def read_stretch(self, stretch: Stretch, now_s: float, sections: Sequence[Section] = ()) -> None:

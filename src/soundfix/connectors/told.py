@@ -49,6 +49,8 @@ class Place(msgspec.Struct, kw_only=True):
     """If its table has been put back since: the lines that were published before this time are no news."""
     inherited_cursor: int = 0
     """Releases that kept no records may have sent the tool any incident that began by then."""
+    first_pending_page: int = 0
+    """No earlier page has a record that `is_pending`, so a new leader need not read those."""
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -193,6 +195,10 @@ class Records(dict[str, Told]):
     def num_pages(self) -> int:
         """How many are in memory."""
         return len(self._names)
+
+    def first_page(self, cursor: int) -> int:
+        """Return the oldest in memory, or else the page of an incident that begins at a cursor."""
+        return min(self._names, default=cursor // _PAGE_CURSORS)
 
     def lacking(self, pages: Iterable[int]) -> list[int]:
         """Return those of these pages that may be stored, and are not in memory."""
