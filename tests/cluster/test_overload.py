@@ -259,6 +259,14 @@ def test_every_node_goes_on_serving_through_such_a_jump(cluster):
     assert set(jump(cluster)) == {Overloaded}
 
 
+def test_a_busy_node_refuses_nothing_while_its_writes_are_slow_and_the_log_keeps_up(cluster):
+    node = cluster.nodes[0]
+    node.service._intake.throttle.note_stored(30 * 8000)
+    slow_log(cluster, 0.35)
+    cluster.until(node.service._presence.is_behind)
+    assert play(cluster, [node], 5000) == ({}, set())
+
+
 def test_a_busy_node_refuses_nothing_through_a_stall_of_the_log(cluster):
     """Its queue then holds more reports than a quiet node's may."""
     node = cluster.nodes[0]

@@ -24,6 +24,7 @@ from soundfix.cluster.roles.messages import (
     Tied,
     Warm,
 )
+from soundfix.cluster.roles.priorities import yield_to_node
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.site.parts.ground import Ground
@@ -78,6 +79,11 @@ class CoreHost:
     def leading(self) -> bool:
         """Whether it has a term."""
         return self._term is not None
+
+    @property
+    def reads_all(self) -> bool:
+        """Whether its part is the whole site."""
+        return self._site.ground.is_whole
 
     @property
     def wait_s(self) -> float:
@@ -187,6 +193,9 @@ def _serve(parent: Parent) -> None:
     backfill = BackfillProcess()
     host = CoreHost(begin, backfill, threads)
     while True:
+        if not (backfill.is_of_part or host.reads_all):
+            backfill.is_of_part = True
+            yield_to_node()
         replies = host.step(messages)
         backfill.raise_damage()
         for reply in replies:

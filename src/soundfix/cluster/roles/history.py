@@ -18,6 +18,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
+from soundfix.cluster.roles.priorities import use_only_idle_time
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -184,6 +185,8 @@ class BackfillProcess(Executor):
     """Starts with its first job, and ends with the core. A thread would hold the core up by Python's lock."""
 
     def __init__(self) -> None:
+        self.is_of_part = False
+        """Whether its core has ever been that of one among several parts."""
         self._pool, self._waiter = ProcessPool(1), ThreadPoolExecutor(1, "backfill")
         self._damage: ArchiveDamaged | None = None
 
@@ -200,7 +203,7 @@ class BackfillProcess(Executor):
     def _run(self, job: Callable[[], _Result]) -> _Result:
         try:
             self._pool.host([job])
-            results: list[_Result] = self._pool.call(_politely, [()])
+            results: list[_Result] = self._pool.call(_politely, [(self.is_of_part,)])
         except ArchiveDamaged as damage:
             self._damage = damage
             raise
@@ -224,7 +227,9 @@ class Held(Executor):
         return self._executor.submit(fn, *args, **kwargs)
 
 
-def _politely(job: Callable[[], _Result]) -> _Result:
+def _politely(job: Callable[[], _Result], is_of_part: bool) -> _Result:
+    if is_of_part:
+        use_only_idle_time()
     os.setpriority(os.PRIO_PROCESS, 0, max(_NICENESS, os.getpriority(os.PRIO_PROCESS, 0)))
     return job()
 

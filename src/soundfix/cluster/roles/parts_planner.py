@@ -26,7 +26,7 @@ from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import Chain
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PARTS_PLAN_KEY, Beat, PartsPlan, Record, part_seat
+from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Beat, PartsPlan, Record, part_seat, seat_kind
 
 _COUNT_EVERY_S = 2.0
 _RESTING_COUNT_EVERY_S = 60.0
@@ -36,6 +36,7 @@ _WAIT_AN_ARRAY_S = 3e-5  # A larger site is surveyed less often, so that surveys
 _READ_AHEAD_S = 6.0
 _LONGEST_WAIT_S = 30.0  # A move is given up if some part finds no holder in this long.
 _LOOK_EVERY_S = 0.25
+_FULL_SHARE = 0.6  # The machines are full when the parts' holders alone take this share of their spare cores.
 _BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
 
 _logger = logging.getLogger(__name__)
@@ -122,10 +123,22 @@ class PartsPlanner:
             loads_hz=loads_hz,
             present=~self._census.absent()[: len(loads_hz)],
             options=options,
-            num_cores=int(sum(self._usages.of(beat.node).cores for beat in self._beats())),
+            num_cores=self._most_parts(),
             may_merge=may_merge,
             may_recut=may_recut,
         )
+
+    def _most_parts(self) -> int:
+        """Return how many parts the machines have cores for. More would only add margins and standbys."""
+        usages = [(self._usages.of(beat.node), beat.holds) for beat in self._beats()]
+        spare_cores, num_parts = sum(usage.cores for usage, _ in usages), len(self.plan.margins)
+        held_cores = sum(
+            usage.busy_cores.get(seat, 0.0)
+            for usage, holds in usages
+            for seat in holds
+            if seat_kind(seat) == LEADER
+        )
+        return num_parts if held_cores > _FULL_SHARE * spare_cores else int(spare_cores)
 
     async def _steps(self, survey: Survey) -> list[tuple[list[int], bytes]]:
         try:

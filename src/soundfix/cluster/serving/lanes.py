@@ -87,9 +87,8 @@ class Lane:
             await self._filled.wait()
         while is_late() and self.num_sent >= narrow_room():
             await asyncio.sleep(self.pace.gap_s)
-        return self.take_now(
-            max(narrow_room(), len(self._pieces[0].reports)) if is_late() else RECORD_REPORTS
-        )
+        room = max(narrow_room(), len(self._pieces[0].reports)) if is_late() else RECORD_REPORTS
+        return self.take_now(min(room, RECORD_REPORTS))
 
     def take_now(self, room: int) -> list[Piece]:
         """Return the oldest pieces, with at most so many reports."""

@@ -22,8 +22,10 @@ OVERLOADED = "it is overloaded, and refuses some reports"
 
 # A node that is behind has room for so long's worth of the reports that it usually stores, and at least for
 # so many, which is more than a node of Fernmoor gets in two seconds.
-_ROOM_S = 0.15
+_ROOM_S = 2.0
 _LEAST_ROOM = 500
+# So long's worth may be on their way through the log. A full machine's writes can take 0.3 s with no harm.
+_SENT_S = 0.5
 # Each second it grows by this share of that. It is slow, since the senders that were refused all wait for it.
 _GROWTH = 0.4
 _USUAL_OVER_S = 30.0  # The usual rate is a mean over about this long.
@@ -74,8 +76,8 @@ class Throttle:
         self._stored_hz, self._stored_s = self.usual_hz + num_reports / _USUAL_OVER_S, time.monotonic()
 
     def narrow_room(self) -> int:
-        """Return how many reports the node handles at once while its beats are late."""
-        return max(_LEAST_ROOM, round(_ROOM_S * self.usual_hz))
+        """Return how many reports a queue may have on their way through the log, while beats are late."""
+        return max(_LEAST_ROOM, round(_SENT_S * self.usual_hz))
 
     def check(self, num_reports: int, size: Size) -> None:
         """Raise `Overloaded` unless there is room for this request."""
@@ -83,7 +85,10 @@ class Throttle:
         if now_s > self._looked_s + _LOOK_LASTS_S:
             self._looked_s, self._is_ahead = now_s, self._presence.is_ahead()
             if self._presence.is_behind():
-                self._narrowed_s, self._narrowed_room = now_s, self.narrow_room()
+                self._narrowed_s, self._narrowed_room = (
+                    now_s,
+                    max(_LEAST_ROOM, round(_ROOM_S * self.usual_hz)),
+                )
         is_large = size is Size.LARGE
         if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
             return

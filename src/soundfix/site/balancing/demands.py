@@ -6,7 +6,7 @@ import numpy as np
 
 from soundfix.districts.plan import NO_DISTRICT, Plan
 from soundfix.model.arrays import Floats
-from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S
+from soundfix.site.balancing.loads import IDLE_CORES
 
 
 class Demand(NamedTuple):
@@ -26,7 +26,7 @@ class _Prices(NamedTuple):
 CUTTING = Demand(cores=0.5, memory_bytes=1.5e9)
 """That of planning and stitching the districts."""
 # A part's memory includes its backfill's.
-_PART = _Prices(Demand(IDLE_CORES, 0.6e9), REPORT_COST_S, array_cores=0.0, array_bytes=40e3)
+_PART = _Prices(Demand(IDLE_CORES, 0.6e9), report_s=45e-6, array_cores=0.0, array_bytes=40e3)
 # At an ordinary peak about half of a district's time goes by its arrays, however little they hear.
 _DISTRICT = _Prices(Demand(0.02, 0.1e9), report_s=40e-6, array_cores=30e-6, array_bytes=250e3)
 

@@ -13,8 +13,8 @@ import numpy as np
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats, Ints
 
-REPORT_COST_S = 45e-6
-"""The CPU time in which a holder's core locates and arbitrates an ordinary report, at a speed of 1."""
+REPORT_COST_S = 62e-6
+"""A holder's CPU time for an ordinary report, on a machine that is full. By it a part splits at 0.85 core."""
 IDLE_CORES = 0.15
 """What a core spends on messages and chores, however few reports it reads."""
 
@@ -27,7 +27,7 @@ class PartOptions:
     """What a part is meant to read, with its margin. One that outgrows either by a quarter is relieved."""
 
     load_hz: float = 9_000.0
-    """This takes a little over half of one core."""
+    """This takes 0.55 to 0.7 of one core."""
     arrays: int = 16_000
     """This bounds a core's memory, and the time in which it makes an epoch ready."""
     settle_s: float = 180.0

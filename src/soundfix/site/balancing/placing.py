@@ -140,7 +140,9 @@ class _Placer:
         for rank in range(job.stays, min(len(nodes), 1 + job.is_part)):
             if (node := self._least_strained(seat, rank)) and self._has_memory(node, job.memory_bytes):
                 now, then = self._strain(nodes[rank], job), self._strain(node, job, _cores(job, rank))
-                is_uneven = now > _WORTH_A_MOVE * then and (job.is_part or now > _STRAINED)
+                is_uneven = now > _WORTH_A_MOVE * then and (
+                    job.is_part or self._has_too_many_districts(nodes[0], node, job)
+                )
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
                     after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
                     yield _Move(is_full, now, -then, seat, after)
@@ -148,6 +150,14 @@ class _Placer:
             now, then = self._strain(nodes[0], job), self._strain(nodes[1], job, job.cores - _cores(job, 1))
             if now > max(_WORTH_A_MOVE * then, _STRAINED):
                 yield _Move(False, 0.0, -then, seat, nodes[::-1])
+
+    def _has_too_many_districts(self, node: str, other: str, job: Job) -> bool:
+        """Return whether a node is strained, and not only by its parts, which cost less to move."""
+        own, theirs = (
+            (self._all_cores[each] - self._part_cores[each] + more) / self._machines[each].cores
+            for each, more in ((node, 0.0), (other, job.cores))
+        )
+        return self._strain(node, job) > _STRAINED and own > _WORTH_A_MOVE * theirs
 
     def _least_strained(self, seat: str, rank: int) -> str | None:
         """Return the best node to add to a seat. A standby is judged as if the holder's node were lost."""

@@ -1,12 +1,10 @@
 """The child process that runs some of a node's districts, each on a thread, and the planner's searches."""
 
 import logging
-import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, ThreadPoolExecutor
 
-from soundfix.cluster.roles.calibration.child import NICENESS
 from soundfix.cluster.roles.calibration.district_host import DistrictHost
 from soundfix.cluster.roles.calibration.searching import answer_search
 from soundfix.cluster.roles.messages import (
@@ -19,6 +17,7 @@ from soundfix.cluster.roles.messages import (
     Unframer,
     frame,
 )
+from soundfix.cluster.roles.priorities import use_only_idle_time
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import Roster
 from soundfix.store.blocks import ArchiveDamaged
@@ -67,7 +66,7 @@ class Threads:
 
 
 def _serve(parent: Parent) -> None:
-    os.nice(NICENESS)
+    use_only_idle_time()
     threads = Threads(parent.send, lambda: ThreadPoolExecutor(1))
     while True:
         for message in parent.receive(None):
