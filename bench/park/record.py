@@ -104,7 +104,7 @@ async def watch_areas(site, numbers, folder):
             filters = {"bbox": ",".join(map(str, box)), "frame": region.frame}
             boxes[number] = (region.frame, time.time(), box)
         async with site.client(number) as client:
-            async for news in client.follow(**filters):
+            async for news in client.follow(**filters, regions="near"):
                 if isinstance(news, Location):
                     lines.extend((number, int(news.cursor), time.time(), news.published))
 
