@@ -83,9 +83,9 @@ def run(options, scenario):
                 command = [*BENCH, "play", site, shard, options.players, *world, traffic]
             start(*command, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
-        watching.append("--uneven" if scenario.uneven else "--no-uneven")
+        world += [f"--scenario={scenario.name}", "--uneven" if scenario.uneven else "--no-uneven"]
         watching += ["--ties"] * options.ties
-        recorder = start(*BENCH, "record", *watching, f"--scenario={scenario.name}", *world)
+        recorder = start(*BENCH, "record", *watching, "--no-judge", *world)
         if options.lose_at:
             time.sleep(start_s + options.lose_at - time.time())
             sign = b"\nsoundfix_" + VICTIMS[options.victim]
@@ -94,6 +94,7 @@ def run(options, scenario):
             # A machine that is lost closes no connection, so its processes are stopped and not killed.
             os.killpg(victim["process"].pid, signal.SIGSTOP)
         recorder.wait()
+    subprocess.run([*BENCH, "judge", folder / "record", *world], check=True)
     print((folder / "players.log").read_text())
     for node in cluster.nodes:
         print(node["name"])
