@@ -125,6 +125,9 @@ class Alone:
     async def log(self):
         return None
 
+    async def step_back(self):
+        pass
+
     async def refill(self, cause):
         self.num_copies_tried += 1
         return False
@@ -146,7 +149,7 @@ def run_node_until(folder, monkeypatch, on_service):
         def service(*_):
             if on_service():
                 done.set()
-            return mock.Mock(run=forever, synced_position=1)
+            return mock.Mock(run=forever, synced_position=1, hand_over=mock.AsyncMock(side_effect=OSError))
 
         monkeypatch.setattr(node_module, "Service", service)
         port = mock.Mock(serving=lambda _: contextlib.nullcontext())

@@ -158,8 +158,15 @@ class _Node:
                     await asyncio.sleep(self.copy_after_s)
                     await self.backing.until_replaceable()
                 finally:
-                    await asyncio.gather(self.backing.step_back(), service.hand_over())
+                    await self._hand_over(service)
         raise _Replaceable(self.folder.damage)
+
+    async def _hand_over(self, service: Service) -> None:
+        # A failure here must not take the place of a cancellation, or a stopped node would start again.
+        try:
+            await asyncio.gather(self.backing.step_back(), service.hand_over())
+        except Exception:
+            _logger.exception("its seats could not be handed over")
 
     async def _answer_not_ready(self, request: web.Request) -> web.Response:
         if request.path == "/healthz":
