@@ -8,6 +8,7 @@ import pytest
 from soundfix.districts.plan import NO_DISTRICT
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.backfill import backfill
 from soundfix.site.parts import ground
 from soundfix.site.parts.checkpoint import Checkpoint, site_verdicts
 from soundfix.site.parts.lateness import Lateness
@@ -57,6 +58,7 @@ def assert_nothing_is_left(run, whole):
     assert sorted(checkpoints) == run.plan.districts
     for each in map(Checkpoint.decode, checkpoints.values()):
         assert not (each.debts or each.shared_debts or each.doubts or each.suspects or each.former)
+        assert not (each.old_debts or each.old_shared_debts)
 
 
 def test_a_backlogs_debts_move_with_their_arrays(world, true, whole):
@@ -112,6 +114,21 @@ def test_at_a_cold_start_parts_gain_arrays_in_place_and_owe_them_from_the_first(
         run.follow(np.where(tiles(true, 1, 5) <= wave, tiles(true, 2, 1), NO_DISTRICT))
         run.until(14 + 4 * wave)
     assert "unplaced" not in run.regions[-1]
+    assert_nothing_is_left(run, whole)
+
+
+def test_recent_debts_go_before_old_ones_and_a_takeover_keeps_them_apart(world, true, whole, monkeypatch):
+    monkeypatch.setattr(backfill, "_RECENT_REPORTS", 8000)
+    run = begun(world, calibration=Calibration())
+    run.until(DURATION_S + 30)
+    run.adopt(true)
+    while len(run.feed) < 100:
+        run.until(run.now_s - world.header.start + 0.1)
+    assert np.median([line.location.time for line in run.feed]) > world.header.start + 20
+    run.follow(tiles(true, 1, 1))
+    run.until(run.now_s - world.header.start + 0.1)
+    assert Checkpoint.decode(run.history.head().checkpoints[0]).old_shared_debts
+    shake(run, true)
     assert_nothing_is_left(run, whole)
 
 

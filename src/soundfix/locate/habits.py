@@ -6,11 +6,13 @@ An array's dead time and retriggers are left out, since the calibration gives th
 import numpy as np
 
 from soundfix.locate.state.memory import DIRECTIONS, RADIO_LAW, RIFLES, Memory
-from soundfix.model.arrays import Ints
+from soundfix.model.arrays import Ints, Mask
 
 _NUM_BINS = 5  # So many of an array's bins of bearings are kept. A crag often lies between two.
 CRAG_BYTES = 1 + 2 * _NUM_BINS
 """For one array: its number of strays, the bins that most come from, and their shares."""
+_LEAST_SHARE = 0.08  # A bin with this share of an array's strays has five times the average.
+_LEAST_STRAYS = 2.0  # Fewer from one bearing are chance.
 _WEIGHT_STEPS = 255  # A bearing's share of the strays is stored in one byte.
 
 
@@ -29,12 +31,14 @@ def learn_site_habits(memory: Memory, habits: dict[str, bytes]) -> None:
             scratch[name] = value.reshape(np.shape(scratch[name]))
 
 
-def crags(memory: Memory, arrays: Ints) -> Ints:
-    """Return (arrays, CRAG_BYTES)."""
+def crags(memory: Memory, arrays: Ints) -> tuple[Mask, Ints]:
+    """Return which of some arrays have any, and CRAG_BYTES for each of those."""
     strays, totals = memory.listeners["strays"][arrays], memory.listeners["num_strays"][arrays]
+    has_any = strays.max(axis=1) > np.maximum(_LEAST_SHARE * totals, _LEAST_STRAYS)
+    strays, totals = strays[has_any], totals[has_any]
     bins = np.argpartition(-strays, _NUM_BINS)[:, :_NUM_BINS]
     shares = _WEIGHT_STEPS * np.take_along_axis(strays, bins, 1).T / np.maximum(totals, 1)
-    return np.asarray(np.vstack([totals, bins.T, shares]).T.round().clip(0, _WEIGHT_STEPS), np.int64)
+    return has_any, np.asarray(np.vstack([totals, bins.T, shares]).T.round().clip(0, _WEIGHT_STEPS), np.int64)
 
 
 def learn_crags(memory: Memory, arrays: Ints, codes: Ints) -> None:

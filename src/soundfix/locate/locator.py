@@ -119,9 +119,10 @@ class Locator:
         return habits.site_habits(self._memory)
 
     def crags(self, arrays: Ints) -> tuple[Ints, Ints]:
-        """Return those of some arrays that it knows, and where their strays come from."""
+        """Return those of some arrays whose strays come from few places, and those places."""
         known = (numbers := self._numbering.of(arrays)) != UNNUMBERED
-        return arrays[known], habits.crags(self._memory, numbers[known])
+        has_any, crags = habits.crags(self._memory, numbers[known])
+        return arrays[known][has_any], crags
 
     def learn(self, site_habits: dict[str, bytes], arrays: Ints, crags: Ints) -> None:
         """Take another's `site_habits` and `crags`, where it has heard far more."""

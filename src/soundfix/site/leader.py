@@ -42,7 +42,7 @@ from soundfix.site.feed.withdrawals import DONE, ScreenedArbiter, Withdrawals, W
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
-from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints, pack_numbers, unpack_numbers
+from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.ground import Ground
 from soundfix.site.parts.tracks import Track, Tracks
 from soundfix.site.storage.history import Batch
@@ -247,7 +247,12 @@ class Leader:
         for ids in self.withdrawals.newly_spared(next_report_id):
             self.backfill.owe(self._own_arrays(), ids.start, ids.stop)
         self._owe_reports(self._lone_pairs.take(heard_s))
-        self.backfill.plan(heard_s, leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S)
+        self.backfill.plan(
+            heard_s,
+            next_report_id,
+            self._ground.share,
+            leapt=self._now_s is not None and heard_s > self._chores_s + _LEAP_S,
+        )
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age(heard_s)
         self._live_arbiter.age()
@@ -328,8 +333,7 @@ class Leader:
         return arrays, self._owns(arrays) & is_whole
 
     def _take_over(self, arrays: Ints, checkpoint: Checkpoint, epoch_in_force: int, stop_id: int) -> None:
-        shared = [(first, last, unpack_numbers(packed)) for first, last, packed in checkpoint.shared_debts]
-        self.backfill.inherit(checkpoint.debts, shared, checkpoint.doubts)
+        self.backfill.inherit(checkpoint)
         self._misreadings.inherit(checkpoint.suspects)
         self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
         self._unsettled.inherit(checkpoint.settled_cursor)
@@ -343,12 +347,9 @@ class Leader:
             self.backfill.owe(arrays, each.first_id, stop_id if each.number >= 0 else 0)
 
     def _next_checkpoint(self, verdicts: Verdicts) -> Checkpoint:
-        (debts, shared), (epoch, last_change) = self.backfill.summary(), self._invalidations.progress
+        epoch, last_change = self._invalidations.progress
         checkpoint = Checkpoint(
             done_report_id=self._progress[0][1],
-            debts=debts,
-            shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in shared],
-            doubts=self.backfill.doubts,
             suspects=self._misreadings.suspects,
             epoch=epoch,
             last_change=last_change,
@@ -360,6 +361,7 @@ class Leader:
             raised_s=self._spans.raised_s,
             **msgspec.structs.asdict(verdicts),
         ).naming(self._own, self._ground, self._plan_number)
+        checkpoint = self.backfill.written_in(checkpoint)
         # The cores of a site's only part stay where they are, and each learns for itself.
         if len(stored := self._history.head().checkpoints) > 1 or len(self._ground.assignment.compared):
             habits = self._tracks.locator.site_habits()

@@ -4,6 +4,7 @@ A report that comes too late, or from an array that has no clock yet, is a debt 
 the debts back, associates each with everything heard around it at the time, and offers the sounds to the
 arbiter. Reading and association run on the executor, and the rest in small steps, so live events never wait
 long. A debt stays in the checkpoint until its sweep ends.
+The older share of a very long sweep is set apart, and gives way to recent debts.
 
 A report that no sound clock has read is owed again when its clocks change: see `unread_reports.py`. One that
 makes association fail holds back only its own array's part in one window. Whatever cannot be read or
@@ -15,6 +16,7 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
@@ -27,7 +29,6 @@ from soundfix.site.backfill.backfill_queue import (
     MOST_LISTED,
     BackfillQueue,
     Debtors,
-    SharedDebt,
     swept_to,
 )
 from soundfix.site.backfill.copies import Copies
@@ -45,7 +46,6 @@ from soundfix.site.backfill.second_look import (
 from soundfix.site.backfill.unread_reports import (
     DOUBT,
     Cause,
-    Doubt,
     UnreadReports,
     as_stored,
     find_doubts,
@@ -54,6 +54,7 @@ from soundfix.site.backfill.unread_reports import (
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.parts.checkpoint import Checkpoint, pack_numbers, unpack_numbers
 from soundfix.site.storage.labels import Labels
 
 # A neighbour's locator may own the report's sound, and its clock may be some seconds further on.
@@ -64,6 +65,7 @@ _RARE_LATE_S = Locator.HORIZON_S - 0.5  # the clocks of cores that keep up diffe
 _WAY_S = 3.0  # the arrays that locate a sound hear it within this
 _WINDOW_S = 30.0  # on the largest site this is half a million reports
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
+_RECENT_REPORTS = 300_000  # A debt is old once its ground has made so many more: 40 s of a busy part.
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
 
 _Sounds = tuple[list[bytes], Epoch]
@@ -101,53 +103,74 @@ class Backfill:
         self._whole_from_s = whole_from_s
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
+        self._old_debtors, self._old_sweeps = Debtors({}), list[Iterator[bool]]()
         self._now_s = -np.inf
+        self._num_settling = 0
+        """How many sweeps wait, in this step, for the live locator to finish with their sounds."""
         self.busy = False
         """Whether `work` has more to do at once."""
 
     @property
     def debts(self) -> BackfillQueue:
-        """What is owed a look."""
-        return self._debtors.outstanding()
-
-    @property
-    def doubts(self) -> list[Doubt]:
-        """What will be owed a look once its clocks have changed, but for any that are in the `summary`."""
-        return as_stored(self._divided_doubts()[0])
+        """Each array's most recent debt."""
+        return self._old_debtors.outstanding() | self._debtors.outstanding()
 
     @property
     def settled(self) -> bool:
         """Whether all that is owed waits for a clock, or for another try."""
-        return not self._sweeps and self.swept_id() == LAST_ID and self._misreadings.settled
+        return (
+            not (self._sweeps or self._old_sweeps)
+            and self.swept_id() == LAST_ID
+            and self._misreadings.settled
+        )
 
     @property
     def idle_until_s(self) -> float:
         """A time before which it will do nothing, unless it is told more."""
-        return -np.inf if self._sweeps or not self._misreadings.settled else self._debtors.next_sweep_s()
+        if self._sweeps or self._old_sweeps or not self._misreadings.settled:
+            return -np.inf
+        return min(self._debtors.next_sweep_s(), self._old_debtors.next_sweep_s())
 
-    def summary(self) -> tuple[BackfillQueue, list[SharedDebt]]:
-        """Return the debts as a checkpoint has them."""
-        return self._debtors.summary(self._divided_doubts()[1])
+    def written_in(self, checkpoint: Checkpoint) -> Checkpoint:
+        """Return a checkpoint with the debts and the doubts."""
+        doubts = self._doubts.outstanding()
+        # Many unread reports take less room as debts, and a sweep will doubt them again.
+        as_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
+        debts, shared = self._debtors.summary(doubts.compress(as_debts))
+        old_debts, old_shared = self._old_debtors.summary(doubts[:0])
+        return replace(
+            checkpoint,
+            debts=debts,
+            shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in shared],
+            old_debts=old_debts,
+            old_shared_debts=[(first, last, pack_numbers(arrays)) for first, last, arrays in old_shared],
+            doubts=as_stored(doubts.compress(~as_debts)),
+        )
 
-    def inherit(self, debts: BackfillQueue, shared: list[SharedDebt], doubts: list[Doubt]) -> None:
-        """Take over a former owner's work."""
-        self._debtors.inherit(debts, shared)
-        self._doubts.add(tabulated(doubts))
+    def inherit(self, checkpoint: Checkpoint) -> None:
+        """Take over a former owner's debts and doubts."""
+        self._doubts.add(tabulated(checkpoint.doubts))
+        for debtors, debts, shared in (
+            (self._debtors, checkpoint.debts, checkpoint.shared_debts),
+            (self._old_debtors, checkpoint.old_debts, checkpoint.old_shared_debts),
+        ):
+            debtors.inherit(debts, [(first, last, unpack_numbers(packed)) for first, last, packed in shared])
 
     def release(self, arrays: Ints) -> None:
         """Leave the work on these arrays to their next owner."""
         self._take_noted()
-        if self._debtors.is_sweeping(arrays):
-            # At the edge of the new margin, it would take a sound's last reports for another sound.
-            self._sweeps.clear()
-            self._debtors.abandon_sweeps()
-        self._debtors.release(arrays)
+        for debtors, sweeps in ((self._debtors, self._sweeps), (self._old_debtors, self._old_sweeps)):
+            if debtors.is_sweeping(arrays):
+                # At the edge of the new margin, it would take a sound's last reports for another sound.
+                sweeps.clear()
+                debtors.abandon_sweeps()
+            debtors.release(arrays)
         self._doubts.release(arrays)
         self._misreadings.release(arrays)
 
     def swept_id(self) -> int:
         """Return an id before which all that is owed waits for a clock, or for another try."""
-        return self._debtors.swept_id()
+        return min(self._debtors.swept_id(), self._old_debtors.swept_id())
 
     def note(self, reports: Table, epoch: Epoch, read_s: float) -> None:
         """Take new reports, which the live locator has read with this epoch, at this time or on receipt."""
@@ -167,8 +190,11 @@ class Backfill:
         reports = reports.compress(reports["array"] < UNNUMBERED)
         self._debtors.owe(reports["array"], reports["id"], reports["id"])
 
-    def plan(self, now_s: float, leapt: bool) -> None:
-        """Start a sweep if one is due. Call it about once a second, and say if the clock may have leapt."""
+    def plan(self, now_s: float, next_report_id: int, share: float, leapt: bool) -> None:
+        """Start a sweep if one is due. Call it about once a second, and say if the clock may have leapt.
+
+        The part reads this `share` of the site's reports.
+        """
         epoch = self._jobs.epoch
         self._take_noted()
         lifted, misread_s = self._doubts.lift(epoch, leapt)
@@ -179,23 +205,23 @@ class Backfill:
             self._misreadings.suspect(array, first_id, last_id, float(misread_s[row]))
         self._debtors.note_frames(epoch.frame_names, now_s)
         if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
-            self._sweeps.insert(0, self._run(spans))
+            recent_ids = round(_RECENT_REPORTS / share)
+            self._old_debtors.take_older(spans, next_report_id - recent_ids, recent_ids)
+            self._sweeps.insert(0, self._run(self._debtors, spans))
+        self._old_debtors.note_frames(epoch.frame_names, now_s)
+        if (
+            not self._old_sweeps
+            and (spans := self._old_debtors.begin_sweep(now_s, epoch.clocked)) is not None
+        ):
+            self._old_sweeps.append(self._run(self._old_debtors, spans))
 
     def work(self, now_s: float) -> None:
         """Take one small step of the newest sweep that is not waiting."""
-        self._now_s, self.busy = now_s, self._misreadings.work(now_s)
-        for sweep in [] if self._misreadings.holds_sweeps else list(self._sweeps):
-            if (busy := next(sweep, None)) is None:
-                self._sweeps.remove(sweep)
-            elif busy:
-                self.busy = True
-                break
-
-    def _divided_doubts(self) -> tuple[Table, Table]:
-        """Return those to store as they are, and those to store as debts. A sweep finds those again."""
-        doubts = self._doubts.outstanding()
-        as_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
-        return doubts.compress(~as_debts), doubts.compress(as_debts)
+        self._now_s, self.busy, self._num_settling = now_s, self._misreadings.work(now_s), 0
+        if not self._misreadings.holds_sweeps:
+            self.busy |= _step(self._sweeps) or (
+                self._num_settling == len(self._sweeps) and _step(self._old_sweeps)
+            )
 
     def _take_noted(self) -> None:
         """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""
@@ -214,33 +240,34 @@ class Backfill:
         if (late & sounded).any():
             self._debtors.expect_more(float(reports["received_s"][late & sounded][-1]))
 
-    def _run(self, spans: Table) -> Steps[None]:
+    def _run(self, debtors: Debtors, spans: Table) -> Steps[None]:
         first_id, stop_id = int(spans["first_id"].min()), int(spans["last_id"].max()) + 1
         reach_id = stop_id
         while first_id < stop_id:
             if found := (yield from self._jobs.run(gather_debts, spans, first_id, reach_id, self._now_s)):
                 (ids, site_time_s, doubts, first_id), _ = found
                 self._doubts.add(doubts)
-                yield from self._sweep_group(spans, ids, site_time_s)
+                yield from self._sweep_group(debtors, spans, ids, site_time_s)
             elif reach_id - first_id > _LEAST_PUT_OFF:
                 reach_id = (first_id + reach_id) // 2
             else:
-                self._debtors.put_off(spans, first_id, reach_id - 1, self._now_s)
+                debtors.put_off(spans, first_id, reach_id - 1, self._now_s)
                 first_id = reach_id
             reach_id = reach_id if first_id < reach_id else stop_id
             swept_to(spans, first_id)
-        self._debtors.end_sweep(spans)
+        debtors.end_sweep(spans)
 
-    def _sweep_group(self, spans: Table, ids: Ints, site_time_s: Floats) -> Steps[None]:
+    def _sweep_group(self, debtors: Debtors, spans: Table, ids: Ints, site_time_s: Floats) -> Steps[None]:
         start, runs = 0, list[_Found]()
         while start < len(ids):
             stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
             while site_time_s[stop - 1] > self._now_s - SETTLE_S:
+                self._num_settling += 1
                 yield False
             since_s, until_s = site_time_s[start] - BEFORE_S, site_time_s[stop - 1] + AFTER_S
             missed, near = ids[start:stop], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
             if not (yield from self._sweep_window(Window(missed, ids[near], since_s, until_s), runs)):
-                self._debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
+                debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
             start = stop
         yield from self._copies.merge(waiting=True)
         yield from self._offer_runs(runs)
@@ -332,3 +359,13 @@ class Backfill:
 
     def _try(self, window: Window, shunned: Mask) -> Steps[_Sounds | None]:
         return self._jobs.run(look_again, window, shunned, self._jobs.workers)
+
+
+def _step(sweeps: list[Iterator[bool]]) -> bool:
+    """Advance the first of some sweeps that is not waiting, and return whether there was one."""
+    for sweep in list(sweeps):
+        if (busy := next(sweep, None)) is None:
+            sweeps.remove(sweep)
+        elif busy:
+            return True
+    return False

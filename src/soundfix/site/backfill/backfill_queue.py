@@ -67,6 +67,13 @@ class Debtors:
         for first_id, last_id, arrays in shared:
             self.owe(arrays, first_id, last_id)
 
+    def take_older(self, spans: Table, stop_id: int, least_ids: int) -> None:
+        """Owe what another's sweep has before an id, where that is long, and take it out of the sweep."""
+        older = _within(spans, 0, stop_id - 1)
+        older = older[arrays := np.flatnonzero(older["last_id"] - least_ids >= older["first_id"])]
+        self.owe(arrays, older["first_id"], older["last_id"])
+        spans[arrays] = _within(spans[arrays], stop_id, LAST_ID)
+
     def is_sweeping(self, arrays: Ints) -> bool:
         """Return whether a sweep has any of these arrays' debts."""
         return any((spans["last_id"][arrays[arrays < len(spans)]] >= 0).any() for spans in self._sweeping)

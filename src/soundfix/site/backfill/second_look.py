@@ -63,7 +63,8 @@ SETTLE_S = Locator.HORIZON_S + 8.0
 _CLOCK_SLACK_S = 4.0
 # A change is noticed within a few sounds, and in a quiet forest those may take this long.
 _UNNOTICED_S = 86_400.0
-_GROUP_REPORTS = 400_000  # with fewer, the margins of the largest site's windows are most of the work
+# A takeover loses the work on a group. With fewer, the margins of a busy part's windows are most of the work.
+_GROUP_REPORTS = 200_000
 _SOUNDS_A_PARCEL = 50  # a few milliseconds of the core's time
 # All the evidence is in and this is its last chance, so a sound need only be likelier than not.
 _OPTIONS = LocatorOptions(publish_odds=0.0, closing_odds=0.0)
@@ -400,7 +401,7 @@ class _Past:
 def _parcels(proposals: list[Proposal], reports: Table) -> list[bytes]:
     ids = reports["id"].copy()
     parts = (proposals[at : at + _SOUNDS_A_PARCEL] for at in range(0, len(proposals), _SOUNDS_A_PARCEL))
-    return [pickle.dumps((part, reports.take(ids.searchsorted(_ids_of(part))))) for part in parts]
+    return [pickle.dumps((part, reports.take(ids.searchsorted(np.unique(_ids_of(part)))))) for part in parts]
 
 
 def _ids_of(proposals: list[Proposal]) -> list[int]:

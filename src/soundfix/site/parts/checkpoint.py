@@ -27,6 +27,7 @@ from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.ground import Ground
 
 _Value = TypeVar("_Value")
+_Shared = tuple[int, int, bytes]
 
 
 class _Named(Verdicts, frozen=True):
@@ -62,8 +63,11 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     done_report_id: int = 0
     """Every earlier report is on the feed, or is of no use, or is among the debts or doubts."""
     debts: BackfillQueue = {}
-    shared_debts: list[tuple[int, int, bytes]] = []
+    shared_debts: list[_Shared] = []
     """The first and last id of each span that many arrays are owed, and those arrays by `pack_numbers`."""
+    old_debts: BackfillQueue = {}
+    old_shared_debts: list[_Shared] = []
+    """The same again, for what has been set apart as old."""
     doubts: list[Doubt] = []
     suspects: BackfillQueue = {}
     """`Misreadings.suspects`."""
@@ -112,13 +116,16 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             pairs = zip(each_of(list(values)).tolist(), values.values(), strict=True)
             return {array: value for array, value in pairs if array != NO_ROW}
 
+        def shared(debts: list[_Shared]) -> list[_Shared]:
+            new = [(first, last, kept(unpack_numbers(arrays))) for first, last, arrays in debts]
+            return [(first, last, pack_numbers(arrays)) for first, last, arrays in new if len(arrays)]
+
         def moved(codes: bytes) -> bytes:
             new = np.zeros(table.max() + 2, np.uint8)
             new[each_of(np.arange(len(codes)))] = np.frombuffer(codes, np.uint8)
             return new[:NO_ROW].tobytes().rstrip(b"\0")
 
         doubted = zip(self.doubts, each_of([doubt.array for doubt in self.doubts]).tolist(), strict=True)
-        shared = [(first, last, kept(unpack_numbers(arrays))) for first, last, arrays in self.shared_debts]
         with_crags, codes = self.crags()
         with_crags = each_of(with_crags)
         return replace(
@@ -128,9 +135,9 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             patiences=moved(self.patiences),
             overdue=_as_bits(kept(self.overdue_arrays())),
             debts=keyed(self.debts),
-            shared_debts=[
-                (first, last, pack_numbers(arrays)) for first, last, arrays in shared if len(arrays)
-            ],
+            shared_debts=shared(self.shared_debts),
+            old_debts=keyed(self.old_debts),
+            old_shared_debts=shared(self.old_shared_debts),
             doubts=[replace(doubt, array=array) for doubt, array in doubted if array != NO_ROW],
             suspects=keyed(self.suspects),
             lags_s=keyed(self.lags_s),
