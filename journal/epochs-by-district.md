@@ -68,3 +68,17 @@ The first guess was that the courier's 8 alerts a round were the limit. `python 
 
 The bench had a fault when the first, second and last rows were taken: its times were not rounded, so its lines took a slow path. So the loop's figures are not comparable between rows.
 A courier had read one page of lines for each round, so it fell behind as soon as a round took 50 ms.
+
+## Recognising resent reports
+
+In a live run of 65,000 arrays, looking resent reports up in the archive was 14% of an overloaded node. A block's 64 ranges of time rule out little, since it has the clocks of thousands of arrays.
+These are milliseconds for one look-up of a second's reports, on that run's archive.
+
+| | One gateway | Eight | The same, within 20 s of earlier look-ups |
+|---|---|---|---|
+| Every block whose ranges hold a time | 291 | 378 | not timed |
+| Only the tiles of those arrays' ground | 37 to 59 | 181 to 221 | 35; 156 |
+| Also keeping a key for each report of a tile, in the cache of whole blocks | 98 | 397 | 48; 252 |
+| **The same in a cache of their own** | 75 | 298 | 22; 50 |
+
+The keys slow a lone look-up. They were kept because resends come many at a time, when a node can least afford them.

@@ -88,3 +88,9 @@ def test_a_view_follows_later_withdrawals(history):
     ]
     for each in (view, view.opener()()):
         assert set(each.reports_around(NOW_S, NOW_S + 400)["kind"]) == {HEARTBEAT_KIND}
+
+
+def test_a_gateways_resent_reports_are_found_among_the_tiles_of_its_ground(store, history):
+    own = store.rows[np.isin(store.rows["array"], store.site.plan.own(5, NUM_ARRAYS)[:9])]
+    assert sorted(history._archive.repeated_by(own)["id"]) == own["id"].tolist()
+    assert sum(history.unpacked) < STOP_ID / 5

@@ -257,11 +257,7 @@ class Archive(Database):
                 new = report_blocks.read_blocks(
                     self.blocks, test, report_blocks.with_arrays(self.blocks, arrays)
                 )
-                is_wanted = np.append(np.bincount(arrays) > 0, False)
-                parts = [
-                    sift(rows_of(rows, np.flatnonzero(is_wanted.take(rows["array"], mode="clip"))))
-                    for rows in itertools.chain(old, new)
-                ]
+                parts = list(map(sift, map(_only_of(arrays), itertools.chain(old, new))))
         return report_blocks.in_order_of_id(parts)
 
     def first_id_since(self, received_s: float, stop_id: int) -> int:
@@ -299,7 +295,8 @@ class Archive(Database):
             times_s = reports["array_time_s"]
             old = frozen.reports_at(times_s, times_s) if (frozen := self.frozen()) else ()
             blocks = itertools.chain(old, report_blocks.read_possible_originals(self.blocks, reports))
-            return join([rows[among(rows, reports)] for rows in blocks], REPORT)
+            rows = join(list(map(_only_of(reports["array"]), blocks)), REPORT)
+        return rows.compress(among(rows, reports))
 
     def copies(self, owner: int, first_id: int, stop_id: int) -> Iterator[Table]:
         """Yield in order the `COPY` rows of one sender's reports, by whole chunks that hold these ids."""
@@ -469,6 +466,12 @@ def around(reports: Table, since_s: float, until_s: float) -> Table:
     received = (reports["received_s"] >= since_s) & (reports["received_s"] < until_s)
     heard = (reports["array_time_s"] >= since_s) & (reports["array_time_s"] < until_s)
     return reports.compress(received | heard)
+
+
+def _only_of(arrays: Ints) -> Callable[[Table], Table]:
+    """Return what picks the reports of these arrays from any others."""
+    is_wanted = np.append(np.bincount(arrays) > 0, False)
+    return lambda rows: rows_of(rows, np.flatnonzero(is_wanted.take(rows["array"], mode="clip")))
 
 
 def _with_ids(reports: Table, first_id: int, stop_id: int) -> Table:

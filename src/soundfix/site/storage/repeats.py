@@ -22,10 +22,11 @@ def is_same_report(one: np.void, other: np.void) -> bool:
 def among(reports: Table, others: Table) -> Mask:
     """Return which reports are repeats of any of the others."""
     near = others[np.isin(others["array_time_s"], reports["array_time_s"])]
-    if not len(near):
-        return np.zeros(len(reports), np.bool_)
-    known = set(near[IDENTITY].tolist())
-    return np.array([key in known for key in reports[IDENTITY].tolist()], np.bool_)
+    found = np.zeros(len(reports), np.bool_)
+    if len(near):
+        known, rows = set(near[IDENTITY].tolist()), np.isin(reports["array_time_s"], near["array_time_s"])
+        found[rows] = [key in known for key in reports[rows][IDENTITY].tolist()]
+    return found
 
 
 def first_copies(reports: Table) -> Mask:

@@ -66,6 +66,7 @@ class BlockReader:
         self._directories: dict[str, tuple[int, Directory]] = {}
         self._sealed: LRUCache[str, tuple[object, Directory]] = LRUCache(_KEPT_DIRECTORIES)
         self._tables: LRUCache[Hashable, Table] = LRUCache(_KEPT_TABLE_BYTES, _cost)
+        self._keys: LRUCache[Hashable, Table] = LRUCache(_KEPT_TABLE_BYTES, _cost)
 
     def directory(self, series: Series, *, sealed: bool = False) -> Directory:
         """Return the directory of a series' open blocks, or its catalogue."""
@@ -137,6 +138,12 @@ class BlockReader:
     def table(self, segment: Segment, unit: Unit, unpack: Callable[[bytes], Table]) -> Table:
         """Return a block unpacked. The caller must not change it."""
         return self.cached((unpack, unit.first, unit.stop, unit.crc), lambda: unpack(segment.read(unit)))
+
+    def keys(self, segment: Segment, unit: Unit, make: Callable[[bytes], Table]) -> Table:
+        """Do as `table` for a block's keys. They are kept apart, since whole blocks would crowd them out."""
+        if (keys := self._keys.get(name := (make, unit.first, unit.stop, unit.crc))) is None:
+            keys = self._keys[name] = make(segment.read(unit))
+        return keys
 
     def cached(self, key: Hashable, make: Callable[[], Table]) -> Table:
         """Return a table, which is kept for a while under its key."""

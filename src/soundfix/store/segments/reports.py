@@ -23,6 +23,7 @@ from soundfix.store.segments.directory import (
     NewBlock,
     Role,
     Series,
+    Unit,
     cover,
     digest_of,
     hashes_of,
@@ -153,6 +154,16 @@ def _late_keys_in(block: bytes) -> Table:
     return _keys_of(rows.compress(rows["received_s"] > rows["array_time_s"] + _LATE_S))
 
 
+def _time_keys(reports: Table) -> Table:
+    # Adding zero makes the bits of -0.0 those of 0.0, which equals it.
+    return np.sort(hashes_of(reports["array"], reports["array_time_s"] + 0.0).astype(np.uint32))
+
+
+def _time_keys_in(block: bytes) -> Table:
+    """A reader can keep 20 times as many of these as of tiles, and resends come many at a time."""
+    return _time_keys(unpack_reports(block))
+
+
 def read_blocks(
     reader: BlockReader, test: Test, narrow: Callable[[Segment, Mask], Mask] = lambda _, passed: passed
 ) -> Iterator[Table]:
@@ -205,10 +216,15 @@ def showing_times(lows_s: Floats, highs_s: Floats, directory: Directory) -> Mask
 def read_possible_originals(reader: BlockReader, reports: Table) -> Iterator[Table]:
     """Yield each block that may have a report which one of these repeats."""
     times_s, keys = np.unique(reports["array_time_s"]), _keys_of(reports)
+    on_their_ground, time_keys = with_arrays(reader, reports["array"]), _time_keys(reports)
 
     def narrow(segment: Segment, passed: Mask) -> Mask:
-        directory = segment.directory
-        wanted = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s)
+        directory, passed = segment.directory, on_their_ground(segment, passed)
+        wanted = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s) & passed
+        # The clocks of a tile's many arrays differ, so its ranges hold far more times than it has.
+        for row in np.flatnonzero(wanted & directory.of_role(Role.TILE)).tolist():
+            own = reader.keys(segment, Unit._make(directory.units[row].item()), _time_keys_in)
+            wanted[row] = (own.take(own.searchsorted(time_keys), mode="clip") == time_keys).any()
         for unit in directory.chosen(directory.of_role(Role.INDEX)):
             index = reader.table(segment, unit, unpack_table)
             for _, first, stop in index[np.isin(index["key"], keys)].tolist():
