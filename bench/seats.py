@@ -32,8 +32,6 @@ from soundfix.cluster.ports import Ports
 from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import LEADER, Claim, Feed, seat_kind
 
-SETTLE_S = 60.0  # The site has been cut into parts by then.
-CALM_S = 30.0  # The cost is taken over this time, which comes before the first fault.
 AFTER_S = 4.0  # A fault's own stall is over by then.
 
 
@@ -54,11 +52,14 @@ def run_node(variant, notes):
 
 
 def aim_at(site, aim):
-    holders = site.holders()
-    others = [node for seat, node in holders.items() if seat.startswith("part/")]
-    return holders.get(aim) or min(
-        others, key=lambda node: (node == holders["etcd"], node == holders[LEADER])
-    )
+    """Return the node to fail, once every node is ready and the site has been cut."""
+    for _ in range(100):
+        holders = site.holders()
+        others = [node for seat, node in holders.items() if seat.startswith("part/")]
+        if others and {"etcd", LEADER} <= holders.keys() and all(map(site.is_ready, site.names)):
+            return holders.get(aim) or min(others, key=[holders["etcd"], holders[LEADER]].count)
+        time.sleep(0.5)
+    raise SystemExit("the site is not in several parts, or a node is not ready")
 
 
 def play(options, stack):
@@ -73,13 +74,12 @@ def play(options, stack):
     ports = Ports()
     for url in map(urlsplit, site.urls.values()):
         ports.claim_first(url.hostname, [url.port])
-    duration_s = SETTLE_S + CALM_S + options.every * len(options.faults)
+    duration_s = options.settle + options.calm + options.every * len(options.faults)
     world = [f"--arrays={options.arrays}", f"--seed={options.seed}", f"--duration={duration_s}", "--uneven"]
     cache = folder.with_name(f"{options.arrays}-{options.seed}-{duration_s:.0f}.calibration")
-    for _ in range(
-        2 - cache.exists()
-    ):  # Making the calibration takes too long to come after the start is set.
-        start = f"--start={(start_s := time.time() + 30)}"
+    # Making the calibration takes too long to come after the start has been set.
+    for _ in range(2 - cache.exists()):
+        start = f"--start={(start_s := time.time() + options.lead)}"
         subprocess.run([*BENCH, "calibrate", nodes[0]["dir"], *world, start, f"--cache={cache}"], check=True)
 
     def begin(*command):
@@ -105,7 +105,7 @@ def play(options, stack):
     )
     done = []
     for number, fault in enumerate(options.faults):
-        time.sleep(max(start_s + SETTLE_S + CALM_S + options.every * number - time.time(), 0))
+        time.sleep(max(start_s + options.settle + options.calm + options.every * number - time.time(), 0))
         kind, aim = fault.split(":")
         machine, holders = machines[victim := aim_at(site, aim)], site.holders()
         done.append((time.time(), f"{fault} {victim}", [seat for seat in holders if holders[seat] == victim]))
@@ -138,17 +138,24 @@ def report(options, start_s, faults):
         print(f"{len(stalls[True]):6} of {len(stalls[True] + stalls[False]):<3}{num_claims:6}")
 
     print(f"\n{'':27} its parts    others  parts hit  claims")
-    show("no fault", calm_s := start_s + SETTLE_S, calm_s + CALM_S - 1, [])
+    show("no fault", calm_s := start_s + options.settle, calm_s + options.calm - 1, [])
     for time_s, name, hit in faults:
         show(name, time_s, time_s + AFTER_S, hit)
         show("  afterwards", time_s + AFTER_S, time_s + options.every - 1, hit)
-    usage.account(sorted(options.folder.glob("*.usage")), calm_s, calm_s + CALM_S - 1, 0.85 * options.arrays)
+    usage.account(
+        sorted(options.folder.glob("*.usage")), calm_s, calm_s + options.calm - 1, 0.85 * options.arrays
+    )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("faults", nargs="*")
+    parser.add_argument("--lead", type=float, default=30.0, help="seconds for the nodes to start")
+    parser.add_argument(
+        "--settle", type=float, default=60.0, help="seconds for the site to be cut into parts"
+    )
+    parser.add_argument("--calm", type=float, default=30.0, help="further seconds, which give the cost")
     parser.add_argument("--every", type=float, default=25.0, help="seconds between faults")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--cores", type=int, default=0, help="for each node; 0 for any")

@@ -48,6 +48,11 @@ class Site:
             held = pool.map(self._roles_of, self.names)
             return {role: name for name, roles in zip(self.names, held, strict=True) for role in roles}
 
+    def is_ready(self, name: str) -> bool:
+        with contextlib.suppress(OSError, HTTPException):
+            return bool(_fetch(f"{self.urls[name]}/readyz", {}))
+        return False
+
     def parts_held(self) -> dict[str, int]:
         """Return how many parts each node locates, if it takes the site to have several."""
         with ThreadPoolExecutor() as pool:

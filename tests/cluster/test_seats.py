@@ -10,7 +10,7 @@ from soundfix.cluster.roles.messages import Calibrated
 from soundfix.simulator.truth import make_world
 from soundfix.store.records import LEADER, Beat, decode_entry
 from tests.cluster.restless import Restless
-from tests.cluster.simulation import CalibratorWorker
+from tests.cluster.simulation import CalibratorWorker, CoreWorker
 from tests.cluster.test_simulated_faults import Radio, begin_fault, enrol, new_cluster
 
 NODES = {0: ["n1", "n2"], 1: ["n2", "n3"], 2: ["n2", "n4"], 3: ["n3", "n1"]}
@@ -79,6 +79,19 @@ def test_a_spare_takes_a_part_that_has_lost_its_holder_and_its_standby(cluster):
     for node in (lost := cluster.nodes[1:3]):
         node.paused = True
     cluster.until(lambda: holders(cluster, but=lost).keys() == HOLDERS.keys(), limit_s=0.7)
+
+
+def test_the_last_node_takes_every_part_and_claims_none_before_it_has_a_process_for_it(cluster, monkeypatch):
+    async def load_slowly(worker, timeout_s):
+        await asyncio.sleep(0 if timeout_s else 2.0)
+        return await receive(worker, timeout_s)
+
+    receive, last = CoreWorker.receive, cluster.nodes[4]
+    monkeypatch.setattr(CoreWorker, "receive", load_slowly)
+    for node in cluster.nodes[:4]:
+        node.paused = True
+    cluster.until(lambda: holders(cluster, but=cluster.nodes[:4]).keys() == HOLDERS.keys(), limit_s=10)
+    assert (last.gauge("terms_total", seat=LEADER), last.gauge("terms_total", seat="part")) == (1, 3)
 
 
 def test_a_node_that_is_stopping_first_hands_its_parts_over(cluster):

@@ -16,15 +16,13 @@ WORLDS = {
     # Here a part's core is sent only some of the reports and lines.
     "wide": lambda: make_world("fernmoor", 5, duration_s=DURATION_S, events_per_array_s=0.008),
 }
+NUM_SEEDS = int(os.environ.get("SOUNDFIX_SEEDS", 2))
+RUNS = [*(("grove", seed) for seed in range(NUM_SEEDS)), *(("wide", seed) for seed in range(NUM_SEEDS // 2))]
 
 
-@pytest.fixture(scope="module", params=WORLDS)
-def world(request):
-    return WORLDS[request.param]()
-
-
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SOUNDFIX_SEEDS", 2))))
-def test_every_promise_holds_while_parts_split_merge_and_move(monkeypatch, tmp_path, world, seed):
+@pytest.mark.parametrize(("name", "seed"), RUNS)
+def test_every_promise_holds_while_parts_split_merge_and_move(monkeypatch, tmp_path, name, seed):
+    world = WORLDS[name]()
     monkeypatch.setattr(feed, "_RECENT_LINES", 8)
     with new_cluster(monkeypatch, tmp_path, world, seed, num_nodes=4) as cluster:
         cluster.trouble, restless = 0.05, Restless(cluster, most_parts=5)

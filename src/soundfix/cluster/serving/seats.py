@@ -183,6 +183,7 @@ class Seats:
         self._engaged: set[SeatName] = set()
         """Those that it is claiming or holding."""
         self._won: dict[SeatName, _Won] = {}
+        self._claiming = asyncio.Lock()
         self._is_leaving = False
         self._look_again = asyncio.Event()
         self._list_seats()
@@ -300,11 +301,17 @@ class Seats:
         try:
             with contextlib.suppress(Unavailable):
                 is_due = (last_word is None or await last_word) and await self._until_turn(claim)
-                if is_due and (await self._replica.commit(claim)).taken:
+                if is_due and await self._claim(claim):
                     await self._serve(claim.seat, claim.term + 1, former)
         finally:
             self._engaged.discard(claim.seat)
             self._next_due_s = -math.inf
+
+    async def _claim(self, claim: Claim) -> bool:
+        """Seats that it is not ready for are claimed one by one, since each may use up its last spare."""
+        is_ready = self._roles[seat_kind(claim.seat)].ready(claim.seat)
+        async with contextlib.nullcontext() if is_ready else self._claiming:
+            return self._may_claim(claim.seat) and (await self._replica.commit(claim)).taken
 
     async def _until_turn(self, claim: Claim) -> bool:
         """Give better nodes their head start. Return whether the seat is still to be had."""
