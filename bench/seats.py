@@ -152,9 +152,7 @@ def main():
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("faults", nargs="*")
     parser.add_argument("--lead", type=float, default=30.0, help="seconds for the nodes to start")
-    parser.add_argument(
-        "--settle", type=float, default=60.0, help="seconds for the site to be cut into parts"
-    )
+    parser.add_argument("--settle", type=float, default=60.0, help="seconds for the site to be cut")
     parser.add_argument("--calm", type=float, default=30.0, help="further seconds, which give the cost")
     parser.add_argument("--every", type=float, default=25.0, help="seconds between faults")
     parser.add_argument("--nodes", type=int, default=5)

@@ -68,9 +68,9 @@ def test_standbys_take_a_lost_node_s_parts_within_half_a_second_and_hand_them_ba
     cluster.until(lambda: holders(cluster, but=[lost]) == WITHOUT_N2, limit_s=0.5)
     cluster.run(2)
     end_fault()
-    cluster.run(7)
+    cluster.run(3)
     assert holders(cluster) == WITHOUT_N2
-    cluster.run(13)
+    cluster.run(30)
     assert holders(cluster) == HOLDERS
     assert terms(cluster) == {seat: term + 2 * (HOLDERS[seat] == "n2") for seat, term in before.items()}
 

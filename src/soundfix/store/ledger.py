@@ -164,7 +164,7 @@ class Ledger:
 
     def _claim(self, claim: Claim) -> bool:
         seat = self.state.seats.get(claim.seat)
-        if seat is None or (seat.term, seat.pulse) != (claim.term, claim.pulse):
+        if seat is None or seat.term != claim.term or claim.pulse not in (seat.pulse, None):
             return False
         self.state.seats[claim.seat] = Seat(seat.term + 1, claim.node, claim.origin)
         return True

@@ -218,7 +218,8 @@ class Claim(_Record, tag=3):
     node: str
     seat: SeatName
     term: int
-    pulse: int
+    pulse: int | None
+    """None in a handover, where the holder is alive and works until the claim lands."""
 
 
 class Resign(_Record, tag=4):

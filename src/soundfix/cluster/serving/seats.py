@@ -1,7 +1,8 @@
 """Taking a seat when its holder falls silent, and working in it until it is lost.
 
-Timing here affects only how soon a takeover happens. Safety is the ledger's: a claim is void if the
-holder has shown any sign of life since the claimant looked, and a former holder's records are void.
+Timing affects only how soon a takeover happens. Safety is the ledger's: a former holder's records are void.
+So is a claim if the holder has shown any sign of life since the claimant looked, unless it is a *handover*:
+the claim of a node that is ready, on a seat that is meant for it or whose holder is stopping.
 
 A holder's silence does not count during a rest that its beat has announced. It counts again from the first
 entry that wakes the site, so a sound that finds the holder gone waits no longer than it would under load.
@@ -51,11 +52,10 @@ _TURN_S = 0.15
 _FIRST_TURN_S = 5.0
 # A node that is stopping waits this long for a cold core to become ready. Its launcher allows it 8 s in all.
 _LEAVING_S = 5.0
-# A seat goes back to the node that lost it only once that has been ready for so long. It may fail again, and
-# the tracks that it made while it caught up would bring needless revisions.
-_PROBATION_S = 10.0
-# A node is handed a seat only if it has beaten within this time, which is two of the slowest beats.
-_LATELY_S = 1.0
+# The node that should have a seat takes it from its holder once it has been ready for this long. If it has
+# lost that seat itself, it waits the longer time, since whatever held it up may well recur.
+_STEADY_S = 3.0
+_PROBATION_S = 30.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -150,17 +150,13 @@ class _Sign:
     """From when the holder's silence counts. During its rest this is in the future."""
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Won:
     """A seat that this node holds."""
 
     since_s: float
-    former: str
-    """The node that held it before."""
     ending: asyncio.Future[str]
     """Why the term must end."""
-    unready_s: float
-    """When the former holder was last seen not to be ready."""
 
 
 class Seats:
@@ -183,6 +179,10 @@ class Seats:
         self._engaged: set[SeatName] = set()
         """Those that it is claiming or holding."""
         self._won: dict[SeatName, _Won] = {}
+        self._ready_since_s: dict[SeatName, float] = {}
+        self._lost_s: dict[SeatName, float] = {}
+        self._offered: dict[SeatName, int] = {}
+        """The terms that it may end by a handover."""
         self._claiming = asyncio.Lock()
         self._is_leaving = False
         self._look_again = asyncio.Event()
@@ -195,16 +195,7 @@ class Seats:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._check_terms()
-                if due := self._due():
-                    # One write shows that the log works, for all the seats that fall silent together.
-                    in_use = not all(map(self._is_vacant, due))
-                    last_word = tasks.create_task(self._last_word()) if in_use else None
-                    self._engaged.update(due)
-                    for name in due:
-                        sign = self._signs[name]
-                        claim = Claim(self._presence.name, name, sign.term, sign.pulse)
-                        wait = None if self._is_vacant(name) else last_word
-                        tasks.create_task(self._compete(claim, self._state.seats[name].node, wait))
+                self._begin_claims(tasks)
                 self._look_again.clear()
                 await self._replica.rest.wait(self._look_again, _LOOK_EVERY_S)
 
@@ -215,8 +206,36 @@ class Seats:
         while LEADER in map(seat_kind, self._engaged) and (now_s := time.monotonic()) < until_s:
             if not self._presence.peers.other_is_able(LEADER, now_s):
                 return
-            self._look_again.set()
             await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _begin_claims(self, tasks: asyncio.TaskGroup) -> None:
+        own, due = self._presence.name, self._due()
+        # One write shows that the log works, for all the seats that fall silent together.
+        last_word = None if all(map(self._is_vacant, due)) else tasks.create_task(self._last_word())
+        self._engaged.update(due)
+        for name in due:
+            claim = Claim(own, name, self._signs[name].term, self._signs[name].pulse)
+            tasks.create_task(self._compete(claim, None if self._is_vacant(name) else last_word))
+        while self._offered:
+            name, term = self._offered.popitem()
+            if name not in self._engaged and self._roles[seat_kind(name)].ready(name):
+                self._engaged.add(name)
+                tasks.create_task(self._compete(Claim(own, name, term, None)))
+
+    def _note_offers(self, beat: Beat, now_s: float) -> None:
+        """Note the seats to take from a holder that is alive: those meant for this node, and a leaver's."""
+        if beat.origin == self._replica.origin:
+            self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in beat.ready}
+            self._lost_s = {name: at_s for name, at_s in self._lost_s.items() if now_s - at_s < _PROBATION_S}
+            for name, since_s in self._ready_since_s.items():
+                is_meant = self._state.placing.get(name, [])[:1] == [beat.node] and name in self._signs
+                if is_meant and now_s - since_s >= _STEADY_S and name not in self._lost_s:
+                    self._offered[name] = self._signs[name].term
+        elif not beat.able:
+            for name in beat.holds.keys() & self._ready_since_s.keys():
+                self._offered[name] = beat.holds[name]
+        if self._offered:
+            self._look_again.set()
 
     def _standing(self) -> Standing:
         standing, holds = Standing([], {}, []), self._presence.holds
@@ -255,6 +274,8 @@ class Seats:
             rests = isinstance(record, Beat) and record.position >= waking_position and record.rest_s
             for name in record.holds:
                 self._note(name, now_s + rests)
+            if isinstance(record, Beat):
+                self._note_offers(record, now_s)
         elif isinstance(record, (Fenced, Claim, Resign)):
             self._note(record.seat, now_s)
 
@@ -297,12 +318,13 @@ class Seats:
         await asyncio.sleep(_LAST_WORD_S)
         return True
 
-    async def _compete(self, claim: Claim, former: str, last_word: asyncio.Task[bool] | None) -> None:
+    async def _compete(self, claim: Claim, last_word: asyncio.Task[bool] | None = None) -> None:
         try:
             with contextlib.suppress(Unavailable):
-                is_due = (last_word is None or await last_word) and await self._until_turn(claim)
+                is_silent = last_word is None or await last_word
+                is_due = claim.pulse is None or (is_silent and await self._until_turn(claim))
                 if is_due and await self._claim(claim):
-                    await self._serve(claim.seat, claim.term + 1, former)
+                    await self._serve(claim.seat, claim.term + 1)
         finally:
             self._engaged.discard(claim.seat)
             self._next_due_s = -math.inf
@@ -347,12 +369,12 @@ class Seats:
         busy = _MANNERS[name].other_seat in self._presence.holds
         return busy and self._presence.peers.other_is_able(name, time.monotonic())
 
-    async def _serve(self, name: SeatName, term: int, former: str) -> None:
+    async def _serve(self, name: SeatName, term: int) -> None:
         presence = self._presence
         _logger.info("%s is the %s in term %d", presence.name, _holder_of(name), term)
         self._metrics.terms.labels(name.partition("/")[0]).inc()
         presence.holds[name] = term
-        won = self._won[name] = _Won(time.monotonic(), former, asyncio.Future(), time.monotonic())
+        won = self._won[name] = _Won(time.monotonic(), asyncio.Future())
         presence.hurry()
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -364,6 +386,7 @@ class Seats:
             )
         finally:
             del presence.holds[name], self._won[name]
+            self._lost_s[name] = time.monotonic()
             await self._resign(name, term)
 
     def _check_terms(self) -> None:
@@ -374,30 +397,22 @@ class Seats:
     def _cause_to_end(self, name: SeatName) -> str | None:
         seat, term = self._state.seats.get(name), self._presence.holds[name]
         if seat is None or (seat.term, seat.origin) != (term, self._replica.origin):
-            return f"term {term} is over"
+            return self._why_over(name, term)
         if not self._replica.log.connected:
             return "it is cut off"
-        if successor := self._successor(name):
-            return f"{successor} is ready to take over"
         if name in _MANNERS and not self._state.placing.get(name):
             is_early = time.monotonic() - self._won[name].since_s < _MANNERS[name].yielding_s
             if is_early and self._is_better_elsewhere(name):
                 return "another node has less to do"
         return self._replica.archiver.failure
 
-    def _successor(self, name: SeatName) -> str | None:
-        """Return a node that should have a seat of this one's, and is ready for it."""
-        own, won, now_s = self._presence.name, self._won[name], time.monotonic()
-        preferred = (self._state.placing.get(name) or [own])[0]
-        if preferred == own and not self._is_leaving:
-            return None
-        ready = [beat.node for beat in self._presence.peers.beats(now_s, _LATELY_S) if name in beat.ready]
-        if self._is_leaving:
-            return next((node for node in ready if node != own), None)
-        if won.former not in ready:
-            won.unready_s = now_s
-        is_on_probation = preferred == won.former and now_s - won.unready_s < _PROBATION_S
-        return preferred if preferred in ready and not is_on_probation else None
+    def _why_over(self, name: SeatName, term: int) -> str:
+        if (seat := self._state.seats.get(name)) is None:
+            return "the plan no longer has it"
+        if not self._roles[seat_kind(name)].able(name):
+            return f"term {term} is over, since its process had stopped answering"
+        is_handover = self._is_leaving or self._state.placing.get(name, [])[:1] == [seat.node]
+        return f"{seat.node} has taken over" if is_handover and seat.term > term else f"term {term} is over"
 
     async def _resign(self, name: SeatName, term: int) -> None:
         if (seat := self._state.seats.get(name)) and seat.term == term:
