@@ -31,6 +31,7 @@ def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():
             observers=[],
             commit=commit,
             origin=7,
+            log=SimpleNamespace(connected=True),
             rest=Rest(),
         )
         presence = SimpleNamespace(name="n1", current=True, holds={}, hurry=list, round_trip_s=0.0)

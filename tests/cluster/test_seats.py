@@ -8,7 +8,7 @@ import pytest
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Calibrated
 from soundfix.simulator.truth import make_world
-from soundfix.store.records import LEADER, Beat, decode_entry
+from soundfix.store.records import CALIBRATOR, LEADER, Beat, decode_entry
 from tests.cluster.restless import Restless
 from tests.cluster.simulation import CalibratorWorker, CoreWorker
 from tests.cluster.test_simulated_faults import Radio, begin_fault, enrol, new_cluster
@@ -29,6 +29,12 @@ def cluster(monkeypatch, tmp_path, world):
     with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=5) as cluster:
         cut_into_parts(cluster, world)
         yield cluster
+
+
+@pytest.fixture
+def no_more_epochs(cluster, monkeypatch):
+    nothing = Calibrated(None, False, 3.0)
+    monkeypatch.setattr(CalibratorWorker, "receive", lambda *_: asyncio.sleep(0, nothing))
 
 
 def cut_into_parts(cluster, world):
@@ -127,6 +133,24 @@ def test_a_holder_that_falls_behind_on_a_whole_processor_keeps_its_part(cluster,
     assert terms(cluster) == before and cluster.nodes[1].gauge("core_lag_seconds", seat="part/1") > 9
 
 
+def test_a_part_whose_cores_are_all_busy_for_some_seconds_stays_where_it_is(cluster):
+    before = terms(cluster)
+    for node in cluster.nodes[1:3]:
+        node.cores["part/1"]._host.step = lambda messages: []
+    cluster.run(7)
+    assert terms(cluster) == before
+    cluster.until(lambda: terms(cluster)["part/1"] > before["part/1"], limit_s=2)
+
+
+def test_a_calibrator_keeps_its_term_through_a_brief_cut(cluster, no_more_epochs):
+    node = cluster.holder("calibrating")
+    term, end_fault = node.service._state.seats[CALIBRATOR].term, begin_fault(cluster, node, "cut")
+    cluster.run(1.5)
+    end_fault()
+    cluster.run(5)
+    assert node.service._presence.holds[CALIBRATOR] == term
+
+
 def test_the_regions_of_a_part_that_nobody_can_hold_are_degraded_until_somebody_does(cluster, monkeypatch):
     def unserved():
         return {
@@ -144,10 +168,7 @@ def test_the_regions_of_a_part_that_nobody_can_hold_are_degraded_until_somebody_
     cluster.until(lambda: not unserved(), limit_s=3)
 
 
-def test_a_site_of_several_parts_rests(cluster, monkeypatch):
-    monkeypatch.setattr(
-        CalibratorWorker, "receive", lambda *_: asyncio.sleep(0, Calibrated(None, False, 3.0))
-    )
+def test_a_site_of_several_parts_rests(cluster, no_more_epochs):
     cluster.run(40)
     num_entries, before = len(cluster.records), terms(cluster)
     cluster.run(30)

@@ -43,8 +43,10 @@ from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Feed, SeatName, seat_number
 from soundfix.store.tail import Tail
 
-# A busy core that is silent this long may be passed over as leader; after the longer time it is replaced.
+# A busy core that is silent this long loses its seat to a standby that is ready. After the next time it loses
+# it to any node, although that must first catch up, and after the last it is replaced.
 _SLOW_S = 2.0
+_VERY_SLOW_S = 8.0
 _STUCK_S = 60.0
 # A core that has begun has this long to load its ground. Any other node's would have to do the same.
 _STARTING_S = 10.0
@@ -147,8 +149,11 @@ class Core:
 
     @property
     def works(self) -> bool:
-        """Whether it has lately spoken."""
-        return time.monotonic() - self._pulsed_s < _SLOW_S and not self._worker.is_still
+        """Whether it has lately spoken, or is busy with a part that no other core could do better."""
+        silent_s = time.monotonic() - self._pulsed_s
+        if self._worker.is_still or silent_s >= _VERY_SLOW_S:
+            return False
+        return silent_s < _SLOW_S or (self._term is not None and not self._has_ready_standby())
 
     @property
     def is_starting(self) -> bool:
@@ -273,14 +278,13 @@ class Core:
         mean = (self._cpu_share * _READY_LAG_S + used_s) / (_READY_LAG_S + span_s)
         self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
 
+    def _has_ready_standby(self) -> bool:
+        return any(self.seat in beat.ready for beat in self._node.presence.peers.beats(time.monotonic()))
+
     def _yield_if_late(self) -> None:
-        if self.lag_s > _LATE_S and self._cpu_share < _STARVED_SHARE:
-            now_s = time.monotonic()
-            if any(self.seat in beat.ready for beat in self._node.presence.peers.beats(now_s)):
-                self._yielded_s = now_s
-                raise SeatLost(
-                    "its core is short of CPU time and has fallen behind, and another node's has not"
-                )
+        if self.lag_s > _LATE_S and self._cpu_share < _STARVED_SHARE and self._has_ready_standby():
+            self._yielded_s = time.monotonic()
+            raise SeatLost("its core is short of CPU time and has fallen behind, and another node's has not")
 
     async def _commit_waiting(self, tenure: Tenure) -> None:
         decided_s = self._steps[0][0]

@@ -67,9 +67,14 @@ class _Manners:
     """The head start that a node in the other seat gives the rest, so that the two jobs run apart."""
     yielding_s: float
     """For this long it also gives the seat up to a node that comes late. After that it has work to lose."""
+    cut_off_s: float
+    """How long its holder works on while cut off from the log. A calibrator's restart is costly."""
 
 
-_MANNERS = {LEADER: _Manners(0.2, CALIBRATOR, 0.1, 0.0), CALIBRATOR: _Manners(3.0, LEADER, 3.0, 20.0)}
+_MANNERS = {
+    LEADER: _Manners(0.2, CALIBRATOR, 0.1, 0.0, 0.0),
+    CALIBRATOR: _Manners(3.0, LEADER, 3.0, 20.0, 10.0),
+}
 _logger = logging.getLogger(__name__)
 
 
@@ -183,6 +188,8 @@ class Seats:
         self._lost_s: dict[SeatName, float] = {}
         self._offered: dict[SeatName, int] = {}
         """The terms that it may end by a handover."""
+        self._cut_off_s = math.inf
+        """Since when this node has been cut off from the log."""
         self._claiming = asyncio.Lock()
         self._is_leaving = False
         self._look_again = asyncio.Event()
@@ -390,6 +397,8 @@ class Seats:
             await self._resign(name, term)
 
     def _check_terms(self) -> None:
+        is_cut_off = self._won and not self._replica.log.connected
+        self._cut_off_s = min(self._cut_off_s, time.monotonic()) if is_cut_off else math.inf
         for name, won in self._won.items():
             if not won.ending.done() and (cause := self._cause_to_end(name)):
                 won.ending.set_result(cause)
@@ -398,7 +407,7 @@ class Seats:
         seat, term = self._state.seats.get(name), self._presence.holds[name]
         if seat is None or (seat.term, seat.origin) != (term, self._replica.origin):
             return self._why_over(name, term)
-        if not self._replica.log.connected:
+        if time.monotonic() - self._cut_off_s >= self._signs[name].manners.cut_off_s:
             return "it is cut off"
         if name in _MANNERS and not self._state.placing.get(name):
             is_early = time.monotonic() - self._won[name].since_s < _MANNERS[name].yielding_s
