@@ -123,6 +123,8 @@ def test_a_holder_that_is_starved_of_cpu_time_gives_way_and_refuses_no_reports(c
     slow.cores["part/1"]._host._hear = lambda: None
     cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=2.5)
     assert slow.gauge("core_lag_reports") > 0 and slow.service._presence.core_lag() == 0
+    assert slow.cores[LEADER]._host._site.is_cold and not slow.cores["part/2"]._host._site.is_cold
+    cluster.until(lambda: slow.service._core.ready(LEADER), limit_s=40)
 
 
 def test_a_holder_that_falls_behind_on_a_whole_processor_keeps_its_part(cluster, world):

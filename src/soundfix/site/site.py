@@ -100,6 +100,8 @@ class Site:
         self.next_report_id = history.head().next_report_id
         self.is_spare = False
         """Whether enough other cores stand by to take over from the leader. The caller sets it."""
+        self.is_shed = False
+        """Whether it must be cold unless it leads, because its machine is full. The caller sets it too."""
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
         self._duty, self._lateness = Duty(), Lateness()
@@ -389,6 +391,7 @@ class Site:
     def _keep_duty(self, now_s: float) -> None:
         needed = bool(self._leader or not self.is_spare)
         may_be_cold = self._duty.may_be_cold(now_s, sum(map(len, self._unread)), needed=needed)
+        may_be_cold |= self.is_shed and not self._leader
         if may_be_cold and not self.is_cold:
             self._tracks.go_cold()
         elif self.is_cold and not may_be_cold:

@@ -52,9 +52,14 @@ _STUCK_S = 60.0
 _STARTING_S = 10.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
 _READY_LAG_S = 0.5
+# While a holder is this far behind on less than this share of a processor, and for so long afterwards, its
+# node's standbys are cold. So among machines that are all full none is ready, and no part moves.
+_STRAINED_S = 1.0
+_STRAINED_SHARE = 0.8
+_SHED_S = 30.0
 # A holder that is this far behind gives way to a standby that is ready, and is not ready itself for a while.
 # It does so only if it gets less than this share of a processor. Otherwise the next holder would be as late.
-_LATE_S = 1.5
+_LATE_S = 2.0
 _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
@@ -72,7 +77,7 @@ _COPY_WAIT_S = 1.0
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Surroundings:
     """The parts of a node that all its cores use."""
 
@@ -81,6 +86,8 @@ class Surroundings:
     census: Census
     metrics: Metrics
     tail: Tail
+    strained_s: float = -math.inf
+    """When a core that leads was last behind for want of a whole processor."""
 
     def exclusions(self) -> Exclude:
         """Return what does not count at present."""
@@ -277,6 +284,8 @@ class Core:
         span_s, self._counted_s = self._pulsed_s - self._counted_s, self._pulsed_s
         mean = (self._cpu_share * _READY_LAG_S + used_s) / (_READY_LAG_S + span_s)
         self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
+        if self._term is not None and self.lag_s > _STRAINED_S and self._cpu_share < _STRAINED_SHARE:
+            self._node.strained_s = self._pulsed_s
 
     def _has_ready_standby(self) -> bool:
         return any(self.seat in beat.ready for beat in self._node.presence.peers.beats(time.monotonic()))
@@ -341,6 +350,7 @@ class Core:
             stored.stored_epoch,
             is_spare,
             self._replica.rest.is_resting,
+            sheds=not self.reads_all and time.monotonic() - self._node.strained_s < _SHED_S,
         )
 
 

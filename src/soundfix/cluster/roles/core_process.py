@@ -134,7 +134,7 @@ class CoreHost:
             case Status():
                 self._history.reports.forget(message.archived_id)
                 self._status = message
-                self._site.is_spare = message.is_spare
+                self._site.is_spare, self._site.is_shed = message.is_spare, message.sheds
             case Planned():
                 self._hear()
                 self._site.assign(message.assignment())

@@ -40,6 +40,8 @@ class Status(_Message):
     """Whether enough other cores stand by to take over from the leader."""
     resting: bool = False
     """Whether the whole node rests, with nothing to locate."""
+    sheds: bool = False
+    """Whether the node's standbys must go cold, to leave the CPU to the parts that it holds."""
 
 
 class Exclude(_Message):
