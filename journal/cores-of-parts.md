@@ -52,6 +52,14 @@ The core took 416 MB above the 276 MB of its loaded code, with the feed's lines 
 
 Matching rows also mended a fault: a run kept its placement's row through an epoch that had moved the rows.
 
+## The backfill at a large cold start
+
+On 65,000 arrays and six full machines, the backfill located only the first 15 s in 200 s. Every part's checkpoint owed nearly all its arrays from report 0 to the present.
+An array had one span, so each of 70 takeovers joined its own few seconds to the cold start's debt, and began again at the oldest. Old debts are now a second table, also in the
+checkpoint, and give way to recent ones. Progress is noted every 200,000 reports, where it was 400,000.
+
+A node's backfill also cut each window into four slices, for workers that it does not have. Without that, associating one window of that site took 5.3 s in place of 6.6.
+
 ## Replay
 
 A replay runs one core for each part. They locate half a second side by side on threads, and then take turns at the feed in order of time.

@@ -97,3 +97,13 @@ sounds that waited over 0.3 s had no track at all at their third report, though 
 | `camps` (8205) | 507; 0.52%; none | 497; 0.52%; none | 474; 0.52%; none |
 
 The figures for `rain` (8206) did not change. Misses moved by 0.02 points at most, and the CPU by less than the machine's noise.
+
+Against 0.5.0, in turns on one core, a report then took 28.4 µs against 41.1 on `fernmoor` (8203), and 27.9 against 52.5 on an uneven park of 6,000 (8202): 0.69 and 0.53.
+
+| Tried next, and left out | `fernmoor`; that park, in µs |
+|---|---|
+| Neither | 21.1; 20.8 |
+| Newton's steps for a crack end early, and the shock's angle needs no trigonometry | 20.9; 21.3 |
+| Also, a bullet's fit is given up half way where no rifle is known | 21.2; 20.5 |
+
+A part of a live site of 65,000 arrays took 30 µs with a core to itself, and about 50 while every core of the machine was busy.

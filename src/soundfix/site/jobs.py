@@ -16,7 +16,7 @@ Steps = Generator[bool, None, _Result]
 class Jobs:
     """A job is called with an opener of history and the present calibration, before its own arguments."""
 
-    def __init__(self, history: History, executor: Executor, workers: Workers, epoch: Epoch) -> None:
+    def __init__(self, history: History, executor: Executor, workers: Workers | None, epoch: Epoch) -> None:
         self.history, self._executor = history, executor
         self.workers = workers
         """Those among which a job may share a large site's association."""

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from soundfix.calibrate.workers import InProcess, Workers
+from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
 from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
@@ -95,7 +95,7 @@ class Site:
         """
         self._site_roster = roster
         self._executor = executor
-        self._workers = workers or InProcess()
+        self._workers = workers
         self._instant, self._names_reports = instant, names_reports
         self.next_report_id = history.head().next_report_id
         self.is_spare = False

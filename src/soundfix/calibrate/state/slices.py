@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.workers import Workers, processes_for
+from soundfix.calibrate.workers import InProcess, Workers, processes_for
 from soundfix.locate.batch import BATCH_OPTIONS, MATCH, SOUND, Sounds, associate
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
@@ -52,14 +52,18 @@ class _Axis(NamedTuple):
 def associate_in_slices(
     reports: Table,
     calibration: Calibration,
-    workers: Workers,
+    workers: Workers | None,
     slice_reports: int = SLICE_REPORTS,
     options: LocatorOptions = BATCH_OPTIONS,
     earlier: Table = NO_RUNS,
     reachable: Mask | None = None,
 ) -> Sounds:
-    """Return what `associate` would, but for a few sounds at the cuts."""
-    sharers = processes_for(len(calibration.arrays)) if len(reports) > _SHARED_REPORTS else 1
+    """Return what `associate` would, but for a few sounds at the cuts.
+
+    With any `workers` the cuts are the same. With none, there are only as many as memory calls for.
+    """
+    sharers = processes_for(len(calibration.arrays)) if workers and len(reports) > _SHARED_REPORTS else 1
+    workers = workers or InProcess()
     if (wanted := sharers * math.ceil(len(reports) / (sharers * slice_reports))) <= 1:
         return associate(reports, calibration, reachable, options, earlier)
     matches = np.zeros(len(reports), MATCH)

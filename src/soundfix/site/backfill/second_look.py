@@ -132,7 +132,7 @@ def _old_strays(detections: Table, epoch: Epoch, now_s: float) -> Mask:
 
 
 def look_again(
-    opener: Opener, calibration: Calibration, window: Window, shunned: Mask, workers: Workers
+    opener: Opener, calibration: Calibration, window: Window, shunned: Mask, workers: Workers | None
 ) -> list[bytes]:
     """Return parcels of the sounds that hold a missed report.
 
@@ -155,7 +155,7 @@ def look_again(
 
 
 def look_round(
-    opener: Opener, calibration: Calibration, event: Revision, good_ids: list[int], workers: Workers
+    opener: Opener, calibration: Calibration, event: Revision, good_ids: list[int], workers: Workers | None
 ) -> Proposal | None:
     """Return an event's sound, located from some of its own reports and all the free ones round it."""
     history, line, own_ids = opener(), event.location, np.array(event.report_ids)
@@ -208,7 +208,12 @@ class _Past:
     """A window's reports that have a clock, in order of id, and the events located in it."""
 
     def __init__(
-        self, history: History, calibration: Calibration, window: Window, shunned: Mask, workers: Workers
+        self,
+        history: History,
+        calibration: Calibration,
+        window: Window,
+        shunned: Mask,
+        workers: Workers | None,
     ) -> None:
         epoch = Epoch(0, as_of(history, calibration, (window.since_s + window.until_s) / 2))
         self._history, self._epoch, self._window, self._workers = history, epoch, window, workers
