@@ -8,6 +8,7 @@ import pytest
 
 from soundfix.calibrate.stage_options import STAGES
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.calibrator import DISTRICTS
 from soundfix.districts.district import District
 from soundfix.districts.options import DistrictOptions
@@ -15,7 +16,7 @@ from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.known_sound import KnownSound
 from soundfix.simulator.truth import make_world
 from soundfix.store.archive_files import restore_archive
-from soundfix.store.records import CALIBRATOR, district_seat
+from soundfix.store.records import CALIBRATOR, DistrictPart, district_seat
 from tests.cluster.simulated_districts import Cluster
 from tests.cluster.test_simulated_faults import begin_fault
 
@@ -202,6 +203,30 @@ def test_a_reboot_is_repaired_in_20_s_while_its_district_loses_its_machine(resum
         return is_seen and clock != NO_ROW and not found.clocks["rough"][clock]
 
     until_epoch(cluster, is_repaired, rebooted_s + 20 - cluster.wall_s)
+
+
+@pytest.mark.parametrize("lands", [False, True])
+def test_a_district_outlives_a_term_that_ends_while_its_version_is_on_the_way(
+    resume, world, monkeypatch, lands
+):
+    cluster = resume()
+    node, before, lost = cluster.leader(), hosts(cluster), set()
+    commit = node.service._replica.commit
+
+    async def losing_answers(record):
+        if not isinstance(record, DistrictPart) or record.seat in {CALIBRATOR, *lost}:
+            return await commit(record)
+        lost.add(record.seat)
+        if lands:
+            await commit(record)
+        raise Unavailable("the answer was lost")
+
+    monkeypatch.setattr(node.service._replica, "commit", losing_answers)
+    for ties in world.ties, []:
+        cluster.call(node, node.service.ties.replace(ties))
+        until_epoch(cluster, lambda found, ties=ties: len(found.ties) == len(ties))
+    assert len(lost) == 3 and hosts(cluster) == before
+    assert not node.gauge("log_records_total", kind="DistrictPart", outcome="void")
 
 
 def test_an_idle_site_rests(resume):

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.calibration.district_host import DistrictHost
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.districts.plan import Plan
@@ -25,7 +26,7 @@ class OneDistrict(Site):
     def restart(self, withdrawals, reread=True):
         self.store.flush()
         prepare = Prepare(str(self.store.path), CalibratorOptions(), 1, reread, district=1)
-        self._host, self._due_s = DistrictHost(prepare, Roster()), 0.0
+        self._host, self._due_s = DistrictHost(prepare, Roster(), InProcess()), 0.0
 
     def cut_at(self, now_s):
         """Store the reports so far, and make their arrays district 1."""

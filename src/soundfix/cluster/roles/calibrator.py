@@ -9,13 +9,13 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.calibration.dealing import Dealer
+from soundfix.cluster.roles.calibration.district_seat import DistrictSeat, commit_draft
 from soundfix.cluster.roles.calibration.shared_processes import SharedProcesses
 from soundfix.cluster.roles.calibration.supervisor import STUCK_S, HostNode, Supervisor
 from soundfix.cluster.roles.messages import Calibrated, Searches, Seek, Stitch, Stitched
@@ -25,7 +25,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
-from soundfix.store.records import CalibrationPart, DistrictPart, Put, Record, SeatName, seat_number
+from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_number
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
 DISTRICTS = "calibration.districts_process"
@@ -55,17 +55,21 @@ class CalibratorRole:
         self._planner = Supervisor(node, "planner", may_yield=False)
         self._stitcher = Supervisor(node, "stitcher")
         self._supervisors = {SEAT: [self._calibrator, self._planner, self._stitcher]}
-        self._cpu_s = defaultdict[SeatName, float](float)
+        self._district_seats: dict[SeatName, DistrictSeat] = {}
         self._districts = self._state.districts
         node.replica.observers.append(self._observe)
 
     async def run(self) -> NoReturn:
         """Keep the districts' processes, and answer other nodes' searches, until cancelled."""
-        with contextlib.ExitStack() as stack:
-            if self._port:
-                self._port.searcher = self._search
-                stack.callback(setattr, self._port, "searcher", None)
+        if self._port:
+            self._port.searcher = self._search
+        try:
             await self._processes.run()
+        finally:
+            if self._port:
+                self._port.searcher = None
+            for seat in self._district_seats.values():
+                seat.stop()
 
     def able(self, seat: SeatName) -> bool:
         """Return whether this node could work in a seat now."""
@@ -83,12 +87,16 @@ class CalibratorRole:
 
     def cpu_s(self) -> dict[SeatName, float]:
         """Return the CPU time that each district which is held here has had on this node."""
-        return {seat: spent_s for seat, spent_s in self._cpu_s.items() if seat in self._node.presence.holds}
+        return {
+            seat: each.cpu_s
+            for seat, each in self._district_seats.items()
+            if seat in self._node.presence.holds
+        }
 
     async def work(self, tenure: Tenure) -> NoReturn:
         """Work for one term."""
-        if district := seat_number(tenure.seat):
-            await self._calibrate_district(tenure, district)
+        if tenure.seat != SEAT:
+            await self._district_seat(tenure.seat).work(tenure)
         proposal, outgrown = _Proposal(), asyncio.Event()
         async with running(self._plan(proposal, outgrown)):
             while True:
@@ -96,14 +104,12 @@ class CalibratorRole:
                     await self._calibrate_until(proposal.made, tenure, outgrown)
                 await self._stitcher.until_done(lambda: self._stitch(tenure, proposal))
 
-    async def _calibrate_district(self, tenure: Tenure, district: int) -> NoReturn:
-        async def take(result: Calibrated) -> None:
-            self._cpu_s[tenure.seat] += result.cpu_s
-            await _commit(tenure, result.block)
-
-        new = Supervisor(self._node, f"calibrator of district {district}")
-        (supervisor,) = self._supervisors.setdefault(tenure.seat, [new])
-        await supervisor.run_rounds(lambda: self._processes.thread(is_district=True), take, district)
+    def _district_seat(self, seat: SeatName) -> DistrictSeat:
+        if seat not in self._district_seats:
+            start = functools.partial(self._processes.thread, is_district=True)
+            self._district_seats[seat] = new = DistrictSeat(self._node, start, seat_number(seat))
+            self._supervisors[seat] = [new.supervisor]
+        return self._district_seats[seat]
 
     async def _calibrate_until(self, end: asyncio.Event, tenure: Tenure, outgrown: asyncio.Event) -> None:
         """Calibrate the uncut site. It never stops between two pieces of an epoch."""
@@ -176,7 +182,7 @@ class CalibratorRole:
                 result = await worker.receive(STUCK_S)
                 assert isinstance(result, Stitched)
                 supervisor.note_answer()
-                await _commit(tenure, result.block)
+                await commit_draft(tenure, result.block or b"")
                 if result.has_answered:
                     proposal.block = None
                     proposal.made.clear()
@@ -194,10 +200,3 @@ class CalibratorRole:
             for supervisors in self._supervisors.values():
                 for each in supervisors:
                     each.news.set()
-
-
-async def _commit(tenure: Tenure, block: bytes | None) -> None:
-    """Commit a plan, a version or a cut site's epoch."""
-    await tenure.commit_pieces(
-        block or b"", lambda last, data: DistrictPart(tenure.term, tenure.sequence, last, data)
-    )

@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
-from soundfix.calibrate.workers import InProcess
+from soundfix.calibrate.tied.plan import is_from_ties
+from soundfix.calibrate.workers import Workers
 from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster, read_slices
 from soundfix.cluster.roles.forgetting import changes_with
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
@@ -22,14 +23,16 @@ from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import VersionChain
 
 _ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.
+_REREAD_AN_ARRAY = 60  # So many reports of the mean array give the radio's delays and enough landmarks.
+_UNNOTICED_S = 30.0  # A version may lack a change that happened this long before it.
 
 
 class DistrictHost(Rounds):
     """Its first answer, and its first under each new plan, is a version that needs no round."""
 
-    def __init__(self, prepare: Prepare, roster: Roster) -> None:
+    def __init__(self, prepare: Prepare, roster: Roster, workers: Workers) -> None:
         """Other districts may share the `roster`."""
-        super().__init__(prepare, Archive(Path(prepare.archive)), InProcess())
+        super().__init__(prepare, Archive(Path(prepare.archive)), workers)
         self._roster, self._chain = roster, VersionChain()
         self._plan = 0
         """The number of the plan that it works by, or 0 until it has begun."""
@@ -97,6 +100,15 @@ class DistrictHost(Rounds):
             past = joined(np.zeros(0, REPORT), *(reports for reports, _ in slices))
             work.district.observe(work.absentees.pass_over(without_withdrawn(past, withdrawals)))
             self._pace.wake()
+
+    def _first_id(self) -> int:
+        """A busy district that is mapped needs few reports from before its version, and is slowed by more."""
+        newest, first_id = self._work.newest, super()._first_id()
+        if is_from_ties(newest) or 2 * len(newest.placements) <= len(self._known_arrays()):
+            return first_id
+        stop_id, made_s = self._archive.state().next_report_id, float(np.median(newest.regions["air_time_s"]))
+        unpublished_id = self._archive.first_id_since(made_s - _UNNOTICED_S, stop_id)
+        return max(first_id, min(unpublished_id, stop_id - _REREAD_AN_ARRAY * len(self._roster.arrays)))
 
     def _before(self, plan: int) -> Inheritance:
         reader = self._archive.districts

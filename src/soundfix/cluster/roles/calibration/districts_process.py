@@ -1,10 +1,13 @@
 """The child process that runs some of a node's districts, each on a thread, and the planner's searches."""
 
+import gc
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import Any, TypeVar
 
+from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.calibration.district_host import DistrictHost
 from soundfix.cluster.roles.calibration.searching import answer_search
 from soundfix.cluster.roles.messages import (
@@ -22,7 +25,23 @@ from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import Roster
 from soundfix.store.blocks import ArchiveDamaged
 
+_Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
+
+
+class _Ended(Exception):
+    """Nobody waits for this thread's round any more."""
+
+
+class _Stoppable(InProcess):
+    """A thread's `Workers`. All its heavy work passes through them, so they can cut a round short."""
+
+    has_ended = False
+
+    def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
+        if self.has_ended:
+            raise _Ended
+        return super().call(method, arguments)
 
 
 class Threads:
@@ -30,21 +49,32 @@ class Threads:
 
     def __init__(self, send: Callable[[Addressed], None], new_thread: Callable[[], Executor]) -> None:
         self._send, self._sending, self._new_thread = send, threading.Lock(), new_thread
-        self._threads: dict[int, Executor] = {}
+        self._threads: dict[int, tuple[Executor, _Stoppable]] = {}
         self.hosts: dict[int, DistrictHost] = {}
         self._roster = Roster()
 
     def take(self, message: Addressed) -> None:
         """Return at once."""
         if message.thread not in self._threads:
-            self._threads[message.thread] = self._new_thread()
-        self._threads[message.thread].submit(self._answer, message.thread, message.body)
-        if not message.body:
-            self._threads.pop(message.thread).shutdown(wait=False)
+            self._threads[message.thread] = self._new_thread(), _Stoppable()
+        executor, workers = self._threads[message.thread]
+        if message.body:
+            executor.submit(self._answer, message.thread, workers, *Unframer().feed(message.body))
+        else:
+            workers.has_ended = True
+            executor.submit(self._close, message.thread)
+            self._threads.pop(message.thread)[0].shutdown(wait=False)
 
-    def _answer(self, thread: int, body: bytes) -> None:
+    def _close(self, thread: int) -> None:
+        if thread in self.hosts:
+            self.hosts.pop(thread).close()
+            gc.collect()  # A calibrator's parts refer to each other, and hold hundreds of megabytes.
+
+    def _answer(self, thread: int, workers: _Stoppable, request: Message) -> None:
         try:
-            answer = self._run(thread, *Unframer().feed(body))
+            answer = self._run(thread, workers, request)
+        except _Ended as ended:
+            answer = Failed(repr(ended), is_damage=False)
         except Exception as error:
             _logger.exception("a calibrator's thread failed")
             answer = Failed(repr(error), isinstance(error, ArchiveDamaged))
@@ -52,16 +82,14 @@ class Threads:
             with self._sending:
                 self._send(Addressed(thread, frame(answer)))
 
-    def _run(self, thread: int, request: Message | None = None) -> Message | None:
+    def _run(self, thread: int, workers: _Stoppable, request: Message) -> Message | None:
         match request:
             case Seek():
                 return answer_search(request)
             case Prepare():
-                self.hosts[thread] = DistrictHost(request, self._roster)
+                self.hosts[thread] = DistrictHost(request, self._roster, workers)
             case Calibrate():
                 return self.hosts[thread].run(request)
-            case None if thread in self.hosts:
-                self.hosts.pop(thread).close()
         return None
 
 
