@@ -155,13 +155,9 @@ def _late_keys_in(block: bytes) -> Table:
 
 
 def _time_keys(reports: Table) -> Table:
+    """A reader can keep 20 times as many of these as of tiles, and resends come many at a time."""
     # Adding zero makes the bits of -0.0 those of 0.0, which equals it.
     return np.sort(hashes_of(reports["array"], reports["array_time_s"] + 0.0).astype(np.uint32))
-
-
-def _time_keys_in(block: bytes) -> Table:
-    """A reader can keep 20 times as many of these as of tiles, and resends come many at a time."""
-    return _time_keys(unpack_reports(block))
 
 
 def read_blocks(
@@ -223,7 +219,7 @@ def read_possible_originals(reader: BlockReader, reports: Table) -> Iterator[Tab
         wanted = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s) & passed
         # The clocks of a tile's many arrays differ, so its ranges hold far more times than it has.
         for row in np.flatnonzero(wanted & directory.of_role(Role.TILE)).tolist():
-            own = reader.keys(segment, Unit._make(directory.units[row].item()), _time_keys_in)
+            own = reader.keys(segment, Unit._make(directory.units[row].item()), unpack_reports, _time_keys)
             wanted[row] = (own.take(own.searchsorted(time_keys), mode="clip") == time_keys).any()
         for unit in directory.chosen(directory.of_role(Role.INDEX)):
             index = reader.table(segment, unit, unpack_table)
