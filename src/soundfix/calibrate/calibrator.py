@@ -210,7 +210,7 @@ class Calibrator:
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + self._rounds.pause_s
         if self._working_map.frames():
-            associations = self._tracker.advance(now_s, effort)
+            associations = self._tracker.advance(now_s, effort, self._checker.is_alert)
             for heard in (each.trusted() for each in associations):
                 self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)

@@ -65,6 +65,10 @@ class SamplingOptions(_Positive):
     # So it waits until nine arrays in ten have the first of these, or until half have the second.
     quiet_reports: int = 24
     most_wait_reports: int = 100
+    tracked_hz: float = 0.22  # The tracker hears so many of an array, which hold its clock to 2 ms.
+    turn_s: float = 18.0  # It hears all of them for this long at a time.
+    longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
+    kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.
 
 
 @dataclass(frozen=True)

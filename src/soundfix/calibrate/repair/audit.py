@@ -23,6 +23,7 @@ from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.rehanging import is_turned
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
 from soundfix.model.calibration import Reason, Refusal
@@ -31,6 +32,7 @@ from soundfix.model.calibration import Reason, Refusal
 _AUDITED_REPORTS = 140
 _LEANING_REPORTS = 40
 _AILING_SHARE = 0.45  # of the support that the array usually has
+_WELL_SHARE = 0.6  # With this share, its strays are only a run of false reports or of faint sounds.
 # With no explanation, an array is set aside when it has sent this many reports and missed this many sounds.
 _DEAF_REPORTS = 14
 _DEAF_SOUNDS = 9.0
@@ -56,9 +58,16 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
         working_map.clear_watch(array)
         return
     examined = _Audit(sample, working_map, resector)
-    if missing and examined.young and examined.undo_misplacement(amender, examined.seek_nearby()):
-        return
     support, expected = examined.support() if missing else (1.0, 0.0)
+    # A large map's first solves take a sample, so its placements are young though they have ample sounds.
+    is_well = is_large(working_map) and examined.is_confirmed and support > _WELL_SHARE * expected
+    if (
+        missing
+        and examined.young
+        and not is_well
+        and examined.undo_misplacement(amender, examined.seek_nearby())
+    ):
+        return
     # A clock that is far out may put the reports at a time with no sounds, so that none seems to be missed.
     is_adrift = missing and examined.is_untimely and support < _DEAF_SHARE * sample.run_length
     ailing = is_adrift or support <= _AILING_SHARE * expected
@@ -105,6 +114,7 @@ class _Audit:
         self._row = int(watched["placement"])
         self._blur = blur_of(placement, clock)
         self._diagnosis = Diagnosis(self._case, self._held, self._blur)
+        self.is_confirmed = not placement["provisional"]
         self.is_untimely = abs(sample.live_lead_s - self._held.offset_s) > LONGEST_LAG_S
         """Whether its live reports seem too early or too late for the tracker."""
         self.young = placement["num_observations"] < YOUNG_SUPPORT

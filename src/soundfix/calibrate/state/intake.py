@@ -6,6 +6,7 @@ from soundfix.calibrate.clocks.receipts.boots import Boots, end_boots
 from soundfix.calibrate.clocks.receipts.jumps import Jumps
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.clocks.receipts.receipt_offsets import Leads
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.namesakes import Namesakes
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -161,6 +162,7 @@ def _capacity(arrays: Table) -> int:
     sent = arrays["num_reports"]
     starting = sent @ (arrays["placement"] == NO_ROW) > _STARTING_SHARE * sent.sum()
     most = _STARTING_REPORTS_PER_ARRAY if starting else _REPORTS_PER_ARRAY
+    most = SAMPLING.kept_reports if len(arrays) >= SAMPLING.large_arrays and not starting else most
     return int(np.clip(np.minimum(_ROOM_PER_REPORT * sent, most).sum(), *_CAPACITY))
 
 

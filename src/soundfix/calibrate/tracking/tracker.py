@@ -17,12 +17,13 @@ from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
+from soundfix.calibrate.tracking.turns import Turns
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.tracking.weather import calm_part, without_chorus
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.sustained.handover import NO_RUNS
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined
@@ -46,6 +47,7 @@ class Tracker:
         self._evidence = evidence
         self._workers = workers
         self._filter_bank, self._joint_filter = FilterBank(working_map), JointClockFilter(working_map)
+        self._turns = Turns(working_map, intake)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
         self._sounding = NO_RUNS
@@ -59,8 +61,11 @@ class Tracker:
         """How long after a report the rest of its sound has arrived."""
         return _FLIGHT_SPREAD_S + max(self._working_map.radio.slow_s, _LEAST_RADIO_WAIT_S)
 
-    def advance(self, now_s: float, effort: Effort) -> list[Association]:
-        """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes."""
+    def advance(self, now_s: float, effort: Effort, is_alert: bool = False) -> list[Association]:
+        """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes.
+
+        What it hears of only a part of the map is not returned. It hears all while the checker `is_alert`.
+        """
         working_map = self._working_map
         followed = working_map.clock_states() > ClockState.FRESH
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
@@ -68,9 +73,14 @@ class Tracker:
         settled = []
         while True:
             received_s = reports["received_s"]
-            count = int(np.searchsorted(received_s, received_s[:1].sum() + _LONGEST_STRIDE_S))
+            self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert)
+            count = int(np.searchsorted(received_s, min(from_s + _LONGEST_STRIDE_S, self._turns.until_s)))
             until_s = float(received_s[count]) if count < len(reports) else now_s
-            settled.append(self._stride(reports[:count], until_s, effort))
+            if self._turns.is_resting:
+                self._rest(reports[:count], until_s, effort)
+            else:
+                settled.append(self._stride(reports[:count], until_s, effort))
+                self._learn(settled[-1], effort)
             if not len(reports := reports[count:]):
                 return settled
 
@@ -91,7 +101,20 @@ class Tracker:
     def _rows(self) -> tuple[Ints, Ints]:
         return self._working_map.clocks["id"].copy(), self._working_map.regions["frame"].copy()
 
-    def _stride(self, reports: Table, now_s: float, effort: Effort) -> Association:
+    def _rest(self, reports: Table, now_s: float, effort: Effort) -> None:
+        """Hear only the ground round the needy arrays. Rates of noise need an unbroken stretch."""
+        if self._lesson:
+            self._conclude_lesson(effort)
+        needy, heard = self._turns.needy(now_s)
+        self._unsettled, self.newest = (
+            self._unsettled.compress(heard[self._unsettled["array"]]),
+            self.newest[:0],
+        )
+        if needy.any():
+            trusted = self._stride(reports.compress(heard[reports["array"]]), now_s, effort, needy).trusted()
+            self._working_map.gaps.confirm(trusted.reports["array"], trusted.matches["site_time_s"])
+
+    def _stride(self, reports: Table, now_s: float, effort: Effort, needy: Mask | None = None) -> Association:
         working_map, evidence = self._working_map, self._evidence
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
@@ -103,6 +126,12 @@ class Tracker:
         done = association.settled(now_s - self.wait_s)
         self._unsettled = association.reports[~done]
         self.newest = association.part(~done).trusted().landmarks(working_map)
+        # A sound that was cut short, by the end of a rest or by the edge of what is heard, would seem missed.
+        if needy is not None:
+            own, sound = needy[association.reports["array"]], association.matches["sound"]
+            done &= own | np.isin(sound, sound[own & (sound != NO_ROW)])
+        elif self._turns.woke_s > -np.inf:
+            done &= ~association.settled(self._turns.woke_s + _FLIGHT_SPREAD_S)
         settled = association.part(done)
         trusted = settled.trusted()
         landmarks = trusted.landmarks(working_map)
@@ -122,7 +151,6 @@ class Tracker:
             )
         self._filter_bank.carry(moved, now_s)
         evidence.remember(landmarks, working_map)
-        self._learn(settled, effort)
         return settled
 
     def _learn(self, settled: Association, effort: Effort) -> None:
@@ -135,6 +163,9 @@ class Tracker:
             or not count
         ):
             return
+        self._conclude_lesson(effort)
+
+    def _conclude_lesson(self, effort: Effort) -> None:
         lesson, self._lesson = calm_part(Association.joining(self._lesson), self._working_map), []
         learn(lesson, self._working_map, effort)
 
