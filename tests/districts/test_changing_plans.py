@@ -11,6 +11,7 @@ import pytest
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.tie import MIRRORED
 from soundfix.simulator.fleet import CHANGE, draw_clocks, draw_placements, in_order
 from soundfix.simulator.truth import make_world
 from tests.districts.sites import (
@@ -86,6 +87,14 @@ def test_a_carried_array_is_found_in_its_new_district_and_keeps_its_old_place(re
     assert found.arrays["clock"][array] != NO_ROW
 
 
+def test_the_planner_has_a_carried_array_back_in_use_within_two_minutes():
+    world = altered_world("fernmoor", 7, with_one_carried, num_arrays=320, duration_s=CARRIED_S + 125)
+    run = start(world, partial(SitePlanner, options=DistrictOptions(150, 700.0)))
+    array, found = int(world.changes["array"][0]), calibrated(world, run).at(CARRIED_S + 120)
+    assert len({int(plan.homes(320)[array]) for plan in run.plans[1:] if plan.districts}) == 2
+    assert found.arrays["clock"][array] != NO_ROW and (found.placements["array"] == array).sum() == 2
+
+
 def test_no_epoch_loses_a_placement_its_start_or_a_change(replanned):
     outcome, array = replanned
     first = outcome.at(260)
@@ -130,6 +139,17 @@ def test_ties_that_come_and_change_later_are_judged_by_the_whole_site():
     assert [array for array, _ in blundered.rejected_ties] == [index[wrong.array]]
     assert tied.frames[0].name == blundered.frames[0].name == mended.frames[0].name
     assert len({each.frames[0].name for each in (untied, tied, bare)}) == 3
+
+
+@pytest.mark.parametrize("left_handed", [False, True])
+def test_a_mirrored_site_is_tied_only_if_it_is_said_to_be_left_handed(left_handed, tmp_path):
+    world = make_world("mirrored", 2, num_arrays=120, duration_s=110)
+    run = start(world, {0: cut(world, 3)}, phone_fixes(world, 8), left_handed=left_handed)
+    outcome = replayed(world, run, tmp_path)
+    (frame,), causes = outcome.epochs[-1][1].frames, dict(outcome.epochs[-1][1].rejected_ties).values()
+    assert (frame.origin_lat_lon is not None) == frame.mirrored == left_handed
+    assert set(causes) == (set() if left_handed else {MIRRORED})
+    assert not left_handed or outcome.figures["misses.all"] <= 0.05
 
 
 def test_a_quiet_forest_that_is_laid_out_over_weeks_is_cut_as_it_grows(tmp_path):

@@ -149,6 +149,19 @@ def test_arrays_without_a_tie_go_with_their_gateway():
     assert NO_DISTRICT not in site.plan.home
 
 
+def test_a_lost_array_follows_its_new_gateway_but_not_one_beside_its_old():
+    xy_m, site = scattered_m(2000), Site(2000)
+    gateways, calibration = site.roster.gateways, map_of(xy_m)
+    gateways.update({array: str(cell) for array, cell in enumerate(xy_m // 1500)})
+    site.run(calibration)
+    before, nearest = site.plan.home, KDTree(xy_m).query(xy_m, 2)[1][:, 1]
+    on_border = np.flatnonzero(before != before[nearest])
+    gateways.update({0: gateways[1999]} | {array: gateways[nearest[array]] for array in on_border.tolist()})
+    calibration.arrays["state"][[0, *on_border]] = State.SUSPECT
+    assert site.run(calibration) == 1
+    assert site.plan.home.tolist() == [before[-1], *before[1:]]
+
+
 def test_a_lost_array_follows_its_new_tie_once_that_has_been_taken():
     xy_m = scattered_m(2000)
     ties, calibration = ties_at(xy_m), map_of(xy_m, ORIGIN)

@@ -1,6 +1,8 @@
 """Districts cut with no geography, from which arrays hear the same sounds."""
 
 import pickle
+import subprocess
+import sys
 from dataclasses import replace
 
 import numpy as np
@@ -60,6 +62,12 @@ def test_gateways_give_compact_districts_however_the_searches_are_shared(park, m
     plan = last_plan(park, 110)
     assert_well_cut(plan, park)
     assert are_alike(plan, last_plan(park, 110, run_searches=elsewhere))
+
+
+def test_compiling_ahead_covers_the_kernels_of_a_screen():
+    script = "from soundfix.districts.cutting import graph, partners, warm; warm.warm_up_planner()"
+    script += "; assert graph._grow_clusters.signatures and partners._keep_best.signatures"
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 def test_a_site_with_no_hint_is_cut_too(park):

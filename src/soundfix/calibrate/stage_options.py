@@ -68,6 +68,7 @@ class SamplingOptions(_Positive):
     tracked_hz: float = 0.22  # The tracker hears so many of an array, which hold its clock to 2 ms.
     turn_s: float = 18.0  # It hears all of them for this long at a time.
     longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
+    solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
     kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.
 
 

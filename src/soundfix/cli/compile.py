@@ -11,6 +11,7 @@ import click
 
 from soundfix.cluster import children
 from soundfix.cluster.compiling import compile_locator
+from soundfix.districts.cutting.warm import warm_up_planner
 from soundfix.simulator.truth import make_world
 from soundfix.web.filters import warm_up_filters
 
@@ -23,6 +24,7 @@ def compile() -> None:
     """Compile the numerical code now, so that no start waits for it. Only what has changed is compiled."""
     compile_locator(click.echo)
     warm_up_filters()
+    warm_up_planner()
     click.echo("Replaying a small forest, to compile the calibrator.")
     with sample_replaying() as replay:
         if replay.wait():

@@ -20,6 +20,7 @@ from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, rep
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.cluster.compiling import compile_locator
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.options import DistrictOptions
 from soundfix.formats.known_sounds import parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
@@ -68,10 +69,6 @@ class _Logged(core.Inline):
 @click.option("--true-clocks", is_flag=True, help="The clocks are right: start from ties for most arrays.")
 @click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
-# Districts give a first map sooner, in processes that do not grow with the site. They are off by default:
-# with few ties, an uneven park's errors were a quarter greater, for nearly three times the CPU. Turn them on
-# for a site that is too large for one calibrator. See journal/districts.md.
-@click.option("--districts", is_flag=True, help="Calibrate a site of over 4,000 arrays by district.")
 def replay(
     reports: Path,
     out: Path,
@@ -83,7 +80,6 @@ def replay(
     true_clocks: bool,
     left_handed: bool,
     workers: int | None,
-    districts: bool,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
     options = CalibratorOptions(
@@ -95,7 +91,6 @@ def replay(
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
     sounds = parse_known_sounds(test_sounds.read_bytes()) if test_sounds else []
-    planner = SitePlanner if districts else None
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())
         gc.set_threshold(_OBJECTS_A_COLLECTION)
@@ -110,6 +105,7 @@ def replay(
         compile_locator(bars.console.print)
         spool = Spool(Path(file.name), rest)
         recording = spool.recording
+        planner = SitePlanner if len(rest.roster.arrays) > DistrictOptions().most_uncut else None
         if is_worth_sharing(recording) if workers is None else workers > 1:
             outputs = replay_shared(spool, fixes, options, _Logged(), workers, sounds, planner)
         else:

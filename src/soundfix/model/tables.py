@@ -101,7 +101,7 @@ class Recent:
             rows = rows[-capacity:]
             kept = self.rows[max(0, self._count + len(rows) - capacity) :]
             size = min(2 * (len(kept) + len(rows)), capacity + capacity // 4)
-            if not len(self._store) // 3 <= size <= len(self._store):
+            if not 2 * len(self._store) // 3 <= size <= len(self._store):
                 self._store = np.zeros(size, self._store.dtype)
             self._store[: len(kept)], self._count = kept, len(kept)
         self._store[self._count : self._count + len(rows)] = rows

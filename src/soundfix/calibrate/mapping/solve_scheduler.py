@@ -51,5 +51,5 @@ class SolveScheduler:
         if is_large(working_map):
             # Its passes took only a sample of the reports, so it goes by how many its last solve had.
             observed = np.median(working_map.placements["num_observations"][working_map.members(frame)])
-            wanted = wanted if observed > SAMPLING.later_reports else 0.0
+            wanted = wanted if observed > SAMPLING.later_reports else min(wanted, SAMPLING.solve_reports)
         return float(np.clip(wanted, options.fewest_reports, options.most_reports))

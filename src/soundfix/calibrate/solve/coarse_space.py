@@ -33,8 +33,8 @@ def similarity_modes(arm_m: Floats) -> Floats:
     """Return (poses, 6, 7): how poses this far from a centre move as all shift, turn about it, or swell."""
     modes = np.zeros((len(arm_m), 6, _NUM_POSE_MODES))
     modes[:, :, :6] = np.eye(6)
-    for axis, unit in enumerate(np.eye(3)):
-        modes[:, :3, 3 + axis] = np.cross(unit, arm_m)
+    for axis, one, other in ((0, 1, 2), (1, 2, 0), (2, 0, 1)):
+        modes[:, one, 3 + axis], modes[:, other, 3 + axis] = -arm_m[:, other], arm_m[:, one]
     modes[:, :3, 6] = arm_m
     return modes
 

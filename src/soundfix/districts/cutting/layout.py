@@ -19,7 +19,7 @@ _ABROAD_RATIO = 2  # An array with no place goes where it has over this many tim
 _LONGEST_EDGE_M = 4000.0  # No two arrays this far apart share most of their sounds.
 _SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
-_MARGIN_EDGES = 2  # A margin reaches so many edges out, where distances are unknown.
+_MARGIN_EDGES = 3  # A margin reaches so many edges out, where distances are unknown.
 _MARGIN_MEMBERS = 2  # With so many of a group it takes the rest too, since a quiet border has few edges.
 # A margin stays as it is while its width is right to the first share, but for the second share of its arrays.
 _WIDTH_SLACK = 0.15
@@ -132,9 +132,16 @@ class Layout:
         return np.setdiff1d(np.concatenate([kept, linked, others[away_m <= self._margin_m]]), own)
 
     def _linked(self, own: Ints) -> Ints:
-        """Return the arrays within a few edges of these, and all of each group that has some such."""
+        """Return the arrays within a few edges of these, and those known only to be in their groups."""
+        graph, group = self._graph, self._groups[0]
         for _ in range(_MARGIN_EDGES):
-            own = np.union1d(own, self._graph.adjacency[own].indices)
-        group = self._groups[0]
-        is_near = np.bincount(group[own], minlength=len(group)) >= _MARGIN_MEMBERS
-        return np.union1d(own, np.flatnonzero(is_near[group]))
+            inner, own = own, np.union1d(own, graph.adjacency[own].indices)
+        is_near = np.bincount(group[inner], minlength=group.max() + 1) >= _MARGIN_MEMBERS
+        return np.union1d(own, self._loosely_known[is_near[group[self._loosely_known]]])
+
+    @functools.cached_property
+    def _loosely_known(self) -> Ints:
+        """The arrays that go with their groups. A gateway is too wide for that, if edges tell more."""
+        graph = self._graph
+        is_loose = (graph.hints == NO_LABEL) | (graph.degrees == 0)
+        return np.flatnonzero(is_loose & ~(self._in_use & in_commonest_space(self._space)))

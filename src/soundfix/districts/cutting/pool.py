@@ -99,7 +99,7 @@ class Pool:
         due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
         if self.is_young(now_s):
             first = _FIRST_UNHINTED_REPORTS if np.median(hints) == NO_LABEL else _FIRST_REPORTS
-            due &= is_apart & (np.quantile(counts, 0.25) >= first)
+            due &= (is_apart | was_placed) & (np.quantile(counts, 0.25) >= first)
         if not due.any() or now_s < self._screened_s + _LEAST_WAIT_S:
             return 0.0
         span = Span(self._marks[0], self._stop_id, rows["since_id"], counts)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg import cho_factor, cho_solve, solve_triangular
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.solve.coarse_space import similarity_modes
@@ -93,8 +94,10 @@ def join(pieces: Sequence[Piece], frames: Sequence[str | None]) -> list[Network]
         if shares.max(initial=0.0) <= _MOST_FAILED_SHARE:
             return networks
         # The wrong piece fails at more of its borders than its neighbours do. Of two, the smaller goes.
-        worst = np.flatnonzero(shares == shares.max())[-1]
-        borders = [border for border in borders if worst not in border.ends]
+        is_worst = shares > max(_MOST_FAILED_SHARE, shares.max() / 2)
+        for first, second in (border.ends for border in borders):
+            is_worst[first if shares[first] <= shares[second] else second] = False
+        borders = [border for border in borders if not is_worst[list(border.ends)].any()]
 
 
 def laid_m(motions: Sequence[Sim3], pieces: Ints, positions_m: Floats) -> Floats:
@@ -156,14 +159,13 @@ def _fit(
             tied, misses = _tie_rows(fixes, motions, centres_m)
             normal, gradient = normal + tied.T @ tied, gradient + tied.T @ misses
         root = np.sqrt(normal.diagonal())
-        covariance = np.linalg.inv(normal / np.outer(root, root)) / np.outer(root, root)
-        motions = list(map(_moved, motions, -(covariance @ gradient).reshape(-1, _NUM_MODES), centres_m))
+        factor = cho_factor(normal / np.outer(root, root))
+        changes = -(cho_solve(factor, gradient / root) / root).reshape(-1, _NUM_MODES)
+        motions = list(map(_moved, motions, changes, centres_m))
     centres_m = laid_m(motions, each, middles_m)
     kept = np.eye(size) - _of_the_whole(pieces, motions, centres_m)
-    shape = len(pieces), _NUM_MODES, size
-    return Network(
-        pieces, motions, centres_m, (kept @ covariance).reshape(shape) @ kept.reshape(shape).mT, borders
-    )
+    spread = solve_triangular(factor[0], (kept / root).T, "T").T.reshape(len(pieces), _NUM_MODES, size)
+    return Network(pieces, motions, centres_m, spread @ spread.mT, borders)
 
 
 def _tie_rows(fixes: Fixes, motions: list[Sim3], centres_m: Floats) -> tuple[Floats, Floats]:

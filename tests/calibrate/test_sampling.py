@@ -1,0 +1,69 @@
+"""What a large map does differently, on small worlds that are made to count as large."""
+
+import numpy as np
+import pytest
+
+from soundfix.calibrate.stage_options import SAMPLING
+from soundfix.model.calibration import ClockIndex, Reason
+from soundfix.simulator.truth import make_world
+from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
+
+
+@pytest.fixture
+def large(monkeypatch):
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 50)
+
+
+def test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_shown(large):
+    drive = Drive(world := make_world("fernmoor", 3, num_arrays=200, duration_s=100.0))
+    while not drive.steps:
+        drive.until(drive.now_s + 1e-3)
+    positions_m = drive.calibrator._working_map.placements["position_m"]
+    x_m = positions_m[:, 0] - positions_m[:, 0].mean()
+    positions_m[:, 1] += 150.0 * (x_m / np.abs(x_m).max()) ** 2
+    assert not drive.until(drive.now_s + 1e-3).epochs
+    first = drive.until(drive.now_s + 20).epochs[0][1]
+    assert len(calibrated(first)) > 180 and np.abs(errors_m(world, first, scaled=True)).max() < 25
+
+
+def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):
+    world = grove()
+    drive = Drive(world, world.reports.copy()).until(150)
+    turns, (rebooted, stepped) = drive.calibrator._tracker._turns, central(world, 30)[[0, -1]]
+    for is_resting in (False, True):
+        while turns.is_resting != is_resting:
+            assert drive.until(drive.now_s + 1).now_s < 250
+    changed_s = drive.now_s
+    drive.reports["boot"][rows := after(world, drive.reports, rebooted, changed_s)] += 1
+    drive.reports["array_time_s"][rows] += 1.7
+    drive.reports["array_time_s"][after(world, drive.reports, stepped, changed_s)] += 0.2
+
+    mended = drive.until(changed_s + 20).last
+    assert (
+        rebooted in calibrated(mended) and mended.arrays["boot"][rebooted] == drive.reports["boot"][rows][0]
+    )
+    last = drive.until(changed_s + 120).last
+    assert set(last.changes[["array", "what"]].tolist()) == {
+        (rebooted, Reason.REBOOTED),
+        (stepped, Reason.CLOCK_STEPPED),
+    }
+    rows = np.flatnonzero(
+        world.direct & (np.abs(world.origins["time_s"] - world.header.start - drive.now_s) < 10)
+    )
+    error_s = ClockIndex(last.clocks).read(drive.reports[rows])[1] - world.origins["time_s"][rows]
+    assert np.quantile(np.abs(error_s - np.median(error_s)), 0.99) < 0.02
+    vars(SAMPLING)["large_arrays"] = np.inf
+    assert last.noise.clutter_hz == pytest.approx(
+        Drive(world).until(drive.now_s).last.noise.clutter_hz, rel=0.25
+    )
+
+
+def test_an_array_that_is_given_late_is_placed_by_its_past_reports():
+    world = grove()
+    is_late = np.isin(world.reports["array"], late := central(world, 20)[::4])
+    drive = Drive(world, world.reports[~is_late]).until(120)
+    assert not np.isin(late, calibrated(drive.last)).any()
+    drive.calibrator.observe(
+        world.reports[is_late & (world.reports["received_s"] < world.header.start + 110)]
+    )
+    assert np.isin(late, calibrated(drive.until(145).last)).all()
