@@ -12,6 +12,7 @@ import json
 import math
 import resource
 import tempfile
+import time
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
@@ -26,6 +27,7 @@ from soundfix.cli.result_folder import ResultFolder
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.pool import ProcessPool
 from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.district import District
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.world import load_world
 from soundfix.site.replay import Inline, replay
@@ -37,10 +39,23 @@ OWN_ARRAYS = 2000
 MARGIN_M = 1400.0
 WARM_UP_S = 5.0
 SHOWN = ("cold_start", "misses.all", "ghosts.ever", "twins.ever", "arrays.", "final.")
+RUN = District.run
 
 
 def scripted(script, *_):
     return script
+
+
+def slowed(core_share, open_recording):
+    """Have each round of a district in this process take its real CPU time, on such a share of a core."""
+
+    def run(district, now_s):
+        began_s = time.process_time()
+        done, version = RUN(district, now_s)
+        return replace(done, delay_s=(time.process_time() - began_s) / core_share), version
+
+    District.run = run
+    return open_recording()
 
 
 def peak_mb(pid):
@@ -69,10 +84,14 @@ def main():
     parser.add_argument("world", type=Path)
     parser.add_argument("--ties", type=int, default=0)
     parser.add_argument("--cut", choices=("none", "truth", "planner"), default="planner")
+    parser.add_argument("--no-hints", action="store_true")
+    parser.add_argument("--core-share", type=float, help="of each district, by real CPU time")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--located", type=float, default=45.0, help="seconds at the end")
     args = parser.parse_args()
     world = load_world(args.world)
+    if args.no_hints:
+        world.roster.gateways.clear()
     bisected = cut(world, math.ceil(len(world.roster.arrays) / OWN_ARRAYS), MARGIN_M)
     planners = {
         "none": None,
@@ -85,6 +104,7 @@ def main():
     with tempfile.TemporaryDirectory() as scratch:
         world.reports.tofile(path := Path(scratch, "spool"))
         opener = partial(mapped_recording, path, replace(tail, reports=tail.reports[:0]))
+        opener = partial(slowed, args.core_share, opener) if args.core_share else opener
         with closing(Stream(1, calibrating, opener, ties, planners[args.cut], args.workers)) as results:
             rounds, plan, cost = next(results)
         with closing(ResultFolder(Path(scratch), tail)) as folder:

@@ -10,6 +10,7 @@ import pytest
 
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.options import DistrictOptions
+from soundfix.districts.plan import WHOLE_SITE, Planned
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tie import MIRRORED
 from soundfix.simulator.fleet import CHANGE, draw_clocks, draw_placements, in_order
@@ -88,10 +89,16 @@ def test_a_carried_array_is_found_in_its_new_district_and_keeps_its_old_place(re
 
 
 def test_the_planner_has_a_carried_array_back_in_use_within_two_minutes():
-    world = altered_world("fernmoor", 7, with_one_carried, num_arrays=320, duration_s=CARRIED_S + 125)
-    run = start(world, partial(SitePlanner, options=DistrictOptions(150, 700.0)))
-    array, found = int(world.changes["array"][0]), calibrated(world, run).at(CARRIED_S + 120)
-    assert len({int(plan.homes(320)[array]) for plan in run.plans[1:] if plan.districts}) == 2
+    world = altered_world("fernmoor", 5, with_one_carried, num_arrays=160, duration_s=CARRIED_S + 125)
+    halves, array = cut(world, 2), int(world.changes["array"][0])
+
+    class FromHalves(SitePlanner):
+        def replan(self, now_s, plan, site):
+            return Planned(halves) if plan is WHOLE_SITE else super().replan(now_s, plan, site)
+
+    run = start(world, partial(FromHalves, options=DistrictOptions(70, 700.0)))
+    found = calibrated(world, run).at(CARRIED_S + 120)
+    assert array not in halves.read(run.plans[-1].home[array], 160)
     assert found.arrays["clock"][array] != NO_ROW and (found.placements["array"] == array).sum() == 2
 
 

@@ -65,9 +65,15 @@ class SamplingOptions(_Positive):
     # So it waits until nine arrays in ten have the first of these, or until half have the second.
     quiet_reports: int = 24
     most_wait_reports: int = 100
-    tracked_hz: float = 0.22  # The tracker hears so many of an array, which hold its clock to 2 ms.
+    longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
+    tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
+    quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.
     turn_s: float = 18.0  # It hears all of them for this long at a time.
     longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
+    pass_growth: float = 0.1  # A further pass waits until the reports have grown by this share.
+    whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.
+    whole_pass_growth: float = 0.45
+    search_growth: float = 0.2  # An array that was not found is sought again after this share more.
     solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
     kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.
 

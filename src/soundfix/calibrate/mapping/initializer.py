@@ -141,7 +141,11 @@ class Initializer:
         sent, tried = (
             (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
         )
-        is_first = is_large(self._working_map) and not self._working_map.frames()
+        is_first = (
+            is_large(self._working_map)
+            and not self._working_map.frames()
+            and waited_s < SAMPLING.longest_wait_s
+        )
         if (
             is_first
             and (np.quantile(sent, [0.1, 0.5]) < (SAMPLING.quiet_reports, SAMPLING.most_wait_reports)).all()

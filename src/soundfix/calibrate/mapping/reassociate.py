@@ -16,7 +16,13 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import is_large, newest_by_ground
+from soundfix.calibrate.state.sampling import (
+    dilution,
+    is_large,
+    newest_by_ground,
+    without_last_sounds,
+    worth_seeking_again,
+)
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.tracker import learn
@@ -50,6 +56,7 @@ _YOUNG_S = 3600.0
 _YOUNG_REPORTS = 400_000
 _MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
 _LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, which learns none in a surge
+_RESAMPLED_GROWTH = 1.5  # A sample that should be larger by less than this factor will do for one pass.
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -108,6 +115,7 @@ class Reassociator:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._refiner, self._workers = refiner, workers
         self._rested_s = -np.inf
+        self._dilution = 1.0
 
     @property
     def due(self) -> list[int]:
@@ -131,10 +139,22 @@ class Reassociator:
             if len(waiting) and frame_state.num_newcomers and self._is_young(frame):
                 grown |= now_s >= self._rested_s
             grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not registering
+            if is_large(working_map) and self._may_rest(frame, len(members) - len(waiting)):
+                continue
             if not frame_state.passes_due and (grown or (overdue and weak)):
                 working_map.call_for_passes(frame, 1, waiting)
                 if weak and self._is_young(frame):
                     self._begin_again(frame)
+
+    def _may_rest(self, frame: int, num_shown: int) -> bool:
+        """Each pass solves the whole map, so for a few newcomers it waits until they have said more."""
+        arrays, frame_state = self._working_map.arrays, self._working_map.frame_states[frame]
+        is_nearly_whole = num_shown >= SAMPLING.whole_share * np.count_nonzero(arrays["num_reports"])
+        if frame_state.num_newcomers > _NEWCOMER_SHARE * num_shown:
+            return False
+        growth = SAMPLING.whole_pass_growth if is_nearly_whole else SAMPLING.pass_growth
+        wait = min(growth * frame_state.refined_reports, _WAIT_REPORTS[1])
+        return self._working_map.mean_reports(frame) < frame_state.refined_reports + wait
 
     def _is_young(self, frame: int) -> bool:
         age_s = (
@@ -171,7 +191,7 @@ class Reassociator:
             if self._refiner.busy:
                 break
             self.follow_up(frame, now_s)
-            self._working_map.examine_soon(self._working_map.arrays["placement"] == NO_ROW)
+            self._working_map.examine_soon(worth_seeking_again(self._working_map))
         self._rested_s = now_s + _REST_RATIO * effort.spent_s
         return steps
 
@@ -206,25 +226,35 @@ class Reassociator:
         listeners[listeners] = area.hears(working_map.placements[working_map.members(frame)])
         if is_large(working_map):
             first_id = frame_state.window_id
-            reports = intake.of(
-                listeners, intake.first_id_after(now_s - FOLLOWED_WINDOW_S) if first_id is None else first_id
-            )
-            new = SAMPLING.rough_reports if frame_state.rough else SAMPLING.sharp_reports
-            return newest_by_ground(
-                reports, working_map, SAMPLING.later_reports if frame_state.refined_reports else new
-            )
+            first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S) if first_id is None else first_id
+            count = SAMPLING.rough_reports if frame_state.rough else SAMPLING.sharp_reports
+            count = round(self._dilution * (SAMPLING.later_reports if frame_state.refined_reports else count))
+            return newest_by_ground(intake.of(listeners, first_id), working_map, count)[-_MAX_PASS_REPORTS:]
         if frame_state.window_id is not None:
             return intake.of(listeners, frame_state.window_id, _MAX_PASS_REPORTS)
         count = max(_FOLLOWED_WINDOW_REPORTS * len(working_map.members(frame)), _CHEAP_PASS_REPORTS)
         first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S)
         return intake.of(listeners, first_id, min(count, _MAX_PASS_REPORTS))
 
+    def _associate(self, frame: int, area: Area, now_s: float, effort: Effort) -> Association:
+        """Hear a window. A large map's sample is taken again, and larger, if little of it was of use."""
+        working_map = self._working_map
+        heard = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
+        if not is_large(working_map) or frame != working_map.frames()[0]:
+            return heard
+        before, self._dilution = self._dilution, dilution(heard, working_map)
+        if self._dilution > _RESAMPLED_GROWTH * before:
+            reports = self._window(frame, area, now_s)
+            if len(reports) > _RESAMPLED_GROWTH * len(heard.reports):
+                return Association.of(reports, working_map, effort, self._workers)
+        return heard
+
     def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
         working_map = self._working_map
         frame_state = self._working_map.frame_states[frame]
         area = self._area(frame)
-        association = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
+        association = self._associate(frame, area, now_s, effort)
         heard = association = association.part(
             association.settled(settled_s) & (association.matches["clock"] != NO_ROW)
         )
@@ -241,7 +271,7 @@ class Reassociator:
             return np.zeros(0, np.int64)
         unlearned = frame_state.published is None or working_map.calibration.noise.evidence < _LEARNED_REPORTS
         if whole and unlearned and frame_state.window_id is not None:
-            learn(lesson, working_map, effort)
+            learn(without_last_sounds(lesson) if is_large(working_map) else lesson, working_map, effort)
         matched = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
         inside = association.part(area.holds(association.sounds)[association.matches["sound"]])
         self._evidence.forget_span(frame, float(association.sounds["time_s"][0]) - _RETIMED_S, area.holds)

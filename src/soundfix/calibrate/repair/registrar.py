@@ -4,6 +4,8 @@ Each ring of newcomers helps to locate sounds that were heard earlier, further o
 An array is sought again only when it has sent more, or when the map has gained sounds.
 """
 
+from dataclasses import replace
+
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -11,10 +13,11 @@ from soundfix.calibrate.clocks.repair.shared_step import SharedStep, last_shared
 from soundfix.calibrate.repair.amend import Amender
 from soundfix.calibrate.repair.resector import Resector
 from soundfix.calibrate.resect.fit import Fit
-from soundfix.calibrate.stage_options import STAGES, SearchOptions
+from soundfix.calibrate.stage_options import SAMPLING, STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large, worth_seeking_again
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
@@ -72,7 +75,7 @@ class Registrar:
             self._hear_around(placed, effort)
             if effort.spent_s > stop_s:
                 break
-            self._working_map.examine_soon(arrays["placement"] == NO_ROW)
+            self._working_map.examine_soon(worth_seeking_again(self._working_map))
         self.behind = True
 
     def _ring(self, newest: Table, stop_s: float, effort: Effort) -> Ints:
@@ -86,10 +89,15 @@ class Registrar:
         landmarks, frames = merged_landmarks(self._evidence.landmarks, newest), working_map.frames()
         resector = Resector(due, working_map, self._intake, landmarks, effort, _SIFTED_REPORTS)
         self._shared_step = last_shared_step(working_map, self._intake)
+        options = (
+            replace(self._options, patience=SAMPLING.search_growth)
+            if is_large(working_map)
+            else self._options
+        )
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
             if effort.spent_s < stop_s:
-                wait = self._options.wait_reports(sent[array], 1)
+                wait = options.wait_reports(sent[array], 1)
                 working_map.postpone(array, wait)
                 self._seek(array, resector, frames, thorough=False)
                 self._next_array = array + 1

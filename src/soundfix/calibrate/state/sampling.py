@@ -8,10 +8,15 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.stage_options import SAMPLING
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.sound_reservoir import spot_weights
 from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Mask, Table
+from soundfix.model.calibration import NO_ROW, Refusal
 from soundfix.model.tables import ranks
 
+_USEFUL_SHARE = 0.4  # At least this share of the reports are usually of located sounds from distinct spots.
+_MOST_DILUTION = 40.0  # This is that of the densest chorus.
 _NEIGHBOURS = 24  # About so many arrays hear one sound.
 _QUIET_QUANTILE = (
     0.25  # The quieter of them set the time, since the others' reports may be of a saw or a bird.
@@ -21,6 +26,27 @@ _QUIET_QUANTILE = (
 def is_large(working_map: WorkingMap) -> bool:
     """Return whether a map has so many arrays that it samples their reports."""
     return bool(np.count_nonzero(working_map.arrays["num_reports"]) >= SAMPLING.large_arrays)
+
+
+def worth_seeking_again(working_map: WorkingMap) -> Mask:
+    """Return the unplaced arrays to seek when a map gains sounds. Most are far from a large map's rim."""
+    arrays = working_map.arrays
+    is_far = is_large(working_map) & (arrays["refusal"] == Refusal.NO_MATCH)
+    return np.asarray((arrays["placement"] == NO_ROW) & ~is_far)
+
+
+def dilution(heard: Association, working_map: WorkingMap) -> float:
+    """Return how many times the usual sample is needed, where birds, rain or a camp make most reports."""
+    landmarks = (trusted := heard.trusted()).landmarks(working_map)
+    num_useful = spot_weights(landmarks, landmarks) @ trusted.sounds["support"]
+    return float(np.clip(_USEFUL_SHARE * len(heard.reports) / (num_useful + 1), 1.0, _MOST_DILUTION))
+
+
+def without_last_sounds(heard: Association) -> Association:
+    """Return a short stretch without the sounds that outlast its strays, whose rate would then seem low."""
+    sound, time_s = heard.matches["sound"], heard.matches["site_time_s"]
+    is_later = time_s > np.fmax.reduce(time_s[sound == NO_ROW], initial=-np.inf)
+    return heard if is_later.all() else heard.part(~np.isin(sound, sound[is_later]))
 
 
 def newest_by_ground(reports: Table, working_map: WorkingMap, count: int) -> Table:

@@ -13,6 +13,7 @@ from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import without_last_sounds
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.follow import follow
@@ -80,6 +81,7 @@ class Tracker:
                 self._rest(reports[:count], until_s, effort)
             else:
                 settled.append(self._stride(reports[:count], until_s, effort))
+                self._turns.num_matched += int(settled[-1].sounds["support"].sum())
                 self._learn(settled[-1], effort)
             if not len(reports := reports[count:]):
                 return settled
@@ -104,6 +106,7 @@ class Tracker:
     def _rest(self, reports: Table, now_s: float, effort: Effort) -> None:
         """Hear only the ground round the needy arrays. Rates of noise need an unbroken stretch."""
         if self._lesson:
+            self._lesson = [without_last_sounds(Association.joining(self._lesson))]
             self._conclude_lesson(effort)
         needy, heard = self._turns.needy(now_s)
         self._unsettled, self.newest = (

@@ -28,6 +28,8 @@ class Turns:
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
         self.is_resting = False
+        self.num_matched = 0
+        """The tracker adds the reports that it matches with sounds in a turn."""
         self.until_s = -np.inf
         """When the turn or the rest ends."""
         self.woke_s = -np.inf
@@ -41,7 +43,8 @@ class Turns:
         if is_alert or is_adrift.any() or not is_large(self._working_map):
             self.is_resting, self.until_s = False, np.inf
         elif now_s >= self.until_s or self.until_s == np.inf:
-            excess = float(self._rates_hz(now_s).mean()) / SAMPLING.tracked_hz - 1
+            needed = SAMPLING.tracked_hz * SAMPLING.turn_s * max(np.sum(arrays["clock"] != NO_ROW), 1)
+            excess, self.num_matched = float(self.num_matched / needed) - 1, 0
             self.is_resting = not was_resting and bool(np.isfinite(self.until_s)) and excess > 1 / 2
             rest_s = min(excess * SAMPLING.turn_s, SAMPLING.longest_rest_s)
             self.until_s = now_s + (rest_s if self.is_resting else SAMPLING.turn_s)
@@ -56,9 +59,11 @@ class Turns:
             (arrays["clock"] == NO_ROW) & self._are_sought() | (arrays["misfit"] > MISFIT_ALARM)
         )
         num_shown = working_map.placements["shown"][arrays["placement"][placed]].sum()
-        if num_shown < (1 - _GROWING_SHARE) * np.count_nonzero(arrays["num_reports"]):
+        # A pass that is due will hear the quiet ground anyway.
+        is_left = any(working_map.frame_states[frame].passes_due for frame in working_map.frames()[:1])
+        if not is_left and num_shown < (1 - _GROWING_SHARE) * np.count_nonzero(arrays["num_reports"]):
             rates_hz = self._rates_hz(now_s)[working_map.nearest(placed, placed, _NEIGHBOURS)]
-            needy[placed] |= np.median(rates_hz, axis=1) < SAMPLING.tracked_hz
+            needy[placed] |= np.median(rates_hz, axis=1) < SAMPLING.quiet_hz
         reach_m = _EARSHOT_HALF_RANGES * working_map.half_range_m
         return needy, working_map.arrays_near(np.flatnonzero(needy), reach_m) if needy.any() else needy
 

@@ -16,7 +16,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 _FEWEST_NEIGHBOURS = 3
 _NEIGHBOURS = 48
 _ABROAD_RATIO = 2  # An array with no place goes where it has over this many times the edges.
-_LONGEST_EDGE_M = 4000.0  # No two arrays this far apart share most of their sounds.
+_LONGEST_EDGE_MARGINS = 1.2  # No two arrays this far apart share most of their sounds.
 _SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
 _MARGIN_EDGES = 3  # A margin reaches so many edges out, where distances are unknown.
@@ -37,10 +37,11 @@ class Layout:
         self._space = spaces(points_m)
         ends = np.stack([edges["first"], edges["second"]])
         length_m = np.linalg.norm(points_m[ends[0]] - points_m[ends[1]], axis=1)
-        too_long = (self._space[ends[0]] == self._space[ends[1]]) & (length_m > _LONGEST_EDGE_M)
+        longest_m = _LONGEST_EDGE_MARGINS * margin_m
+        too_long = (self._space[ends[0]] == self._space[ends[1]]) & (length_m > longest_m)
         against, in_favour = (
             np.bincount(ends[:, some].ravel(), minlength=len(points_m))
-            for some in (too_long, length_m <= _LONGEST_EDGE_M)
+            for some in (too_long, length_m <= longest_m)
         )
         self._space[~in_use & (against > in_favour)] = NO_LABEL
         self._placed = self._space != NO_LABEL

@@ -23,7 +23,7 @@ _FIRST_REPORTS = 28
 _FIRST_UNHINTED_REPORTS = 38
 _FIRST_WAIT_S = 140.0
 _FEWEST_REPORTS = 12  # An array with fewer seldom shows an edge.
-# An array is due again at the first growth if it is apart from the main body, or was screened on few reports.
+# An array is due again at the first growth if it is lost, is apart from the main body, or had few reports.
 # Any other is probably in the right district, whose calibrator is given time to place it.
 _APART_GROWTH = 1.5
 _HOUSED_GROWTH = 4.0
@@ -94,12 +94,12 @@ class Pool:
     ) -> float:
         """Screen the pool if it is time to. Return about how long that takes one core."""
         rows, counts = self._rows, self._rows["count"]
-        is_apart = homeless | (rows["times_apart"] > 0)
+        is_apart = homeless | was_placed | (rows["times_apart"] > 0)
         growth = np.where(is_apart | (rows["screened_at"] < _AMPLE_REPORTS), _APART_GROWTH, _HOUSED_GROWTH)
         due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
         if self.is_young(now_s):
             first = _FIRST_UNHINTED_REPORTS if np.median(hints) == NO_LABEL else _FIRST_REPORTS
-            due &= (is_apart | was_placed) & (np.quantile(counts, 0.25) >= first)
+            due &= is_apart & (np.quantile(counts, 0.25) >= first)
         if not due.any() or now_s < self._screened_s + _LEAST_WAIT_S:
             return 0.0
         span = Span(self._marks[0], self._stop_id, rows["since_id"], counts)
