@@ -55,6 +55,18 @@ def test_bounds_hold_a_shot_that_an_unnoticed_step_in_an_outage_has_misdated(ste
     assert all(bounds_s(each.location)[0] < 200 < bounds_s(each.location)[1] for each in stage.feed)
 
 
+def test_bounds_hold_a_shot_after_a_step_back_that_later_passes_for_drift():
+    first, later = shots(1.2 * scripted.DAY_S), heartbeats(3 * scripted.DAY_S + np.arange(0, 90, 30))
+    for reports in first, later:
+        reports["array_time_s"] -= 9.0
+    stage = Stage(heartbeats([0, 30, 60]), first, later)
+    for since_s in (0, 1.2 * scripted.DAY_S, 3 * scripted.DAY_S):
+        stage.leap(since_s)
+        stage.until(since_s + 120)
+    (line,) = stage.standing()
+    assert bounds_s(line)[0] < 1.2 * scripted.DAY_S < bounds_s(line)[1]
+
+
 def test_a_stated_age_makes_a_backlog_close_at_once():
     backlog = shots(200)
     backlog["age_s"] = START_S + 600 - backlog["received_s"]

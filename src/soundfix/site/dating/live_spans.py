@@ -54,6 +54,7 @@ _SPAN = np.dtype(
         ("lead_s", "f8"),  # the mean of its last few
         ("resumed_s", "f8"),  # the receipt that ended its last silence
         ("drifted_s", "f8"),  # how long the deliveries just after that may have waited, and passed for drift
+        ("hidden_s", "f8"),  # the longest step back that could have passed for drift in one of its silences
         ("lag_s", "f8"),  # its link's possible lag
         ("most_lag_s", "f8"),  # that with its unseen lag
     ],
@@ -264,7 +265,8 @@ def _within_spans(
         slack_s = tolerance_s + _bend_s(span, made_s)
         if span["first_s"] - slack_s < made_s < min(span["last_s"], heard_s) + slack_s:
             earliest_s = min(earliest_s, made_s - slack_s - _lag_s(row, index, heard_s))
-            latest_s = max(latest_s, made_s + slack_s)
+            # What passed for drift in a silence may have been a step back, which this report came after.
+            latest_s = max(latest_s, made_s + slack_s + span["hidden_s"])
     return earliest_s, latest_s
 
 
@@ -330,6 +332,8 @@ def _extend(span: Record, lead_s: float, time_s: float, tolerance_s: float) -> N
     foreseen_s, drift_s = _foreseen(span, time_s, tolerance_s)
     if time_s > span["resumed_s"] + steady_s(tolerance_s):
         span["resumed_s"], span["drifted_s"] = time_s, max(foreseen_s + drift_s - lead_s, 0.0)
+    if drift_s > tolerance_s:
+        span["hidden_s"] = max(span["hidden_s"], foreseen_s + drift_s - lead_s)
     gain = max(_LEAST_GAIN, drift_s / (drift_s + _LEAST_GAIN * tolerance_s))
     span["lead_s"], span["last_s"] = foreseen_s + gain * (lead_s - foreseen_s), max(time_s, span["last_s"])
 
@@ -442,5 +446,5 @@ def _try(trial: Record, lead_s: float, heard_s: float, tolerance_s: float, begun
     if not begun or off_s > 0 or heard_s > trial["last_s"] + _DRAINING_GAP_S:
         trial["first_s"] = trial["last_s"] = trial["resumed_s"] = heard_s
         trial["first_lead_s"] = trial["lead_s"] = lead_s
-        trial["drifted_s"] = 0.0
+        trial["drifted_s"] = trial["hidden_s"] = 0.0
     return 0.0
