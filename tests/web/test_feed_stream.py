@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from soundfix.cluster.serving import feed as tail
 from soundfix.web import feed, pacing
 from tests.web.scripted import Listener, cursors, region, wait_for
 
@@ -215,3 +216,24 @@ def test_a_client_that_is_behind_catches_a_feed_that_grows_by_300_lines_during_e
         heard += client.cursors_until(lines[-1])
     assert heard == cursors(lines)
     assert len(reads) < 6
+
+
+def test_clients_of_areas_share_each_read_of_the_archive_and_get_just_their_lines(node, monkeypatch):
+    for name, size in (("_FAR_PAGE_LINES", 256), ("_NEAR_PAGE_LINES", 32), ("_MOST_SENT_LINES", 50)):
+        monkeypatch.setattr(feed, name, size)
+    lines, reads, read = (
+        node.publish(*(node.line(x=number % 10) for number in range(2000))),
+        [],
+        tail.lines_between,
+    )
+    monkeypatch.setattr(tail, "lines_between", lambda *given: reads.append(given[1:]) or read(*given))
+    node.ask("GET", "/v1/events")
+    node.on_loop(node.service._replica.ledger.feed.lines.forget, int(lines[-100].cursor))
+    wishes = [(start, 1 + start % 10) for start in range(0, 2000, 67)]
+    listeners = [
+        node.follow(f"after={lines[start].cursor}&frame=f1&bbox=0,0,{width - 0.5},900&keepalive=0.2")
+        for start, width in wishes
+    ]
+    for listener, (start, width) in zip(listeners, wishes, strict=True):
+        assert listener.cursors_until(lines[-1]) == cursors(at for at in lines[start + 1 :] if at.x < width)
+    assert len(reads) == len(set(reads)) > 6

@@ -327,6 +327,12 @@ class Service(SendersDesk):
         """Return the next lines. A client that is given none joins the live ones with no gap."""
         return await self._feed.lines_after(cursor, limit)
 
+    async def page_around(self, cursor: int, size: int) -> Stretch:
+        """Return the lines between the two multiples of a size round a cursor. Readers share them."""
+        start = self._feed.page_start(cursor, size)
+        lines = await self.lines_after(start, size - start % size)
+        return lines if lines and lines.last_cursor > cursor else await self.lines_after(cursor)
+
     async def event(self, event: str) -> Line | None:
         """Return an event's newest revision, by the epoch in force. So is all the history below."""
         await self.barrier()

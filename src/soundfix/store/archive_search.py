@@ -170,13 +170,16 @@ class _Search:
         return firsts
 
     def _slices(self) -> Iterator[Table]:
-        size = _LINES_AN_ITEM * (self._query.limit + 1)
-        for rows in self.walk():
-            start = 0
-            while start < len(rows):
-                yield rows[start : start + size]
-                start += size
-                size *= 1 + (start < len(rows))
+        """Each slice costs look-ups all over the index, so the small batches of a small area are gathered."""
+        least, size, rows = self._query.limit + 1, _LINES_AN_ITEM * (self._query.limit + 1), np.zeros(0, LINE)
+        for batch in self.walk():
+            rows = join([rows, batch], LINE)
+            while len(rows) >= least:
+                yield rows[:size]
+                rows, least = rows[size:], min(2 * least, size)
+                size *= 1 + bool(len(rows))
+        if len(rows):
+            yield rows
 
     def _sifted(self, rows: Table) -> Table:
         """Return at least the lines that match, and without a box no others."""

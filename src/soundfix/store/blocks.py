@@ -21,6 +21,9 @@ _LEVEL = 3  # Zstandard's default
 # With fewer rows than this, a plane is too short to pay for an entropy table of its own.
 _MIN_PLANE_ROWS = 256
 _MIN_VIEWED_BYTES = 2**15  # A smaller table is copied sooner than NumPy makes a view of it.
+# Planes that lie a multiple of this apart evict each other from the CPU's cache, so they are spaced out.
+_ALIASING_BYTES = 1024
+_CACHE_LINE_BYTES = 64
 _LENGTH_BYTES = 4
 _LAYOUTS_KEPT = 64
 
@@ -122,6 +125,8 @@ def _read_layout(header: bytes) -> tuple[_Layout, int]:
 
 
 def _rows_of(layout: _Layout, planes: Table, base: Table | None) -> Table:
+    if planes.shape[1] % _ALIASING_BYTES == 0:
+        planes = np.hstack([planes, planes[:, :_CACHE_LINE_BYTES]])[:, : planes.shape[1]]
     rows: Table = planes.T.copy().reshape(-1).view(np.dtype(layout.fields))
     _toggle(rows, base)
     for name in layout.rising:

@@ -12,10 +12,11 @@ from typing import TypeAlias
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.tables import rows_of
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
-from soundfix.store.segments.lines import LINE, read_index, unpack_index
+from soundfix.store.segments.lines import LINE, unpack_index
 from soundfix.store.segments.reader import Segment, Test
 
 _MOST_TILES_SHARE = 0.25  # A search that needs more of a segment's tiles finds its first page sooner without.
@@ -83,15 +84,27 @@ def _distinct(numbers: Iterable[int] | Ints) -> Ints:
 
 
 def _rows_with(archive: Archive, field: str, column: Column, wanted: Ints) -> Table:
-    ends = wanted.astype(np.float64)
-    blocks = read_index(archive.blocks, lambda directory: directory.meeting(column, ends, ends))
-    return join(
-        [
-            rows.compress(wanted.take(wanted.searchsorted(rows[field]), mode="clip") == rows[field])
-            for rows in blocks
-        ],
-        LINE,
-    )
+    ends, keys, found = wanted.astype(np.float64), wanted.astype(np.uint32), []
+    for segment in archive.blocks.segments(Series.LINES, lambda each: each.meeting(column, ends, ends)):
+        directory = segment.directory
+        for unit in directory.chosen(directory.meeting(column, ends, ends) & directory.of_role(Role.INDEX)):
+            # On a busy site a block's ranges hold far more ids than it has.
+            if _are_among(keys, archive.blocks.keys(segment, unit, unpack_index, _KEYS[field])).any():
+                rows = archive.blocks.table(segment, unit, unpack_index)
+                found.append(rows_of(rows, np.flatnonzero(_are_among(rows[field], wanted))))
+    return join(found, LINE)
+
+
+def _keys_of(field: str, rows: Table) -> Table:
+    keys = np.sort(rows[field].astype(np.uint32))
+    return keys.compress(np.append(True, keys[1:] != keys[:-1]))
+
+
+_KEYS = {field: functools.partial(_keys_of, field) for field in ("event", "incident")}
+
+
+def _are_among(values: Table, rising: Table) -> Mask:
+    return np.asarray(rising.take(rising.searchsorted(values), mode="clip") == values)
 
 
 class TimeWalk:

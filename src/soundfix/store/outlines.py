@@ -44,7 +44,7 @@ _NEIGHBOURS = 24  # Restating goes by 8 arrays round one that heard the sound, a
 _MOST_LOCAL_SCALE = (
     1.5  # Ground that has stretched more than this has moved too far for an outline to decide.
 )
-_EXACT_A_DISTRICT = 4  # Reading so many incidents costs what a district adds to a survey of the whole site.
+_EXACT_A_DISTRICT = 32  # Reading so many incidents costs what a district adds to a survey of the whole site.
 _LEVER = 3.0  # A sound outside those arrays moves by less than so many times as far as any of them.
 
 

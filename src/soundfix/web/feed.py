@@ -10,6 +10,7 @@ from prometheus_client import Counter, Gauge
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
+from soundfix.store.feed.stretch import Stretch
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
@@ -21,6 +22,9 @@ _MEDIA_TYPE = "text/event-stream"
 _KEEPALIVE_S = 1.0
 _MAX_KEEPALIVE_S = 60.0
 _MOST_BATCHES = 20  # in one read: about 2 MB, which a slow client then holds
+_MOST_SENT_LINES = _MOST_BATCHES * BATCH_LINES
+_FAR_PAGE_LINES = 16_384  # The archive takes 0.15 s for so many, and each client of a small area 0.4 ms.
+_NEAR_PAGE_LINES = 1024  # The last page is never complete, so clients seldom share it.
 
 HUB = web.AppKey("hub", Hub)
 _DROPPED = web.AppKey("dropped", Counter)
@@ -111,9 +115,10 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
         if stream.cursor == service.cursor:
             hub.go_live(stream)
             await stream.left.wait()
+        elif stream.wanted.box or stream.wanted.sections:
+            await _catch_up_by_area(stream, service, hub, index)
         else:
-            async with hub.turns:
-                await _catch_up(stream, service, hub, index)
+            await _catch_up(stream, service, hub, index)
         async with while_client_reads(stream.transport):
             await request.writer.drain()
 
@@ -123,21 +128,53 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
 
     Each is twice as long as the feed grew during the last, or the client of a busy site would never gain.
     """
-    await asyncio.sleep(0)  # Live clients come first.
-    newest = service.cursor
-    lines = await service.lines_after(
-        stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
-    )
-    stream.batches = min(1 + 2 * (service.cursor - newest) // BATCH_LINES, _MOST_BATCHES)
+    async with hub.turns:
+        await asyncio.sleep(0)  # Live clients come first.
+        newest = service.cursor
+        lines = await service.lines_after(
+            stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
+        )
+        stream.batches = min(1 + 2 * (service.cursor - newest) // BATCH_LINES, _MOST_BATCHES)
+        _send(lines, stream, service, hub, index)
+
+
+async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
+    """Send some past lines to a client that wants few of them.
+
+    Reading the others is most of the cost, so all such clients read the same pages. One that is far behind
+    asks for its page before its turn, together with all who need that page. One that is near reads on to
+    the end within one turn.
+    """
+    is_far = service.cursor - stream.cursor > _FAR_PAGE_LINES
+    page = await service.page_around(stream.cursor, _FAR_PAGE_LINES) if is_far else None
+    async with hub.turns:
+        await asyncio.sleep(0)  # Live clients come first.
+        num_sent = 0
+        for _ in range(1 if page else 2 * _FAR_PAGE_LINES // _NEAR_PAGE_LINES):
+            lines = page or await service.page_around(stream.cursor, _NEAR_PAGE_LINES)
+            num_sent += _send(lines, stream, service, hub, index)
+            if stream.ended or stream.cursor == service.cursor or num_sent >= _MOST_SENT_LINES:
+                break
+
+
+def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> int:
+    """Send a stream its share of those lines that follow its cursor, and return how many that was."""
     hub.check_tokens()
     if stream.ended:
-        return
-    stream.cursor = lines.last_cursor if lines else service.cursor
+        return 0
+    after, stream.cursor = stream.cursor, lines.last_cursor if lines else service.cursor
+    first = stream.cursor + 1 - len(lines)
+    rows = [row for row in index.shares(lines).get(stream.wanted, ()) if first + row > after]
+    if len(rows) > _MOST_SENT_LINES:
+        stream.cursor, rows = first + rows[_MOST_SENT_LINES - 1], rows[:_MOST_SENT_LINES]
     hub.tell_regions(stream)
-    rows, now_s = index.shares(lines).get(stream.wanted), asyncio.get_running_loop().time()
-    events = b"".join(location_events(lines, rows, stream.role)) if rows else b""
+    events, now_s = (
+        b"".join(location_events(lines, rows, stream.role)) if rows else b"",
+        asyncio.get_running_loop().time(),
+    )
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
         stream.write(events or stream.framing.keepalive(stream.cursor), now_s)
+    return len(rows)
 
 
 def _keepalive_of(request: web.Request) -> float:

@@ -106,13 +106,11 @@ class FilterIndex:
     def _match(self, stretch: Stretch) -> dict[FeedFilter, list[int]]:
         outlines, words = stretch.outlines
         meanings = np.array([self._meanings_of(word) for word in words])
-        norths = np.array([outlines["y"], outlines["lat"]])
-        slots, rows, unsure = _candidates(self._table, meanings, outlines, norths, norths.argsort())
+        slots, rows, unsure = _candidates(self._table, meanings, outlines, *stretch.northward)
         if len(unsure):
             failed = unsure[~self._are_matches(stretch, slots[unsure], rows[unsure])]
             slots, rows = np.delete(slots, failed), np.delete(rows, failed)
-        events, count = stretch.revisions.heads["event"].copy(), len(stretch)
-        passes = _pass_later_lines(slots, rows, events, events.argsort(kind="stable"), count)
+        passes = _pass_later_lines(slots, rows, *stretch.by_event, count := len(stretch))
         passes.sort()
         return {
             self._filters[slot]: [each % count for each in own]

@@ -1,8 +1,10 @@
 """The committed feed on one node: handed to listeners as it comes, and read from a cursor."""
 
+import asyncio
 import re
 from collections.abc import Sequence
 from typing import Protocol
+from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
@@ -24,7 +26,9 @@ from soundfix.store.settings import TOKEN_PREFIX
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
 _RECENT_LINES, _RECENT_S = 32_768, 12.0
 _CURSOR = re.compile(r"[0-9]{1,19}")
-_SHARED_STRETCHES = 16  # Readers that are within a second of each other work out a stretch's columns once.
+# Readers that are so near each other unpack a stretch and work out its columns once. That takes up to 50 MB.
+_SHARED_LINES = 2**17
+_LEAST_SHARED_LINES = 1024  # A shorter stretch counts as this many, since it may keep a whole page in memory.
 
 
 class Listener(Protocol):
@@ -52,7 +56,12 @@ class FeedTail:
         self._presence = presence
         self._feed = replica.ledger.feed
         self._array_names = replica.ledger.roster.arrays.names
-        self._shared: LRUCache[tuple[int, int], Stretch] = LRUCache(_SHARED_STRETCHES)
+        self._shared: LRUCache[tuple[int, int], Stretch] = LRUCache(
+            _SHARED_LINES, lambda stretch: max(len(stretch), _LEAST_SHARED_LINES)
+        )
+        self._archive_turn = asyncio.Lock()
+        """It keeps all but one of these reads out of the queue of the archive's other readers."""
+        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         replica.observers.append(self._observe)
 
     def resolve(self, text: str) -> int:
@@ -80,12 +89,28 @@ class FeedTail:
             elif cursor < start:
                 last = min(last, start)
         last = min(last, cursor + limit)
+        if (stretch := self._shared.get((cursor, last))) is not None:
+            return stretch
         if cursor >= min(last, self._feed.lines.forgotten):
-            if (cursor, last) not in self._shared:
-                self._shared[cursor, last] = self._stretch(self._feed.lines.between(cursor, last))
-            return self._shared[cursor, last]
-        archiver = self._replica.archiver
-        return await archiver.read(lines_between, cursor, min(last, archiver.stored.cursor))
+            return self._share(cursor, self._stretch(self._feed.lines.between(cursor, last)))
+        # Readers take turns at one place, so that all but the first find its lines here.
+        async with self._turns.setdefault(cursor, asyncio.Lock()):
+            if (stretch := self._shared.get((cursor, last))) is not None:
+                return stretch
+            async with self._archive_turn:
+                archiver = self._replica.archiver
+                lines = await archiver.read(lines_between, cursor, min(last, archiver.stored.cursor))
+            return self._share(cursor, lines)
+
+    def page_start(self, cursor: int, size: int) -> int:
+        """Return the last multiple of a size up to a cursor, or where the feed begins again after that."""
+        stops = (stop for _, stop in self._state.holes if stop <= cursor)
+        return max(cursor - cursor % size, self._state.cursor_base, *stops)
+
+    def _share(self, cursor: int, stretch: Stretch) -> Stretch:
+        if 0 < len(stretch) <= _SHARED_LINES:
+            self._shared[cursor, stretch.last_cursor] = stretch
+        return stretch
 
     async def newest(self, event: str) -> Line | None:
         """Return an event's newest revision."""

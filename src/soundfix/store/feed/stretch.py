@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Ints
+from soundfix.model.arrays import Floats, Ints
 from soundfix.model.location import Location
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.outlines import Outlines
@@ -54,6 +54,18 @@ class Stretch:
     def outlines(self) -> Outlines:
         """Those of the `revisions`."""
         return self.revisions.outlines()
+
+    @functools.cached_property
+    def northward(self) -> tuple[Floats, Ints]:
+        """The y and the latitude of the `revisions`, as two rows, and the order of each."""
+        norths = np.array([self.outlines.rows["y"], self.outlines.rows["lat"]])
+        return norths, norths.argsort()
+
+    @functools.cached_property
+    def by_event(self) -> tuple[Ints, Ints]:
+        """The events of the `revisions`, and their stable order."""
+        events = self.revisions.heads["event"].copy()
+        return events, events.argsort(kind="stable")
 
     def json_for(self, role: str, rows: list[int]) -> list[bytes]:
         """Return the lines in some rows as a token of this role is shown them."""
