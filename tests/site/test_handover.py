@@ -5,14 +5,16 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from soundfix.districts.plan import NO_DISTRICT
+from soundfix.districts.assignment import share_of
+from soundfix.districts.plan import NO_DISTRICT, Plan
 from soundfix.model.calibration import Calibration
+from soundfix.model.report import Roster
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.backfill import backfill
 from soundfix.site.parts import ground
 from soundfix.site.parts.checkpoint import Checkpoint, site_verdicts
 from soundfix.site.parts.lateness import Lateness
-from tests.site.parted import begun, count_doubled, places_m, tiles
+from tests.site.parted import Parted, begun, count_doubled, places_m, tiles
 
 DURATION_S = 50
 
@@ -151,6 +153,33 @@ def test_a_core_that_has_lost_most_of_its_ground_begins_again_with_few_numbers(
     assert np.array_equal(run.leaders[0].ground.site_numbers, run.plan.read(0, len(homes)))
     assert_nothing_is_left(run, whole)
     assert count_doubled(run) <= count_doubled(whole) + 1
+
+
+def test_new_names_cost_part_0_no_epoch_or_checkpoint_and_are_owed_from_their_first_report(
+    world, true, whole
+):
+    run = Parted(world)
+    run.world = replace(world, roster=Roster(kinds=world.roster.kinds))
+    run.adopt(Calibration())
+    run.lead(0)
+    names, site, checkpoints = run.world.roster.arrays, run.leaders[0], set()
+    site.assign(share_of(Plan(np.array([NO_DISTRICT]), {0: np.array([0])}, default_home=0), 0, 0))
+
+    def hand_over(_, reports):
+        for name in world.roster.arrays.names[len(names) : reports["array"].max(initial=0) + 1]:
+            names.add(name)
+        site.receive(reports)
+        if len(names) > 100:
+            assert not site.needs_epoch
+            checkpoints.add(run.history.head().checkpoints[0])
+
+    run.hand_over = hand_over
+    run.until(15)
+    assert len(names) > 490 and len(checkpoints) <= 3
+    run.until(DURATION_S)
+    run.adopt(true)
+    run.until(DURATION_S + 40)
+    assert len(whole.located().keys() - run.located().keys()) <= 2
 
 
 def test_an_outage_is_still_known_to_the_part_that_gains_its_arrays(world, true):

@@ -180,11 +180,13 @@ class Leader:
         arrays = np.arange(len(self._roster.arrays) + 1)
         own, was_own = ground.owns(arrays) & covered.reads(arrays), self._owns(arrays)
         self.backfill.release(np.flatnonzero(was_own & ~own | ~ground.reads(arrays)))
-        self._ground, self._covered, self._own, self._checkpoint_s = ground, covered, own, -math.inf
-        self._invalidations.share, self._moving_until_s = ground.share, self._chores_s + _MOVING_S
-        self._dealer.end_haste()
+        if not ground.continues(self._ground):
+            self._moving_until_s = self._chores_s + _MOVING_S
+        if not (self._covered and covered.continues(self._covered) and ground.continues(self._ground)):
+            self._checkpoint_s = -math.inf
+        self._ground, self._covered, self._own, self._invalidations.share = ground, covered, own, ground.share
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
-        if np.array_equal(own, ground.owns(arrays)):
+        if ground.continues(covered) or np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
         gained, head = own & ~was_own, self._history.head()
         for some, checkpoint in last_checkpoints(head.checkpoints, ground, np.flatnonzero(gained[:-1])):

@@ -166,7 +166,7 @@ class Site:
     @property
     def needs_epoch(self) -> bool:
         """Whether its ground has changed since its epoch was prepared. The same epoch will do again."""
-        return self._prepared.ground is not self.ground
+        return not self.ground.continues(self._prepared.ground)
 
     @property
     def proposed_s(self) -> float:
@@ -335,10 +335,11 @@ class Site:
         earlier, self.ground = self.ground, ground
         self._history.cover(ground)
         self._name_arrays()
-        arrays = np.arange(len(self._roster.arrays))
-        self._begin_reading(arrays := arrays[ground.reads(arrays) & ~earlier.reads(arrays)])
-        self._tracks.begin_at(max(self._heard_s, self._handed_s), arrays)
-        self._chores_s = -math.inf
+        if not ground.continues(earlier):
+            arrays = np.arange(len(self._roster.arrays))
+            self._begin_reading(arrays := arrays[ground.reads(arrays) & ~earlier.reads(arrays)])
+            self._tracks.begin_at(max(self._heard_s, self._handed_s), arrays)
+            self._chores_s = -math.inf
         if self._leader:
             self._leader.withdraw(self._local_withdrawals(), self.next_report_id)
             self._take_over(self._leader)

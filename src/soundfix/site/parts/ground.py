@@ -73,15 +73,22 @@ class Ground:
         """Whether most of its local numbers are unused, so that the core should begin again with new ones."""
         return self.read_arrays is not None and self.num_unread > 2 * len(self.read_arrays) + _SPARE_ARRAYS
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether the roster had every array that the plan lists. Any further ones are new to the site."""
+        listed = self.assignment.own, self.assignment.margin
+        return self.is_whole or all(not len(each) or each[-1] < self.num_site_arrays for each in listed)
+
     def grown(self, num_arrays: int) -> "Ground":
         """Return it for a longer roster. It is the same object if none of the new arrays is read."""
-        assignment, known = self.assignment, self.num_site_arrays
-        if self.is_whole or num_arrays <= known:
+        reads_more = not self.is_complete or num_arrays > self.assignment.owns_from
+        if self.is_whole or num_arrays <= self.num_site_arrays or not reads_more:
             return self
-        is_listed = any(len(each) and each[-1] >= known for each in (assignment.own, assignment.margin))
-        return (
-            Ground(assignment, num_arrays, self) if is_listed or num_arrays > assignment.owns_from else self
-        )
+        return Ground(self.assignment, num_arrays, self)
+
+    def continues(self, earlier: "Ground") -> bool:
+        """Return whether it differs from an earlier ground only by arrays that are new to the site."""
+        return self is earlier or (self.assignment is earlier.assignment and earlier.is_complete)
 
     def owns(self, arrays: Ints) -> Mask:
         """Return which of some local numbers are of its own arrays."""
