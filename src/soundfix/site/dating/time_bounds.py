@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.locate.kernels.cache import LINE_BYTES, fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Table
@@ -119,6 +120,10 @@ def _date(
 ) -> Floats:
     """Return a row for each `_sound`: its `Bounds`, and `Onsets.lasted_s`. It replaces a bang's onsets."""
     results = np.empty((len(sounds), 4))
+    for report in range(len(reports)):
+        fetch(spans[reports[report]["array"]], spans.itemsize // LINE_BYTES + 1)
+        if clock_rows[report] != NO_ROW:
+            fetch(placements[clocks[clock_rows[report]]["placement"]], 1)
     for row in range(len(sounds)):
         time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang = sounds[row]
         first, stop, lasted_s = edges[row], edges[row + 1], 0.0

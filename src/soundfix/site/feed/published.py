@@ -128,12 +128,16 @@ class Published:
 
     def record(self, revision: Revision) -> None:
         """Add a line to the draft. Its reports must be free, or already its event's."""
-        if old := self.events.get(revision.location.event):
+        event, new_ids = revision.location.event, revision.report_ids
+        if (old := self.events.get(event)) and new_ids[: len(old.report_ids)] == old.report_ids:
+            new_ids = new_ids[len(old.report_ids) :]
+            del self._bucket_of(old).events[event]
+        elif old:
             self._drop(old)
-        assert self.owners.keys().isdisjoint(revision.report_ids), "a report is in two live events"
+        assert self.owners.keys().isdisjoint(new_ids), "a report is in two live events"
         self.draft.append(revision)
         self.replaced.append(old)
-        self._keep(revision)
+        self._keep(revision, new_ids)
         self.incidents.learn(revision.location, is_draft=True)
 
     def follow(self, sent: Sequence[Batch] = ()) -> Taken | None:
@@ -274,12 +278,12 @@ class Published:
     def _bucket_of(self, revision: Revision) -> _Bucket:
         return self._buckets[math.floor((revision.location.time or 0.0) / _BUCKET_S)]
 
-    def _keep(self, revision: Revision) -> None:
+    def _keep(self, revision: Revision, new_ids: list[int] | None = None) -> None:
         at = revision.location
         bucket = self._bucket_of(revision)
         self.events[at.event] = bucket.events[at.event] = revision
         bucket.changed_cursor = max(bucket.changed_cursor, int(at.cursor))
-        self.owners.update(dict.fromkeys(revision.report_ids, at.event))
+        self.owners.update(dict.fromkeys(new_ids or revision.report_ids, at.event))
 
     def _drop(self, revision: Revision) -> None:
         event, owners = revision.location.event, self.owners
