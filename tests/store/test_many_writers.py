@@ -51,11 +51,20 @@ def region(name, state="healthy", published=START_S):
 @pytest.mark.parametrize("x_m", [1.25, 1 / 3], ids=["pieced", "spelt"])
 def test_the_ledger_marks_the_events_that_its_own_stamp_makes_late(store, x_m):
     def aged(row, age_s, **fields):
-        return replace(line(row, time=START_S - age_s, delayed=False, x=x_m, **fields), report_ids=[row])
+        return replace(
+            line(row, time=round(START_S - age_s, 4), delayed=False, x=x_m, **fields), report_ids=[row]
+        )
 
     write(store, 1, aged(1, 1.9), line(2, status="delayed"))
     write(store, 0, published_s=START_S + 0.25)
-    lines = [aged(3, 1.9), aged(4, 1.7), aged(5, 1.5, first=3), aged(6, 1.9, first=1), aged(7, 1.9, first=2)]
+    # A writer goes by the time before it is rounded, so it may leave the first of these unmarked.
+    lines = [
+        aged(3, 1.9601),
+        aged(4, 1.7),
+        aged(5, 1.5, first=3),
+        aged(6, 1.9, first=1),
+        aged(7, 1.9, first=2),
+    ]
     outcome = write(store, 1, *lines, deals=Deals(first_fixes=[4]))
     assert outcome.verdicts[0].marked == [0, 2, 4]
     assert outcome.lines.locations() == [

@@ -105,6 +105,8 @@ class Misreadings:
         begun_s = self._now_s
         while self._now_s < begun_s + _IN_FLIGHT_S:
             yield False
+        if not self._waiting:
+            return  # They have become another part's meanwhile.
         self._checking, self._gross_checking = self._waiting, self._gross_waiting
         self._waiting, self._gross_waiting = {}, False
         spans, dealer = as_spans(self._checking), self._feed_writer.dealer

@@ -71,16 +71,17 @@ def _stamp(
 
 @brief
 def _made_late(heads: Table, first_fixes: Ints, times_s: Floats, published_s: float) -> Mask:
-    """Return the lines whose events were first located in time by the writer's stamp, but not by this one."""
+    """Return the lines whose events are first located in this batch, and too late by this stamp."""
     is_first, is_late = np.zeros(len(heads), np.bool_), np.zeros(len(heads), np.bool_)
     for row in first_fixes:
         is_first[row] = True
+    late_events = {0}  # This is no event. It tells the compiler the set's type.
     for row in range(len(times_s)):
         head = heads[row]
         is_first[row] |= head["event"] == head["cursor"]
-        if is_first[row] and head["published_s"] - times_s[row] <= _LIMIT_S < published_s - times_s[row]:
-            for later in range(row, len(heads)):
-                is_late[later] |= heads[later]["event"] == head["event"]
+        if is_first[row] and published_s - times_s[row] > _LIMIT_S:
+            late_events.add(head["event"])
+        is_late[row] = head["event"] in late_events
     return is_late
 
 
