@@ -47,8 +47,12 @@ A part that reads 13,000 arrays of an uneven park of 24,000 (seed 8201), with an
 | Reviewing doubts, each second after all arrays reboot | 289 ms | 10 ms | They are one table. |
 | The checkpoint then | 790 kB | 77 kB | Unread reports are stored as shared debts. It is otherwise about 20 kB. |
 
-An epoch that moves every array by 0.3 m, or every clock by 1 ms, still has the last 18 s of reports read again.
+An epoch that moves every array by 0.3 m, or every clock by 1 ms, still has the last 18 s of reports read again. In the minutes after a cold start
+of 65,000 arrays, 20 of 23 epochs moved half or more of a part's arrays that far, so the gain is for a settled site. Some pauses remain over 30 ms: a first epoch of 11,000 arrays
+takes 140 ms, one that adds 2,000 takes 46, a takeover takes 35, and the ring of labels takes 50 each time that it grows.
 The core took 416 MB above the 276 MB of its loaded code, with the feed's lines in the same process.
+
+Each new name once cost part 0 a new epoch and a checkpoint, since its ground had changed. Such an array has no calibration, so it now costs neither.
 
 Matching rows also mended a fault: a run kept its placement's row through an epoch that had moved the rows.
 
@@ -65,3 +69,6 @@ A node's backfill also cut each window into four slices, for workers that it doe
 A replay runs one core for each part. They locate half a second side by side on threads, and then take turns at the feed in order of time.
 Stamps may never fall, so a turn makes its neighbours' lines as late as it is long. Turns of 15 ms cost 0.6 as much again as the arbitration in them, so they are 40 ms.
 One process for each part would scale further, but needs the ledger's voiding in the replay. It was not built.
+
+It is slower than one arbiter was. With the true map, 100 s of 24,000 arrays (8204) took 110 s of the main thread and 211 s of CPU in all, against 81 and 205. Most of the difference is
+spent once: the site is one part for its first 12 s, and each gainer sweeps its new ground. The machine was too full for wall times to mean much. The peak of memory fell from 2.95 to 2.47 GB.

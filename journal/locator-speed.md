@@ -96,7 +96,8 @@ sounds that waited over 0.3 s had no track at all at their third report, though 
 | Uneven park of 24,000 (8201) | 356; 0.24%; 0.06% | 325; 0.25%; 0.06% | 240; 0.25%; 0.06% |
 | `camps` (8205) | 507; 0.52%; none | 497; 0.52%; none | 474; 0.52%; none |
 
-The figures for `rain` (8206) did not change. Misses moved by 0.02 points at most, and the CPU by less than the machine's noise.
+The figures for `rain` (8206) did not change, and misses moved by 0.02 points at most. On three new parks of 9,000 (8301 to 8303), the p99 fell from 417, 480 and 307 ms to 279, 240 and 240.
+The CPU there moved by +12%, -10% and +12%, in runs that were not side by side.
 
 Against 0.5.0, in turns on one core, a report then took 28.4 µs against 41.1 on `fernmoor` (8203), and 27.9 against 52.5 on an uneven park of 6,000 (8202): 0.69 and 0.53.
 
