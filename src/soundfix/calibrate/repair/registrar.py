@@ -61,8 +61,9 @@ class Registrar:
     def register(self, newest: Table, effort: Effort) -> None:
         """`newest` holds landmarks that the evidence does not have yet."""
         arrays = self._working_map.arrays
-        # The few arrays that a large site's first map lacks must not hold up its first epoch.
+        # The few arrays that a large site's first map lacks must not hold up its epochs or its repairs.
         published = any(frame_state.published is not None for frame_state in self._working_map.frame_states)
+        published &= not is_large(self._working_map)
         stop_s = (
             effort.spent_s
             + self._options.budget_s

@@ -21,6 +21,9 @@ from soundfix.model.arrays import Floats, Ints
 _NUM_MODES = 7  # These are three shifts, three turns and a swelling, as in `similarity_modes`.
 _LEVEL_MODES = [0, 1, 5, 6]
 _REGIONAL_SCALE_SIGMA = 1e-3  # Damp and delay differ between districts, and no thermometer shows that.
+# This share of the sigma of a piece's tilt is its own. The rest is a lean that all arrays may share.
+# With looser verticals, a wide site would follow the Earth's curve downward at its rim.
+_OWN_TILT_SHARE = 0.3
 _JOINING_SIGMAS = 3.0  # A border does not fit when its median array misses by more.
 _PARTING_SIGMAS = 5.0  # Pieces that are already one frame are allowed this instead, so that none flickers.
 # Two districts that meet at a corner share only a few arrays, at the rims of both maps. So a piece stays
@@ -185,7 +188,8 @@ def _prior(piece: Piece, motion: Sim3, scale: float) -> Floats:
     """Return (2, 7): the weight and the present error of what a piece knows of each mode by itself."""
     east, north, _ = motion.rotation[:, 2]
     scale_sigma = np.linalg.norm([piece.frame.scale_sigma, piece.ironed_sigma, _REGIONAL_SCALE_SIGMA])
-    sigmas = np.array([*[_FREE_SIGMA_M] * 3, *[piece.tilt_sigma_rad] * 2, _FREE_SIGMA_RAD, scale_sigma])
+    tilt_sigma_rad = piece.tilt_sigma_rad * (1.0 if piece.frame.z_unsure else _OWN_TILT_SHARE)
+    sigmas = np.array([*[_FREE_SIGMA_M] * 3, *[tilt_sigma_rad] * 2, _FREE_SIGMA_RAD, scale_sigma])
     return np.array([sigmas**-2, [0, 0, 0, -north, east, 0, np.log(motion.scale / scale)]])
 
 
