@@ -80,7 +80,15 @@ def run(options, scenario):
             command = [*SOUNDFIX, "simulate", scenario.name, *world, traffic, *sharing]
             if options.crowd_at is not None:
                 site = folder / "cluster/cluster.json"
-                command = [*BENCH, "play", site, shard, options.players, *world, traffic]
+                command = [
+                    *BENCH,
+                    "play",
+                    site,
+                    shard,
+                    options.players,
+                    *world,
+                    *["--uneven"] * scenario.uneven,
+                ]
             start(*command, log="players.log")
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
         world += [f"--scenario={scenario.name}", "--uneven" if scenario.uneven else "--no-uneven"]
