@@ -58,6 +58,31 @@ The first version only moved a role to a third node. On two nodes that can never
 
 Standbys were first to be shed above a strain of 1.15. A machine that is full cannot show that, since measured times add up to its cores. The bound is 1.
 
+## A full machine
+
+The first cold start of 65,000 arrays, on six nodes of four cores, filled every processor from 250 s on. Three of our choices made that worse.
+
+| What we saw | Cause | Change |
+|---|---|---|
+| Parts went from 8 to 13, which only added margins and standbys. | A part split at 0.66 of a core. On a full machine a report costs a third more, and the backfill's work counted too. | It splits at 0.85, and not at all once holders take 60% of the spare cores. |
+| Nodes refused reports 14 times, though the log kept up. | With late beats a node kept 0.15 s of its reports in hand, while a write took 0.3 s. | It keeps 2 s, and sends 0.5 s at a time. |
+| Beats were late. | Cores had the node's priority, and a process at nice 15 keeps its processor for a whole time slice. | Parts' cores run at nice 4. Districts and backfills run under `SCHED_IDLE`. |
+
+`python -m bench.priorities` times stand-ins on four cores. These are two runs of each, beside much other work, so only the direction counts.
+
+| Calibrators | Cores' niceness | The node's wait, p50 | p90 |
+|---|---|---|---|
+| nice 15 | 0 | 5.7, 8.0 ms | 13, 16 ms |
+| nice 15 | 4 | 0.8, 1.5 ms | 3, 11 ms |
+| idle | 0 | 8.1, 0.1 ms | 17, 6 ms |
+| idle | 4 | 2.9, 0.1 ms | 6, 3 ms |
+
+We had meant calibration to give way to the backfill. But a cold start's backfill is some 1,000 core-seconds, and must not delay the rest of the map. So the two now share equally.
+
+**Splitting a part for being late lost.** In a crowd on 9,000 arrays (`bench.park local --crowd-at 25`), a part stayed 4 s behind and did not split again. We
+made a holder that stays 1 s behind count as 1.25 cores. That gave five parts for two, and 60% of sounds located where 87% had been, in the third half minute.
+The cores took 2.7 processors either way: other work had filled the machine. A late core that has a processor is busy all the time, so CPU time alone is the better sign.
+
 ## What was left out
 
 - **A narrower margin in a crowd.** 0.5.0 used 1.25 half ranges there. It would save part of the 2.2 above, but the backfill now relies on the margin too.

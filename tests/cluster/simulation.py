@@ -189,6 +189,7 @@ class Node:
             wall_clock=lambda: cluster.wall_s + self.skew_s,
             start_worker=self._start_worker,
             parts=cluster.parts,
+            hardware=cluster.hardware,
         )
         self.service = Service(self.name, self.log, self.archive, options)
         cluster.prepare(self.service)
@@ -248,7 +249,7 @@ class Cluster:
         self.folder, self.calibration, self.random = folder, calibration, random.Random(seed)
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
-        self.parts = PartOptions()
+        self.parts, self.hardware = PartOptions(), None
         self.cpu_share = 0.0
         """How much of a processor each core seems to use."""
         self.prepare = lambda service: None

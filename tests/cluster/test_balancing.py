@@ -1,15 +1,18 @@
 """The leader cuts a site into parts and places them by itself, through losses and arrivals of nodes."""
 
+import time
+
 import pytest
 
 from soundfix.cluster.roles import placer
+from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import usage
 from soundfix.districts.plan import Plan
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.truth import make_world
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.store.district_epochs import Chain
-from soundfix.store.records import LEADER, PARTS_PLAN_KEY, seat_kind
+from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Usage, seat_kind
 from tests.cluster.simulation import Cluster
 from tests.cluster.test_simulated_faults import Radio, Witness, check_promises, enrol, identity, new_cluster
 from tests.store.ledgers import START_S, report
@@ -91,6 +94,21 @@ def test_no_core_keeps_the_arrays_of_a_large_cold_start_for_a_second(monkeypatch
         cluster.until(lambda: node.service._replica.ledger.setting(PARTS_PLAN_KEY).value, limit_s=0.6)
         plan = Chain(Plan).unpack(node.service._replica.ledger.setting(PARTS_PLAN_KEY).value)
         assert (plan.districts, len(plan.read(0, 2000))) == ([0], 0)
+
+
+@pytest.mark.parametrize(
+    ("busy_cores", "spare_cores", "splits"), [(0.95, 3, True), (0.7, 3, False), (1.6, 0.8, False)]
+)
+def test_a_part_splits_only_if_its_own_core_is_the_limit(
+    monkeypatch, tmp_path, busy_cores, spare_cores, splits
+):
+    world = make_world("fernmoor", 6, duration_s=16, events_per_array_s=0.004)
+    monkeypatch.setattr(CoreRole, "cpu_s", lambda _: {LEADER: busy_cores * time.monotonic()})
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        cluster.hardware = lambda: Usage(spare_cores, 1.0, 14e9)
+        run = Run(cluster, world)
+        run.until(lambda: cluster.now_s > 19 or run.crews(), 20)
+        assert bool(run.crews()) == splits
 
 
 def test_a_small_site_gets_no_plan_and_no_placing(monkeypatch, tmp_path):
