@@ -1,6 +1,13 @@
-"""The worlds of `test_any_order.py` in which a single shot once ended doubled or lost."""
+"""The worlds of `test_any_order.py` in which shots end, or ended, doubled or lost."""
+
+import pytest
 
 from tests.site.test_any_order import assert_is_right
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rare-faults-in-any-order.md")
+def test_a_backlog_is_read_rightly_though_its_clocks_stepped_in_the_outage_and_again_just_after():
+    assert_is_right(7777)
 
 
 def test_the_backlogs_of_an_outage_in_which_all_clocks_stepped_back_are_read_alike():
