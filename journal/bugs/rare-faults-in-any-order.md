@@ -13,4 +13,16 @@ The causes are read from the feeds. Those of 7423, 7437, 7446 and 7449 are fixed
 
 Seeds 7405 and 7412 each have one [line of two close shots](lines-of-two-shots.md) on the way, and 7448 has one wrong `time` within its bounds.
 
-- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7437, 7446 and 7449. Seed 7421 has none, since it takes four minutes.
+## Another hundred worlds
+
+Seeds 7700 to 7799, at commit 3225e0b, have 112,409 shots and 336,806 lines. No line is invented. At the end 7 shots are lost, 4 are doubled, and 18 lines have a wrong `time`.
+Six lines on the way miss their bounds. The last revisions' bounds are 1.0 s wide at the median, and 46 s at the 90th percentile. The two fixes below came after that run.
+
+| Seed | How it shows | Cause |
+|---|---|---|
+| 7715, 7728, 7729, 7744, 7786, 7789 | One shot is lost in each. | It is within 20 m and 30 ms of [another](lines-of-two-shots.md). Only 7715 was traced. |
+| 7724 | One shot is misdated, and six of its lines miss their bounds. | [A step back passed for drift](step-back-passes-for-drift.md). The bounds are fixed. |
+| 7756 | A right line was retracted 37 days later. | Its clocks had grown too vague about that time to locate it again. Fixed: such a line stays, unless its reports misfit it by more than those clocks' whole error. |
+| 7777 | 17 lines are misdated within their bounds, and 4 shots stay doubled. | Half the clocks step in an outage, and all step again 4 s after it. Only an array's newest step is dated in its backlog, which is the likely cause. It is open, and commit 46e0fed has it too. |
+
+- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7437, 7446, 7449 and 7756, and 7777, which is expected to fail. Seed 7421 has none, since it takes four minutes.

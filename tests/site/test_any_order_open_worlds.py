@@ -2,12 +2,17 @@
 
 import pytest
 
-from tests.site.test_any_order import assert_is_right
+from tests.site import troubles
+from tests.site.test_any_order import assert_is_right, faults_of
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rare-faults-in-any-order.md")
 def test_a_backlog_is_read_rightly_though_its_clocks_stepped_in_the_outage_and_again_just_after():
     assert_is_right(7777)
+
+
+def test_clocks_that_have_grown_too_vague_to_locate_an_old_shot_do_not_retract_it():
+    assert not faults_of(troubles.draw(7756))
 
 
 def test_the_backlogs_of_an_outage_in_which_all_clocks_stepped_back_are_read_alike():

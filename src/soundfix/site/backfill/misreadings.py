@@ -125,17 +125,17 @@ class Misreadings:
         if not (event := (yield from self._corrections.standing(line))):
             return
         reports, epoch = read_reports(event.report_ids, self._history), self._jobs.epoch
-        wrong = in_spans(reports, spans) & _misfits(
-            event, reports, self._history, epoch.calibration, epoch.clock_index
-        )
-        if not wrong.any():
+        misfits = partial(_misfits, event, reports, self._history, epoch.calibration, epoch.clock_index)
+        if not (wrong := in_spans(reports, spans) & misfits()).any():
             return
         # Reports that agreed while misread, and agree again, show that the others share their old error.
         wrong_ids, sort = reports["id"][wrong].tolist(), sort_of(event)
         found = self._refit(event.report_ids, sort)
         if not found or set(found[0].report_ids).isdisjoint(wrong_ids):
             found = self._refit(wrong_ids, sort) or found
-        yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
+        # Clocks that are too vague to locate it, and too vague to refute it, are no reason to retract it.
+        if found or (wrong & misfits(most_error_s=math.inf)).any():
+            yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
         if (now := (yield from self._corrections.standing(event))) and (time_s := now.location.time):
             # At its right time it may be a copy of an event that the other arrays made.
             self._copies.note(time_s, time_s, set(now.report_ids))
@@ -167,7 +167,12 @@ def find_misread(
 
 
 def _misfits(
-    event: Revision, reports: Table, history: History, calibration: Calibration, index: ClockIndex
+    event: Revision,
+    reports: Table,
+    history: History,
+    calibration: Calibration,
+    index: ClockIndex,
+    most_error_s: float = GROSS_S,
 ) -> Mask:
     """Return which of an event's reports have no clock, or cannot have been made by a sound at its time."""
     line, (rows, time_s) = event.location, index.read(reports)
@@ -186,7 +191,7 @@ def _misfits(
             MISREAD_S + _SPEED_SHARE * way_s[here] + _SEMI_MAJORS * line.ellipse.semi_major_m / _SPEED_MPS
         )
     # However vague its clock, a sweep would not find an event that is further from a report's reading.
-    slack_s += np.minimum(reading_error_s(reports, calibration.clocks, rows), GROSS_S)
+    slack_s += np.minimum(reading_error_s(reports, calibration.clocks, rows), most_error_s)
     fits = np.abs(time_s - way_s - (line.time or 0.0)) <= slack_s
     return np.asarray(~(fits | postdated(reports, calibration.clocks, rows, time_s, history)))
 
