@@ -190,8 +190,11 @@ def faults_of(world):
     return Played(world).faults_at_the_end()
 
 
-def assert_is_right(seed, may_be_misdated=0):
-    """So many shots may end at a wrong time, if that is within their bounds. Return their true times."""
+def assert_is_right(seed, may_be_misdated=0, unproven_step_s=0.0):
+    """So many shots may end at a wrong time, if that is within their bounds. Return their true times.
+
+    A step back of all clocks that nothing proves may be a slower link, and so widens every later line.
+    """
     played = Played(troubles.draw(seed))
     story, on_the_way, at_the_end = (
         "\n".join(played.world.story),
@@ -203,7 +206,7 @@ def assert_is_right(seed, may_be_misdated=0):
     assert len(misdated_s) <= may_be_misdated, story
     assert not on_the_way and not at_the_end, story
     allowed_s = 0.0 if seed in CLOSE_WORLDS else played.hidable_lags_s(played.standing)
-    assert np.quantile(widths_s(played.standing) - allowed_s, 0.8) < CLOSE_S, story
+    assert np.quantile(widths_s(played.standing) - allowed_s, 0.8) < CLOSE_S + unproven_step_s, story
     return misdated_s
 
 

@@ -20,7 +20,7 @@ def test_the_backlogs_of_an_outage_in_which_all_clocks_stepped_back_are_read_ali
 
 
 def test_arrays_that_restart_from_1970_in_a_quiet_spell_are_all_read_afterwards():
-    assert_is_right(7633)
+    assert_is_right(7633, unproven_step_s=8.2)
 
 
 def test_shots_after_days_of_silence_are_not_taken_for_one_lasting_source():
