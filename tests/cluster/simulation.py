@@ -71,12 +71,14 @@ class FaultyLog:
             cluster.land(record, 5 * chance() ** 4)
         if chance() < cluster.trouble / 10:
             raise Unavailable("the answer was lost")
-        delay_s = 0.2 * chance() if chance() < cluster.trouble else 0.0
+        delay_s = (0.2 * chance() if chance() < cluster.trouble else 0.0) + cluster.write_s()
         cluster.land(record, delay_s)
         await asyncio.sleep(delay_s + STEP_S / 2)
         await self._reach()
 
     async def head(self):
+        if write_s := self._cluster.write_s():
+            await asyncio.sleep(write_s)
         await self._reach()
         return self._cluster.base + len(self._cluster.records)
 
@@ -250,6 +252,8 @@ class Cluster:
         self.start_s, self.now_s, self.trouble = start_s, 0.0, 0.0
         self.base, self.records, self.first_tokens = base, [], {}
         self.parts, self.hardware = PartOptions(), None
+        self.write_s = float
+        """Gives the time that a write begun now takes, besides any trouble."""
         self.cpu_share = 0.0
         """How much of a processor each core seems to use."""
         self.prepare = lambda service: None

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from soundfix.cluster.roles.cores import CoreRole
-from soundfix.cluster.roles.messages import Calibrated
+from soundfix.cluster.roles.messages import Calibrated, Decided
+from soundfix.cluster.serving import presence
 from soundfix.simulator.truth import make_world
 from soundfix.store.records import CALIBRATOR, LEADER, Beat, decode_entry
 from tests.cluster.restless import Restless
@@ -151,6 +152,37 @@ def test_a_calibrator_keeps_its_term_through_a_brief_cut(cluster, no_more_epochs
     end_fault()
     cluster.run(5)
     assert node.service._presence.holds[CALIBRATOR] == term
+
+
+@pytest.mark.parametrize("slowness", ["disk", "link"])
+def test_no_seat_moves_when_every_write_suddenly_becomes_slow(cluster, world, slowness):
+    """A write waits for the sync under way and then for its own, of 0.3 s each; or for a satellite."""
+    radio, before, until_s = Radio(cluster, world, cluster.nodes[-1:]), terms(cluster), cluster.now_s + 20
+    cluster.write_s = {
+        "disk": lambda: 0.6 - cluster.now_s % 0.3,
+        "link": lambda: cluster.random.uniform(0.6, 1.2),
+    }[slowness]
+    cluster.until(lambda: radio.step() or cluster.now_s > until_s)
+    assert terms(cluster) == before
+
+
+def test_among_many_nodes_a_part_s_records_replace_its_quick_beats(cluster, monkeypatch):
+    def count_beats():
+        first = len(cluster.records)
+        cluster.run(5)
+        records = [record for entry in cluster.records[first:] for record in decode_entry(entry)]
+        return sum(isinstance(record, Beat) and record.node == "n3" for record in records)
+
+    before, holder = terms(cluster), cluster.nodes[2]
+    monkeypatch.setattr(presence, "_MANY_NODES", 0)
+    assert count_beats() >= 45
+    host = holder.cores["part/3"]._host
+    step, host._heard_s = host.step, np.inf
+    nothing = Decided(host._term, [bytes(1)], 0.0)  # This is an empty piece of a batch.
+    host.step = lambda messages: [*step(messages), nothing]
+    assert count_beats() <= 11 and terms(cluster) == before
+    holder.paused = True
+    cluster.until(lambda: holders(cluster, but=[holder]).get("part/3"), limit_s=0.5)
 
 
 def test_the_regions_of_a_part_that_nobody_can_hold_are_degraded_until_somebody_does(cluster, monkeypatch):
