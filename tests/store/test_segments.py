@@ -230,3 +230,10 @@ def test_an_earlier_release_s_archive_answers_the_same_throughout_its_conversion
             assert answers() == before and check_archive(path, whole=True)
     with fresh(path) as archive:
         assert not archive.has("events")
+
+
+def test_look_ups_that_unpack_only_their_own_rows_give_the_same_answers(store, monkeypatch):
+    add_days(store, [0, 1])
+    whole = everything(store.archive)
+    monkeypatch.setattr("soundfix.store.event_index._KEPT_BLOCKS", 0)
+    assert everything(store.archive) == whole

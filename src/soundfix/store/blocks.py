@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 
 _VERSION = b"\x01"
 _LEVEL = 3  # Zstandard's default
@@ -109,6 +109,28 @@ def unpack_run(blocks: Sequence[bytes], base: Table | None = None) -> Table:
         if shared < next_planes.shape[1]:
             planes = np.hstack([planes, next_planes[:, shared:]])
     return _rows_of(layout, planes, None if base is None else base[:kept])
+
+
+class Columns:
+    """A block that has no base, for a reader of few of its rows. Making all of them costs twice as much."""
+
+    def __init__(self, block: bytes) -> None:
+        self._layout, self._planes = _planes_of(block)
+        self._dtype = np.dtype(self._layout.fields)
+
+    def column(self, name: str) -> Table:
+        """Return one field of every row."""
+        assert self._dtype.fields
+        kind, start = self._dtype.fields[name][:2]
+        values = np.column_stack(list(self._planes[start : start + kind.itemsize])).reshape(-1)
+        return (np.cumsum(values.view(np.uint64)) if name in self._layout.rising else values).view(kind)
+
+    def rows(self, rows: Ints) -> Table:
+        """Return some rows."""
+        found: Table = self._planes[:, rows].T.copy().reshape(-1).view(self._dtype)
+        for name in self._layout.rising:
+            found[name] = self.column(name)[rows]
+        return found
 
 
 def _planes_of(block: bytes) -> tuple[_Layout, Table]:

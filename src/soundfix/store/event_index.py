@@ -16,9 +16,10 @@ from soundfix.model.tables import rows_of
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
-from soundfix.store.segments.lines import LINE, unpack_index
+from soundfix.store.segments.lines import LINE, unpack_index, unpack_index_where
 from soundfix.store.segments.reader import Segment, Test
 
+_KEPT_BLOCKS = 32  # A reader's cache holds about so many. Of further ones, a look-up unpacks only its rows.
 _MOST_TILES_SHARE = 0.25  # A search that needs more of a segment's tiles finds its first page sooner without.
 
 _Sources: TypeAlias = Iterator[tuple[float, Callable[[], "Table | _Sources"]]]
@@ -84,14 +85,20 @@ def _distinct(numbers: Iterable[int] | Ints) -> Ints:
 
 
 def _rows_with(archive: Archive, field: str, column: Column, wanted: Ints) -> Table:
-    ends, keys, found = wanted.astype(np.float64), wanted.astype(np.uint32), []
+    ends, keys, found = wanted.astype(np.float64), wanted.astype(np.uint32), list[Table]()
     for segment in archive.blocks.segments(Series.LINES, lambda each: each.meeting(column, ends, ends)):
         directory = segment.directory
         for unit in directory.chosen(directory.meeting(column, ends, ends) & directory.of_role(Role.INDEX)):
             # On a busy site a block's ranges hold far more ids than it has.
-            if _are_among(keys, archive.blocks.keys(segment, unit, unpack_index, _KEYS[field])).any():
+            if not _are_among(keys, archive.blocks.keys(segment, unit, unpack_index, _KEYS[field])).any():
+                continue
+            if len(found) < _KEPT_BLOCKS:
                 rows = archive.blocks.table(segment, unit, unpack_index)
                 found.append(rows_of(rows, np.flatnonzero(_are_among(rows[field], wanted))))
+            else:
+                found.append(
+                    unpack_index_where(segment.read(unit), field, lambda ids: _are_among(ids, wanted))
+                )
     return join(found, LINE)
 
 

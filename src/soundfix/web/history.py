@@ -13,13 +13,13 @@ from aiohttp import web
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.field_notes import Choice
 from soundfix.connectors.sections import area_round, is_in_any
-from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, Row, flatten
+from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, flatten
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
-from soundfix.store.queries import Line, Page, Query, StoredIncident
+from soundfix.store.queries import MAX_PAGE, Line, Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
@@ -126,7 +126,7 @@ async def get_incidents(request: web.Request) -> web.StreamResponse:
     verdicts = params.choices_of(request, "verdict", VERDICTS)
     if _is_export(request):
         return await _export(
-            request, "incidents", INCIDENT_COLUMNS, partial(_incident_rows, verdicts, request)
+            request, "incidents", INCIDENT_COLUMNS, partial(marked_incidents, verdicts, request)
         )
     page = await marked_incidents(verdicts, request, params.history_query(request))
     return reply(Incidents(page.items, page.next))
@@ -245,17 +245,17 @@ async def shown_incidents(
     return [each for each in marked if (each.verdict or "none") in verdicts]
 
 
-_Rows = Callable[[Query], Awaitable[Page[Row]]]
+_Rows = Callable[[Query], Awaitable[Page[Location] | Page[MarkedIncident]]]
 
 
-async def _event_rows(request: web.Request, query: Query) -> Page[Row]:
+async def _event_rows(request: web.Request, query: Query) -> Page[Location]:
     page = await _events(request, query)
-    return Page([flatten(line.location, EVENT_COLUMNS) for line in page.items], page.next)
+    return Page([line.location for line in page.items], page.next)
 
 
-async def _incident_rows(verdicts: Collection[str], request: web.Request, query: Query) -> Page[Row]:
-    page = await marked_incidents(verdicts, request, query)
-    return Page([flatten(incident, INCIDENT_COLUMNS) for incident in page.items], page.next)
+def page_size(request: web.Request, usual: int) -> int:
+    """Return how many items to read at once, for a whole answer. On a large site each page costs much."""
+    return MAX_PAGE if request.app[SERVICE].epochs.is_cut else usual
 
 
 def _is_export(request: web.Request) -> bool:
@@ -275,7 +275,7 @@ async def _check_tied(service: Service) -> None:
 
 async def _export(request: web.Request, name: str, columns: Sequence[str], rows: _Rows) -> web.StreamResponse:
     service, suffix = request.app[SERVICE], request.query["format"]
-    query = dataclasses.replace(params.history_query(request), limit=_EXPORT_PAGE)
+    query = dataclasses.replace(params.history_query(request), limit=page_size(request, _EXPORT_PAGE))
     if suffix == "gpx":
         await _check_tied(service)
     pieces = _pieces(FORMATS[suffix], columns, query, rows)
@@ -286,7 +286,11 @@ async def _pieces(form: Format, columns: Sequence[str], query: Query, rows: _Row
     head, lead = form.head(columns), ""
     while True:
         page = await rows(query)
-        items = lead + form.between.join(map(form.item, page.items)) if page.items else ""
+        texts = []
+        for start in range(0, len(page.items), _EXPORT_PAGE):
+            texts += [form.item(flatten(each, columns)) for each in page.items[start : start + _EXPORT_PAGE]]
+            await asyncio.sleep(0)  # The live feed comes first.
+        items = lead + form.between.join(texts) if texts else ""
         yield (head + items + ("" if page.next else form.tail)).encode()
         if page.next is None:
             return

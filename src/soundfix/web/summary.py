@@ -10,7 +10,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.queries import Query
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
-from soundfix.web.history import BY_VERDICT, marked_incidents, shown_incidents
+from soundfix.web.history import BY_VERDICT, marked_incidents, page_size, shown_incidents
 from soundfix.web.sections import LOCALE, wanted_sections
 from soundfix.web.tally import VERDICTS, Summary, Tally
 
@@ -32,7 +32,10 @@ async def get_summary(request: web.Request) -> web.Response:
     verdicts, cell_m = params.choices_of(request, "verdict", VERDICTS), params.count_of(request, "cell_m")
     if (cell_m := _CELL_M if cell_m is None else cell_m) not in _CELLS_M:
         raise InputError(f"`cell_m` must be from {_CELLS_M[0]} to {_CELLS_M[-1]}")
-    locale, query = request.app[LOCALE], dataclasses.replace(params.history_query(request), limit=_PAGE)
+    locale, query = (
+        request.app[LOCALE],
+        dataclasses.replace(params.history_query(request), limit=page_size(request, _PAGE)),
+    )
     sections = wanted_sections(request) or tuple(locale.sections.values())
     tally = Tally(locale, sections, (query.since_s, query.until_s), cell_m)
     if query.until_s is None:
@@ -62,8 +65,8 @@ async def _count_outlines(
     if "none" in verdicts:
         doubtful += await asyncio.to_thread(tally.add_outlines, outlines, bool(wanted_sections(request)))
     doubtful.sort()
-    for start in range(0, len(doubtful), _PAGE):
-        incidents = await service.incidents_numbered(doubtful[start : start + _PAGE])
+    for start in range(0, len(doubtful), size := page_size(request, _PAGE)):
+        incidents = await service.incidents_numbered(doubtful[start : start + size])
         shown = await shown_incidents(verdicts, request, incidents)
         tally.add(shown, [each.verdict or "none" for each in shown])
     return outlines.next

@@ -6,7 +6,7 @@ time, in tiles by ground, so that a search of a small area unpacks little of it.
 
 import functools
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ from soundfix.model.tables import recast
 from soundfix.site.feed.packed.layout import RETRACTED
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.packing import JsonLine, keep_json
-from soundfix.store.blocks import join, pack_table, seal, unpack_table, unseal
+from soundfix.store.blocks import Columns, join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,
@@ -152,6 +152,13 @@ def _pack_lines(first: int, lines: PackedLines) -> NewBlock:
 def unpack_index(block: bytes) -> Table:
     """Return a block's `LINE` rows."""
     return _toggle_ids(recast(unpack_table(block), LINE))
+
+
+def unpack_index_where(block: bytes, field: str, is_wanted: Callable[[Ints], Mask]) -> Table:
+    """Return just those of a block's `LINE` rows whose `event` or `incident` is wanted."""
+    columns = Columns(block)
+    rows = np.flatnonzero(is_wanted(np.bitwise_xor(columns.column(field), columns.column("cursor"))))
+    return _toggle_ids(recast(columns.rows(rows), LINE))
 
 
 def add_lines(writer: BlockWriter, lines: PackedLines, index: Table) -> None:
