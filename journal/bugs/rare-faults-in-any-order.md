@@ -9,7 +9,7 @@ The causes are read from the feeds. Those of 7423, 7437, 7446 and 7449 are fixed
 | 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. Fixed, in three parts. The cut could date a backlog before its array's last live delivery. A backlog's last reports passed for live ones. And one queued sound, sent by many arrays at once, passed for the size of the step. |
 | 7449 | One shot stands twice, at one place and time. | Three stepped clocks made a copy. Its correction located it again from the shot's free reports, and nothing merged the two. Fixed: each corrected event is now compared with its neighbours. |
 | 7402 | One shot is lost. | It is 12 m and 0.04 s from another. |
-| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, by a later run's clock. Two guards were added. On vague clocks a sweep may move an event beyond both ellipses only with all its reports, and a refit leaves out reports that it would date after their receipt. |
+| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, by a later run's clock. Two guards were added. On vague clocks a sweep may move an event beyond both ellipses only with all its reports, and a refit leaves out reports that it would date after their receipt. The copy is gone, but one line still misses its bounds. |
 
 Seeds 7405 and 7412 each have one [line of two close shots](lines-of-two-shots.md) on the way, and 7448 has one wrong `time` within its bounds.
 

@@ -135,6 +135,16 @@ def test_a_district_whose_step_shows_only_along_its_edge_is_put_right_as_a_whole
     assert min(shares_on_time(drive, calibrated(good), 0.03)) > 0.95
 
 
+@TOO_SOON
+def test_the_reports_just_after_a_district_s_slight_step_are_timed_rightly_at_once():
+    world, good = calibrated_site()
+    reports, stepped = world.reports.copy(), central(world, 40)
+    reports["array_time_s"][later := after(world, reports, stepped, START_S + 40)] += 0.08
+    clocks = Drive(world, reports, good, START_S).until(START_S + 55).last.clocks
+    errors_s = ClockIndex(clocks).read(reports)[1] - ClockIndex(good.clocks).read(world.reports)[1]
+    assert np.mean(np.abs(errors_s[later & ~after(world, reports, stepped, START_S + 55)]) < 0.03) > 0.95
+
+
 def test_a_ridge_that_stops_most_sound_all_along_is_no_crack():
     """Whether a ridge draws the checker's notice at all depends on which sounds it stops."""
     world, good = calibrated_site()
