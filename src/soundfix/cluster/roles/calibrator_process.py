@@ -7,7 +7,7 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import Round
 from soundfix.cluster.roles.calibration.child import run_host
-from soundfix.cluster.roles.calibration.rounds import MOST_REREAD, Rounds, Work
+from soundfix.cluster.roles.calibration.rounds import MOST_REREAD, Rounds, Work, read_roster
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
@@ -58,6 +58,7 @@ class CalibratorHost(Rounds):
     def _begin(
         self, roster: Roster, assignment: Assignment, last: Version, start: Calibration, exclude: Exclude
     ) -> None:
+        read_roster(roster, self._archive)
         super()._begin(roster, assignment, last, start, exclude)
         self._pool.roster = self._work.district.roster
 

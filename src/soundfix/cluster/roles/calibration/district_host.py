@@ -77,8 +77,10 @@ class DistrictHost(Rounds):
         reader, number = self._archive.districts, self._prepare.district
         (assignment,) = (each for each in assign(reader.plan(plan), plan) if each.district == number)
         last, seed = self._newest() if self._plan else reader.version(number) or Version(number), None
-        if last.plan < plan:
+        named = np.concatenate([assignment.own, assignment.margin, last.arrays])
+        if (named >= len(self._roster.arrays)).any():
             read_roster(self._roster, self._archive)
+        if last.plan < plan:
             seed = seed_for(assignment, last, self._before(plan), len(self._roster.arrays))
         if seed or not self._plan:
             start = self._with_places_forgotten((seed or last).in_site_numbers())

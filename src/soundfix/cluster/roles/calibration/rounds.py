@@ -85,7 +85,6 @@ class Rounds:
         self, roster: Roster, assignment: Assignment, last: Version, start: Calibration, exclude: Exclude
     ) -> None:
         """Start a calibrator from a calibration in the site's numbers. Its versions will follow `last`."""
-        read_roster(roster, self._archive)
         arrays = arrays_named(start)
         version = dataclasses.replace(last, arrays=arrays, calibration=Numbering(arrays).narrow(start))
         options = after_restores(self._prepare.options, self._archive)
