@@ -24,8 +24,9 @@ plans come no faster than the slowest round: on a starved machine one waited ove
 | A thread each | They took 38 s and 121 s, for 32 s and 114 s of CPU, in 1,194 MB. |
 | A process each | They took 30 s and 116 s, in 699 + 839 MB. |
 
-Threads cost 6 to 20% of wall time at Python's lock, and save a fifth of the memory. Solves are not staggered by any rule. A first version
-queued them on one thread, but a district that waits for its turn repairs no reboot, and districts' solves drift apart by themselves.
+A district of 3,400 arrays peaked at 850 MB over 2,000 s, of which 230 MB is the process's own, so two may share one.
+Threads cost 6 to 20% more wall time than CPU time, and save a fifth of the memory. Solves are not staggered by any rule. A first version
+queued them on one thread, but a district that waits for its turn repairs no reboot, and it was dropped unmeasured.
 
 **Each district reads its own tiles.** The plan was one read for a whole node. On the archive of 65,000 arrays, a whole read costs
 0.27 µs a report, and a district's tiles 0.08 to 0.15 µs for each report of the site. Six districts thus take 3% of a core, where one

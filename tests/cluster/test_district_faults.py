@@ -123,6 +123,10 @@ def test_every_epoch_has_one_frame_and_one_time(run):
         )
         assert np.quantile(np.linalg.norm((now_m - then_m)[:, :2], axis=1), 0.95) < 10
         apart_s = ClockIndex(found.clocks).read(reports)[1] - truth
+        # Sounds cannot tell a slope of time across the ground from a wind, so only their sum is steady.
+        wind_mps = found.regions["wind_mps"].mean(axis=0) - first.regions["wind_mps"].mean(axis=0)
+        heard_m = first.placements["position_m"][first.arrays["placement"][reports["array"]], :2]
+        apart_s += heard_m @ wind_mps / first.regions["speed_mps"].mean() ** 2
         assert np.ptp(np.nanquantile(apart_s, [0.05, 0.95])) < 0.03
 
 
