@@ -14,6 +14,8 @@ from soundfix.districts.district import District
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.known_sound import KnownSound
+from soundfix.model.report import Report
+from soundfix.model.tie import Tie
 from soundfix.simulator.truth import make_world
 from soundfix.store.archive_files import restore_archive
 from soundfix.store.records import CALIBRATOR, DistrictPart, district_seat
@@ -238,3 +240,24 @@ def test_an_idle_site_rests(resume):
         cluster.run(1)
         resting.append(node.gauge("resting"))
     assert np.mean(resting) >= 0.8 and node.gauge("archive_seconds_count") - writes <= 10
+
+
+def test_a_quiet_site_that_junk_names_have_cut_is_mapped_once_they_are_retired(monkeypatch, tmp_path, world):
+    junk, silent = (
+        [f"junk{number}" for number in range(100)],
+        dataclasses.replace(world, reports=world.reports[:0]),
+    )
+    ties = [Tie(f"a{n}", 1 + n % 5 / 400, 1 + n // 5 / 400, 5.0) for n in range(25)]
+    with Cluster(monkeypatch, tmp_path, silent, OPTIONS, num_nodes=1) as cluster:
+        cluster.start()
+        node, names = cluster.leader(), [*junk, *(tie.array for tie in ties)]
+        for seq in range(3):
+            beats = [
+                Report(array=name, boot=1, seq=seq, time=cluster.wall_s, kind="heartbeat") for name in names
+            ]
+            cluster.call(node, node.service.submit(beats))
+        cluster.until(lambda: cluster.state.districts.plan, 60.0)
+        cluster.call(node, node.service.ties.replace(ties))
+        cluster.call(node, node.service.retire(junk))
+        until_epoch(cluster, lambda found: len(found.placements) == len(ties), 90.0)
+        assert [len(host._work.district.roster.arrays) for host in hosts(cluster)] == [len(ties)]

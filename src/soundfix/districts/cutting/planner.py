@@ -103,7 +103,7 @@ class SitePlanner:
         else:
             self._pool.forget_edges_among(settled)
         homeless, placed = plan.homes(count) == NO_DISTRICT, in_use & are_known(mapped_m)
-        points_m = self._with_ties(now_s, mapped_m, placed, homeless)
+        points_m = self._with_ties(now_s, mapped_m, placed, homeless, site.absent)
         work_s = self._pool.screen_if_due(now_s, settled, was_placed, homeless & ~are_known(points_m), hints)
         if (carried := self._have_changed_gateway(hints, in_use, points_m)).any():
             points_m[carried], plan = (
@@ -140,7 +140,9 @@ class SitePlanner:
         self._hints_in_use = np.where(in_use & (~is_far | (before == NO_LABEL)), hints, before)
         return np.asarray(~in_use & is_far & (before != NO_LABEL))
 
-    def _with_ties(self, now_s: float, mapped_m: Floats, in_use: Mask, homeless: Mask) -> Floats:
+    def _with_ties(
+        self, now_s: float, mapped_m: Floats, in_use: Mask, homeless: Mask, absent: Ints
+    ) -> Floats:
         """Return the map's points, with ties for those that it lacks, and fresh ones for those in doubt.
 
         Scattered ties would make districts of arrays that share no sounds. So ties count only if most arrays
@@ -149,5 +151,5 @@ class SitePlanner:
         tied_m, age_s = self._tied.at(now_s)
         is_retied = ~in_use & (spaces(mapped_m) == 0) & (age_s >= 0) & (age_s < _FRESH_TIE_S)
         points_m = np.where((is_retied | ~are_known(mapped_m))[:, None], tied_m, mapped_m)
-        known = are_known(points_m)
+        known, homeless = np.delete(are_known(points_m), absent), np.delete(homeless, absent)
         return points_m if any(2 * some.sum() > len(some) for some in (known, known[homeless])) else mapped_m

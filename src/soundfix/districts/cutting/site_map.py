@@ -25,6 +25,8 @@ class SiteMap:
     frames: tuple[Frame, ...] = ()
     standings: Table = field(default_factory=lambda: np.zeros(0, STANDING))
     """At most one `STANDING` for each array, in any order."""
+    absent: Ints = field(default_factory=lambda: np.zeros(0, np.int64))
+    """The names that were retired or came to nothing, and so are no part of the site."""
 
     @classmethod
     def of(cls, calibration: Calibration) -> "SiteMap":

@@ -2,6 +2,7 @@
 
 import functools
 import math
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -50,12 +51,15 @@ class PlannerHost:
         """Read the news, and look at the plan in force."""
         self._read_news(request)
         state, now_s, num_arrays = self._archive.state(), request.now_s, len(self._roster.arrays)
-        if self._is_quiet(now_s, (state.districts.plan, num_arrays, request.ties)):
+        absent = np.flatnonzero((request.exclude or self._prepare.exclude).absent_mask()[:num_arrays])
+        if self._is_quiet(now_s, (state.districts.plan, num_arrays, len(absent), request.ties)):
             return Calibrated(None, False, _PAUSE_S)
         if now_s >= self._map_s + _MAP_AGE_S + _MAP_AGE_AN_ARRAY_S * num_arrays:
             self._map, self._map_s = site_map(self._archive.districts.overview(state.stored_epoch)), now_s
             read_roster(self._roster, self._archive)
-        plan = self._planner.replan(now_s, self._archive.districts.plan(), self._map).plan
+        plan = self._planner.replan(
+            now_s, self._archive.districts.plan(), replace(self._map, absent=absent)
+        ).plan
         return Calibrated(Chain(Plan).pack(plan) if plan else None, False, _PAUSE_S)
 
     def _read_news(self, request: Calibrate) -> None:
