@@ -10,6 +10,7 @@ from soundfix.calibrate.stage_options import STAGES
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.calibrator import DISTRICTS
+from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.district import District
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, Reason, State
@@ -261,3 +262,27 @@ def test_a_quiet_site_that_junk_names_have_cut_is_mapped_once_they_are_retired(m
         cluster.call(node, node.service.retire(junk))
         until_epoch(cluster, lambda found: len(found.placements) == len(ties), 90.0)
         assert [len(host._work.district.roster.arrays) for host in hosts(cluster)] == [len(ties)]
+
+
+def test_the_planner_knows_the_gateways_when_it_starts_and_as_they_change(monkeypatch, tmp_path, world):
+    seen, replan = [], SitePlanner.replan
+    monkeypatch.setattr(
+        SitePlanner,
+        "replan",
+        lambda own, *rest: seen.append(dict(own._roster.gateways)) or replan(own, *rest),
+    )
+    silent = dataclasses.replace(world, reports=world.reports[:0])
+    with Cluster(monkeypatch, tmp_path, silent, OPTIONS, num_nodes=1) as cluster:
+        cluster.start()
+
+        def beat(seq, gateway):
+            fields = {"boot": 1, "seq": seq, "time": cluster.wall_s, "kind": "heartbeat", "gateway": gateway}
+            node = cluster.leader()
+            cluster.call(node, node.service.submit([Report(array=f"a{n}", **fields) for n in range(80)]))
+
+        beat(1, "north")
+        beat(2, "north")
+        cluster.until(lambda: seen, 60.0)
+        assert seen[0] == dict.fromkeys(range(80), "north")
+        beat(3, "south")
+        cluster.until(lambda: seen[-1] == dict.fromkeys(range(80), "south"), 60.0)
