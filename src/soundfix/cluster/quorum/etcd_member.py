@@ -60,7 +60,7 @@ _GO_RUNTIME = {
     # With one thread, each sync holds up the network for a moment. More than two only wake each other.
     "GOMAXPROCS": "2",
     # A member always holds its last 5,000 entries, and Go would let the heap grow to twice their size.
-    "GOMEMLIMIT": "1536MiB",
+    "GOMEMLIMIT": "1200MiB",
 }
 # Go's monitor thread sleeps for 20 µs at a time whenever anything runs. That was a third of a member's CPU.
 _TIMER_SLACK_NS = 1_000_000
