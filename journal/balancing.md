@@ -41,6 +41,9 @@ and sums over only the arrays concerned, gave 0.4 to 1.3 s and 8 s. Leaving the 
 The old planner multiplied a busy array's rate by up to five, and had to be told of rain, which is busy and cheap. Now each holder's CPU time is in its
 node's beats. What exceeds the usual price is put down to the part's arrays by the squares of their rates. That covers crowds and slow machines with no special case.
 
+The leader's node has no clocks, and at first counted a backlog as load. An independent review (by a model) found that. A report that its array's own clock makes
+between a minute and a year old now counts for a twentieth.
+
 The measure only ever raises a load. Before a district has a map its part costs almost nothing, and parts planned by that would be swamped by the first epoch.
 
 A district is the other way round. It takes a whole core while it makes its first map, or whatever share of one it gets, which says more of its machine than
@@ -55,6 +58,8 @@ We kept the greedy rule of [crews.md](crews.md), with three changes.
 - The node that leaves stays listed until the new one is ready, so a move never leaves a part with no standby.
 
 The first version only moved a role to a third node. On two nodes that can never even anything out, so a holder may also change places with its standby.
+
+After a power cut, the first three of twenty nodes would have been given all 130 districts. So a node that has just started waits up to 30 s for the listed nodes that it has not heard.
 
 Standbys were first to be shed above a strain of 1.15. A machine that is full cannot show that, since measured times add up to its cores. The bound is 1.
 

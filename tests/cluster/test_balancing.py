@@ -111,6 +111,31 @@ def test_a_part_splits_only_if_its_own_core_is_the_limit(
         assert bool(run.crews()) == splits
 
 
+def test_a_sudden_load_is_shared_within_ten_seconds_and_the_placing_outlasts_a_power_cut(
+    monkeypatch, tmp_path
+):
+    world = make_world("fernmoor", 7, duration_s=12, events_per_array_s=0.008)
+    with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=4) as cluster:
+        cluster.parts = PartOptions(load_hz=30.0)
+        run = Run(cluster, world)
+        run.until(lambda: run.ledger.setting(PARTS_PLAN_KEY).version == 2, 20)
+        assert cluster.wall_s < world.header.start + 10 and run.is_placed()
+        placing, late = run.ledger.state.placing, cluster.nodes[-1]
+        assert any(late.name in nodes for nodes in placing.values())
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes[:-1]:
+            node.start()
+        cluster.until(cluster.leader)
+        cluster.run(5)
+        assert run.ledger.state.placing == placing
+        first = cluster.nodes[0].service
+        first._state.placing = placing | {"district/1": [late.name, first.name], "district/2": [first.name]}
+        assert not first._calibrator.able("district/1") and first._calibrator.able("district/2")
+        first._state.placing = placing
+        cluster.until(run.is_placed, 35)
+
+
 def test_a_small_site_gets_no_plan_and_no_placing(monkeypatch, tmp_path):
     world = make_world("grove", 6, duration_s=12)
     with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:

@@ -11,7 +11,7 @@ from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibra
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.balancing.planning import Survey, steps_to, wanted_plan
 
-MARGIN_M = 1300.0
+MARGIN_M, DISTRICT_MARGIN_M = 1300.0, 1400.0
 PEAK_HZ = 0.75
 _ARRAYS_A_M2 = 13.3e-6
 
@@ -31,7 +31,9 @@ class Ground:
         home, margins = np.full(count, NO_DISTRICT), {}
         for number, own in enumerate(self._cut(np.arange(count), 2000), 1):
             home[own] = number
-            margins[number] = np.setdiff1d(around(self.points_m, own, np.arange(count), 1400.0)[0], own)
+            margins[number] = np.setdiff1d(
+                around(self.points_m, own, np.arange(count), DISTRICT_MARGIN_M)[0], own
+            )
             for region in self._cut(own, 200):
                 self.region[region] = self.region.max() + 1
         self.districts, self.plan = Plan(home, margins) if is_cut else WHOLE_SITE, WHOLE_SITE
@@ -99,9 +101,11 @@ class Ground:
     def read_hz(self):
         return np.array([self.loads_hz[read].sum() for read in self.reads()])
 
-    def assert_margins_are_whole(self):
+    def assert_margins_hold_just_what_is_near(self):
         for part, read in zip(self.plan.districts, self.reads(), strict=True):
             own = self.plan.own(part, self.count)
             tree = KDTree(self.points_m[own[self.is_placed[own]]])
             is_near = np.isfinite(tree.query(self.points_m, distance_upper_bound=MARGIN_M - 1)[0])
             assert np.isin(np.flatnonzero(is_near & self.is_placed), read).all()
+            widest_m = MARGIN_M if self.districts is WHOLE_SITE else DISTRICT_MARGIN_M
+            assert tree.query(self.points_m[self.plan.margins[part]])[0].max() < widest_m + 1

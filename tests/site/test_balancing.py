@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
+from soundfix.model.report import REPORT
 from soundfix.site.balancing.blocks import Block, Blocks
 from soundfix.site.balancing.grouping import OVERFULL
-from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions
+from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions, count_reports
+from soundfix.site.balancing.planning import is_small
 from tests.site.ground import PEAK_HZ, Ground
 
 MOST_HZ, MOST_ARRAYS = OVERFULL * PartOptions().load_hz, OVERFULL * PartOptions().arrays
@@ -33,7 +35,7 @@ def test_a_province_is_cut_into_compact_parts_of_whole_districts_with_no_look_at
     assert len(ground.plan.districts) <= 9
     assert ground.read_hz().sum() < 1.25 * ground.loads_hz.sum()
     assert (divided_districts(ground), ground.num_places_read) == (set(), 0)
-    ground.assert_margins_are_whole()
+    ground.assert_margins_hold_just_what_is_near()
     plan = ground.plan
     for _ in range(5):
         ground.look(may_recut=True)
@@ -46,7 +48,7 @@ def test_an_uncut_site_is_divided_by_regions_and_is_whole_again_once_it_has_long
     ground.settle()
     assert ground.read_hz().max() <= MOST_HZ
     assert np.unique([ground.region, ground.plan.home], axis=1).shape[1] == len(np.unique(ground.region))
-    ground.assert_margins_are_whole()
+    ground.assert_margins_hold_just_what_is_near()
     plan, ground.loads_hz = ground.plan, ground.loads_hz / 100
     ground.look(may_merge=False)
     assert ground.plan is plan
@@ -76,7 +78,7 @@ def test_a_crowd_divides_only_its_own_districts_and_leaves_far_ground_alone():
     assert ground.read_hz().max() <= MOST_HZ
     assert divided_districts(ground) == {3}
     assert ground.num_moved < ground.count / 3
-    ground.assert_margins_are_whole()
+    ground.assert_margins_hold_just_what_is_near()
     ground.loads_hz[crowd] = PEAK_HZ
     ground.settle()
     assert divided_districts(ground) == set()
@@ -132,6 +134,25 @@ def test_a_cores_extra_time_is_put_down_to_its_busiest_arrays():
     plan = Plan(np.repeat([0, 0, 1], 100), {0: np.zeros(0, int), 1: np.zeros(0, int)})
     loads.add(counts, 10.0, plan, {0: IDLE_CORES + 3200 * REPORT_COST_S, 1: IDLE_CORES})
     assert loads.means_hz[::100, 0] == pytest.approx([2, 30, 1])
+
+
+def stays_whole(num_arrays, rate_hz, age_s, busy_cores):
+    reports, counts, loads = np.zeros(2 * num_arrays * rate_hz, REPORT), np.zeros(num_arrays), Loads(300.0)
+    reports["array"], reports["received_s"] = np.arange(len(reports)) % num_arrays, age_s
+    count_reports(counts, reports)
+    loads.add(counts, 2.0, WHOLE_SITE, {0: busy_cores})
+    return is_small(num_arrays, loads.total_hz, PartOptions())
+
+
+def test_a_backlog_does_not_split_a_site_but_live_reports_from_wrong_clocks_do():
+    assert stays_whole(5000, 8, age_s=3600.0, busy_cores=0.5)
+    assert not stays_whole(5000, 8, age_s=0.4, busy_cores=0.5)
+    assert not stays_whole(5000, 8, age_s=1.7e9, busy_cores=0.5)
+    assert not stays_whole(5000, 8, age_s=3600.0, busy_cores=1.0)
+
+
+def test_a_downpour_that_one_core_bears_does_not_split_fernmoor():
+    assert stays_whole(800, 20, age_s=0.4, busy_cores=0.7)
 
 
 def test_the_lasting_load_outlasts_a_lull():

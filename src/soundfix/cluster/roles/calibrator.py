@@ -74,7 +74,10 @@ class CalibratorRole:
     def able(self, seat: SeatName) -> bool:
         """Return whether this node could work in a seat now."""
         is_yielding = any(each.is_yielding for each in self._supervisors.get(seat, ()))
-        return self._node.presence.ready and not is_yielding
+        # After a power cut, the first nodes to start must not take all the others' districts.
+        presence, listed = self._node.presence, self._state.placing.get(seat)
+        is_kept = seat != SEAT and listed and presence.peers.is_awaited(listed[0], time.monotonic())
+        return presence.ready and not is_yielding and not is_kept
 
     def ready(self, seat: SeatName) -> bool:
         """Return the same, since nothing stands by."""

@@ -21,7 +21,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.tables import widened
-from soundfix.site.balancing.loads import Loads, PartOptions
+from soundfix.site.balancing.loads import Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_plan
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import Chain
@@ -52,7 +52,7 @@ class PartsPlanner:
         self._replica, self._ledger = replica, replica.ledger
         self._presence, self._census, self._usages, self._options = presence, census, usages, options
         self._unpacked, self._num_surveyed = (0, WHOLE_SITE), 0
-        self._counts, self._is_counting = np.zeros(0, np.int64), False
+        self._counts, self._is_counting = np.zeros(0), False
         self._counted_s = self._surveyed_s = self._moved_s = self._split_s = self._recut_s = -math.inf
         replica.observers.append(self._observe)
 
@@ -84,7 +84,7 @@ class PartsPlanner:
         if self._is_counting and outcome.reports is not None:
             if len(self._counts) < (num_arrays := len(self._ledger.roster.arrays)):
                 self._counts = widened(self._counts, 2 * num_arrays)
-            np.add.at(self._counts, outcome.reports["array"], 1)
+            count_reports(self._counts, outcome.reports)
 
     def _has_surged(self) -> bool:
         """Return whether part 0 is being given more new arrays than it can hold, as at a large cold start."""
@@ -96,7 +96,7 @@ class PartsPlanner:
 
     async def _count(self) -> None:
         now_s, num_arrays, seats = time.monotonic(), len(self._ledger.roster.arrays), self._ledger.state.seats
-        counts, self._counts = widened(self._counts[:num_arrays], num_arrays), np.zeros(num_arrays, np.int64)
+        counts, self._counts = widened(self._counts[:num_arrays], num_arrays), np.zeros(num_arrays)
         elapsed_s, self._counted_s = now_s - self._counted_s, now_s
         busy_cores = {
             part: self._usages.of(seats[part_seat(part)].node).busy_cores.get(part_seat(part), 0.0)

@@ -57,7 +57,12 @@ class Placer:
 
     async def work(self, tenure: Tenure) -> NoReturn:
         """Place seats for one term as leader."""
-        state, moved_s, seen = self._state, time.monotonic(), None
+        state, peers = self._state, self._presence.peers
+        while any(
+            peers.is_awaited(node, time.monotonic()) for nodes in state.placing.values() for node in nodes
+        ):
+            await asyncio.sleep(_LOOK_EVERY_S)
+        moved_s, seen = time.monotonic(), None
         self._able_s = {
             (node, seat_kind(seat)): moved_s for seat in state.placing for node in state.placing[seat]
         }

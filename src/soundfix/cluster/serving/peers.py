@@ -18,6 +18,7 @@ _RELIED_ON_S = ALIVE_S / 2
 _FORGET_S = 24 * 3600.0
 # Longer than a pause or a restart.
 _GONE_S = 20.0
+_AWAITED_S = 30.0  # Machines that are switched on together are up within about this long of each other.
 _SLOWEST_BEAT_S = 6.0  # a node that runs beats this often, however far behind: it gives up on a write at 5 s
 # Another's beat is late by the oldest of this node's last few. A stall of the log delays one of each.
 _OWN_BEATS = 3
@@ -98,6 +99,10 @@ class Peers:
     def beats(self, now_s: float, within_s: float = ALIVE_S) -> list[Beat]:
         """Return the last beat of each node that is alive, this one included."""
         return [peer.beat for peer in self._peers.values() if now_s - peer.due_s < within_s]
+
+    def is_awaited(self, node: str, now_s: float) -> bool:
+        """Return whether a node may only be starting later than this one, as after a power cut."""
+        return node not in self._peers and now_s < self._began_s + _AWAITED_S
 
     def other_is_able(self, seat: SeatName, now_s: float) -> bool:
         """Return whether another node could take a seat of this kind."""

@@ -11,14 +11,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from soundfix.districts.plan import Plan
-from soundfix.model.arrays import Floats, Ints
+from soundfix.model.arrays import Floats, Table
 
 REPORT_COST_S = 62e-6
 """A holder's CPU time for an ordinary report, on a machine that is full. By it a part splits at 0.85 core."""
 IDLE_CORES = 0.15
 """What a core spends on messages and chores, however few reports it reads."""
 
-_FASTEST_HZ = 10.0  # What an array sends above this is a backlog or no sound, and is soon passed over.
+_FASTEST_HZ = 10.0  # What an array sends above this is no sound, and is soon passed over.
+# A report whose age by its array's clock is between these is a backlog's, which live locating passes over.
+# It still has a little weight, so that the measured time of a site whose clocks are all slow is shared out.
+_BACKLOG_AGES_S = (60.0, 365 * 86_400.0)
+_BACKLOG_WEIGHT = 0.05
 _RECENT_S = 5.0  # This is long enough to tell a crowd from chance.
 
 
@@ -34,6 +38,13 @@ class PartOptions:
     """A lull must last about this long before parts merge."""
 
 
+def count_reports(counts: Floats, reports: Table) -> None:
+    """Add `REPORT` rows to their arrays' counts."""
+    ages_s = reports["received_s"] - reports["array_time_s"]
+    is_backlog = (ages_s > _BACKLOG_AGES_S[0]) & (ages_s < _BACKLOG_AGES_S[1])
+    np.add.at(counts, reports["array"], np.where(is_backlog, _BACKLOG_WEIGHT, 1.0))
+
+
 class Loads:
     """Running means, by array. They begin with the first count, so a new leader needs no past."""
 
@@ -44,8 +55,8 @@ class Loads:
         self.means_hz: Floats = np.zeros((0, 2))
         """(arrays, 2): the recent load, and the lasting one."""
 
-    def add(self, counts: Ints, elapsed_s: float, plan: Plan, busy_cores: Mapping[int, float]) -> None:
-        """Take each array's reports in some time, and the share of it for which each part's holder ran."""
+    def add(self, counts: Floats, elapsed_s: float, plan: Plan, busy_cores: Mapping[int, float]) -> None:
+        """Take what `count_reports` found in some time, and the share of it for which each holder ran."""
         rates_hz = np.minimum(counts / elapsed_s, _FASTEST_HZ)
         loads_hz, homes = rates_hz.copy(), plan.homes(len(counts))
         for part in busy_cores.keys() & plan.margins.keys():
