@@ -65,8 +65,7 @@ With the rule, 200 seeds of two to five writers, with crashes of writers and of 
 
 Voiding everything after the first void deal would need no such list, but one contested sound on a border would then hold up its whole part.
 
-Parts still need the writer's side: undoing provisional lines, renaming them once committed, and proposing void deals again. A node that has just rejoined may
-also have to wait for the newest sealed segment of lines before it can judge a batch.
+The writer's side came later, and a lasting table with it: see [many-writers.md](many-writers.md).
 
 ## The roofline, at 21,700 lines a second
 
