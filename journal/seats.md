@@ -21,8 +21,8 @@ a spare process takes the part, and reads its last 6 s again.
 | Sounds within 2 s of their third report | 99.8% | 86.5% |
 | Recall at the end of the run | 99.8% | 96.0% |
 
-So standbys double the cores' CPU, and are kept. The review had estimated a stall of about 1 s, for a replay of 3 s of a part half this size on a free core.
-Even so short a replay of these parts would take over 2 s here. A cold core also starts seconds behind, and twice it had to skip ahead. The missing 4% were still
+So standbys double the cores' CPU, and are kept. The review had estimated a stall of about 1 s, for a replay of 3 s on a free core.
+By proportion, so short a replay would have taken about 2 s here. A cold core also starts seconds behind, and twice it had to skip ahead. The missing 4% were still
 owed to the backfill, which gets no CPU on a full machine. The spare remains for a part that loses both its nodes, which therefore stalls for as long.
 
 ## Stalls with six small parts

@@ -31,13 +31,15 @@ USUAL_FAULTS = (
     "kill:leader pause:etcd empty:calibrator pause:leader kill:etcd old:leader "
     "alone:leader lag-empty:etcd damaged:etcd lag-old:etcd kill:all"
 )
+# These settings cut 1,000 arrays at their peak into at least six parts and six districts.
+_SMALL = "[parts]\nload_hz = 150\nsettle_s = 20\n[calibration]\ndistrict_arrays = 160\n"
 _START_TIMEOUT_S = 600.0  # a first start compiles
 _PORTS = range(10_000, 16_000)  # below those of outgoing connections, which could take a dead node's
 
 
 @contextlib.contextmanager
 def site_running(
-    folder: Path, num_nodes: int = 3, broken: str | None = None
+    folder: Path, num_nodes: int = 3, broken: str | None = None, small: bool = False
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
     folder.mkdir(parents=True, exist_ok=True)
     options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={free_ports(num_nodes)}"]
@@ -59,7 +61,10 @@ def site_running(
                 command = [sys.executable, "-m", "bench.promises.broken", broken, *arguments]
             machines[node["name"]] = Machine(site, node["name"], command)
             machines[node["name"]].adopt(node["pid"])
-        if broken:
+        if small:
+            settings = folder / "soundfix.toml"
+            settings.write_text(settings.read_text().replace("[calibration]\n", _SMALL, 1))
+        if broken or small:
             cause("kill:all", site, machines, None)
         yield site, machines
     finally:
@@ -113,13 +118,14 @@ def main() -> None:
     either = parser.add_mutually_exclusive_group()
     either.add_argument("--broken", choices=BREAKAGES, help="put a bug into the nodes")
     either.add_argument("--apart", action="store_true", help="give each node a network, a disk and a clock")
+    either.add_argument("--small", action="store_true", help="have small parts and districts")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    together = site_running(site, args.nodes, args.broken)
+    together = site_running(site, args.nodes, args.broken, args.small)
     running = rack_running(site, args.nodes) if args.apart else together
     record_locally(site.parent, load, plan, running)
     sys.exit(check.report(args.record, site))
