@@ -58,6 +58,17 @@ def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter
     )
 
 
+def test_reboots_are_mended_in_time_wherever_they_fall_among_turns_and_rests(large):
+    drive = Drive(world := grove(), world.reports.copy())
+    reboots_s = {array: 186.0 + 23 * row for row, array in enumerate(central(world, 60)[::7].tolist())}
+    for array, time_s in reboots_s.items():
+        drive.reports["boot"][rows := after(world, drive.reports, array, time_s)] += 1
+        drive.reports["array_time_s"][rows] += 1.7
+    for array, time_s in reboots_s.items():
+        found = drive.until(time_s + 19).last
+        assert array in found.changes["array"] and array in calibrated(found)
+
+
 def test_an_array_that_is_given_late_is_placed_by_its_past_reports():
     world = grove()
     is_late = np.isin(world.reports["array"], late := central(world, 20)[::4])

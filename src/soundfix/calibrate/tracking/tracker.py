@@ -5,6 +5,7 @@ of its sound has had time to arrive. Until then it is associated again each roun
 """
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.filters.filter_bank import FilterBank
 from soundfix.calibrate.clocks.filters.joint_filter import JointClockFilter
@@ -81,7 +82,6 @@ class Tracker:
                 self._rest(reports[:count], until_s, effort)
             else:
                 settled.append(self._stride(reports[:count], until_s, effort))
-                self._turns.num_matched += int(settled[-1].sounds["support"].sum())
                 self._learn(settled[-1], effort)
             if not len(reports := reports[count:]):
                 return settled
@@ -129,16 +129,14 @@ class Tracker:
         done = association.settled(now_s - self.wait_s)
         self._unsettled = association.reports[~done]
         self.newest = association.part(~done).trusted().landmarks(working_map)
-        # A sound that was cut short, by the end of a rest or by the edge of what is heard, would seem missed.
-        if needy is not None:
-            own, sound = needy[association.reports["array"]], association.matches["sound"]
-            done &= own | np.isin(sound, sound[own & (sound != NO_ROW)])
-        elif self._turns.woke_s > -np.inf:
-            done &= ~association.settled(self._turns.woke_s + _FLIGHT_SPREAD_S)
-        settled = association.part(done)
+        if (is_cut := done & self._are_cut_short(association, needy)).any():
+            evidence.weigh(landmarks := association.part(is_cut).trusted().landmarks(working_map))
+            evidence.remember(landmarks, working_map)
+        settled = association.part(done & ~is_cut)
         trusted = settled.trusted()
         landmarks = trusted.landmarks(working_map)
         evidence.weigh(landmarks)
+        self._turns.num_matched += int(landmarks["weight"] @ trusted.sounds["support"])
         evidence.add(trusted, landmarks, working_map, followed=True)
         self._filter_bank.align()
         self._joint_filter.count_reports(now_s)
@@ -155,6 +153,18 @@ class Tracker:
         self._filter_bank.carry(moved, now_s)
         evidence.remember(landmarks, working_map)
         return settled
+
+    def _are_cut_short(self, heard: Association, needy: Mask | None) -> Mask:
+        """Return the reports whose sounds may lack hearers, at a rest's end or at the edge of what is heard.
+
+        Those sounds would seem to have been missed, so they serve only as landmarks.
+        """
+        if needy is None:
+            return heard.settled(self._turns.woke_s + _FLIGHT_SPREAD_S)
+        working_map = self._working_map
+        needy_m = working_map.placements["position_m"][working_map.arrays["placement"][needy], :2]
+        is_far = KDTree(needy_m).query(heard.sounds["position_m"][:, :2])[0] > working_map.half_range_m
+        return np.asarray(~needy[heard.reports["array"]] & np.append(is_far, True)[heard.matches["sound"]])
 
     def _learn(self, settled: Association, effort: Effort) -> None:
         if len(settled.reports):

@@ -30,7 +30,7 @@ class Turns:
         self._working_map, self._intake = working_map, intake
         self.is_resting = self._is_doubled = False
         self.num_matched = 0
-        """The tracker adds the reports that it matches with sounds in a turn."""
+        """The tracker adds the reports that it matches with sounds. A spot's repeats count for little."""
         self.until_s = -np.inf
         """When the turn or the rest ends."""
         self.woke_s = -np.inf
