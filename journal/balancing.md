@@ -87,6 +87,7 @@ We had meant calibration to give way to the backfill. But a cold start's backfil
 **Splitting a part for being late lost.** In a crowd on 9,000 arrays (`bench.park local --crowd-at 25`), a part stayed 4 s behind and did not split again. We
 made a holder that stays 1 s behind count as 1.25 cores. That gave five parts for two, and 60% of sounds located where 87% had been, in the third half minute.
 The cores took 2.7 processors either way: other work had filled the machine. A late core that has a processor is busy all the time, so CPU time alone is the better sign.
+A last run without that rule, also beside other work, split 26 s after the crowd began. In each later half minute it located 92 to 94% of the sounds, and 31 to 88% within 2 s.
 
 ## What was left out
 
