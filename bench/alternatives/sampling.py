@@ -1,6 +1,7 @@
 """A calibrator that reads a quarter of the time where the site is busy and settled, and all of it elsewhere.
 
-The product reads everything. journal/a-settled-calibrator.md compares the two, and
+It lost to reading everything, as journal/a-settled-calibrator.md tells. A large map now does much the same
+(`calibrate/tracking/turns.py`), together with fewer audits.
 `python -m bench.settled_calibrator --sampled` runs this one. Receipts are still read for every report.
 """
 

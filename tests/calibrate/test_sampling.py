@@ -69,6 +69,16 @@ def test_reboots_are_mended_in_time_wherever_they_fall_among_turns_and_rests(lar
         assert array in found.changes["array"] and array in calibrated(found)
 
 
+def test_a_round_hears_no_more_for_having_been_kept_waiting(large):
+    def heard_after(wait_s):
+        drive = Drive(grove()).until(150)
+        drive.now_s += wait_s
+        times_s = drive.until(drive.now_s + 1e-3).calibrator._tracker._evidence.landmarks["time_s"]
+        return np.sum(times_s > grove().header.start + 150)
+
+    assert 0 < heard_after(240) < 1.5 * heard_after(60)
+
+
 def test_an_array_that_is_given_late_is_placed_by_its_past_reports():
     world = grove()
     is_late = np.isin(world.reports["array"], late := central(world, 20)[::4])

@@ -29,11 +29,10 @@ from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.repair.registrar import Registrar
 from soundfix.calibrate.repair.repairer import Repairer
-from soundfix.calibrate.stage_options import SAMPLING, STAGES, StageOptions
+from soundfix.calibrate.stage_options import STAGES, StageOptions
 from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.ages import Ages
@@ -173,13 +172,9 @@ class Calibrator:
         effort.spend(Task.ROUND_ARRAY, len(self._working_map.arrays) + _ROUND_OVERHEAD_ARRAYS)
         if self._previous is not None and len(self._intake.reports):
             newest_s = float(self._intake.reports["received_s"][-1])
-            memory_s = self.memory_s(self._previous, now_s)
-            first_id = self._intake.first_id_after(newest_s - memory_s)
-            if is_large(self._working_map):
-                # To hear more than a sample would keep a map that has changed machines from mending reboots.
-                sample = self._intake.reports[-SAMPLING.rough_reports * len(self._working_map.arrays) :]
-                first_id = max(first_id, int(sample["id"][0]))
-            self._tracker.skip_to(first_id)
+            self._tracker.skip_to(
+                self._intake.first_id_after(newest_s - self.memory_s(self._previous, now_s))
+            )
             self._previous = None
         if self._repairer.find_steps(effort):
             self._listen_s = self._due_s = now_s

@@ -69,6 +69,8 @@ class SamplingOptions(_Positive):
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
     quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.
     turn_s: float = 18.0  # It hears all of them for this long at a time.
+    owed_reports: int = 20  # After a long round or a restart, it hears only so many for each array.
+    growing_reports: int = 8  # It hears only so many if a pass is due, which sets the clocks too.
     longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
     pass_growth: float = 0.1  # A further pass waits until the reports have grown by this share.
     whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.

@@ -21,6 +21,7 @@ from soundfix.calibrate.merge.overlap import TELLING_SOUNDS, coincide_often, sha
 from soundfix.calibrate.merge.rigid_fit import RigidFit
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
@@ -70,7 +71,11 @@ class Merger:
         for largest in self._working_map.frames()[:1]:
             if not self._working_map.frame_states[largest].seamed:
                 self._working_map.withhold(self._working_map.frame_of_placements() == largest, False)
-        waiting = [frame for frame in self._working_map.frames()[1:] if self._is_due(frame)]
+        waiting = [
+            frame
+            for frame in self._working_map.frames()[1:]
+            if not self._must_wait(frame) and self._is_due(frame)
+        ]
         # A frame that has grown may now touch one that it did not before.
         while [
             frame for frame in waiting if frame in self._working_map.frames() and self._try(frame, effort)
@@ -95,6 +100,15 @@ class Merger:
             )
         ]
         return np.isin(working_map.frame_of_placements(), waiting)
+
+    def _must_wait(self, frame: int) -> bool:
+        """A seam begins a map's passes again, so fragments could keep a large one from ever being shown."""
+        working_map, host = self._working_map, self._working_map.frames()[0]
+        is_busy = (
+            working_map.frame_states[host].passes_due or working_map.frame_states[host].published is None
+        )
+        is_slight = len(working_map.members(frame)) < _SEED_SHARE * len(working_map.members(host))
+        return bool(is_busy and is_slight and is_large(working_map))
 
     def _is_due(self, frame: int) -> bool:
         sent, last = self._working_map.mean_reports(frame), self._tried.get(frame, _Try())

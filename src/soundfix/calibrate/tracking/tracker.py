@@ -72,6 +72,8 @@ class Tracker:
         followed = working_map.clock_states() > ClockState.FRESH
         reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
+        if (first := self._turns.catch_up(reports["received_s"])) > 0:
+            reports, self._unsettled, self._lesson = reports[first:], self._unsettled[:0], []
         settled = []
         while True:
             received_s = reports["received_s"]

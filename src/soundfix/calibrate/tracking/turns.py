@@ -56,6 +56,19 @@ class Turns:
         if was_resting and not self.is_resting:
             self.woke_s = now_s
 
+    def catch_up(self, received_s: Floats) -> int:
+        """Given the receipts of the reports that are owed, return how many to pass over as a rest.
+
+        On a slow machine, each long round would otherwise leave more to hear in the next.
+        """
+        count = SAMPLING.growing_reports if self._has_pass_due() else SAMPLING.owed_reports
+        first = len(received_s) - count * len(self._working_map.arrays)
+        if first <= 0 or received_s[-1] - received_s[0] < SAMPLING.turn_s or not is_large(self._working_map):
+            return 0
+        self.is_resting, self.num_matched = False, 0
+        self.woke_s, self.until_s = received_s[first], np.nextafter(received_s[-1], np.inf)
+        return first
+
     def needy(self, now_s: float) -> tuple[Mask, Mask]:
         """Return the needy arrays, and all that are heard for their sake."""
         working_map, arrays = self._working_map, self._working_map.arrays
