@@ -47,6 +47,10 @@ _FRAGMENT_ARRAYS = 50
 # The largest frame is a fragment too while it has under this share of the arrays that could be linked.
 # A later frame may well outgrow it, and would then publish its sounds again.
 _SEED_SHARE = 0.3
+# A large map that has passes due takes in a frame only if that has the first of these shares of its arrays.
+# After its very first pass a seam costs only one more, so the second share will do.
+_URGENT_GUEST_SHARE = 0.3
+_EARLY_GUEST_SHARE = 0.08
 
 
 class _Try(NamedTuple):
@@ -104,10 +108,13 @@ class Merger:
     def _must_wait(self, frame: int) -> bool:
         """A seam begins a map's passes again, so fragments could keep a large one from ever being shown."""
         working_map, host = self._working_map, self._working_map.frames()[0]
-        is_busy = (
-            working_map.frame_states[host].passes_due or working_map.frame_states[host].published is None
+        state = working_map.frame_states[host]
+        is_busy, is_new = (
+            state.passes_due or state.published is None,
+            not (state.refined_reports or state.seamed),
         )
-        is_slight = len(working_map.members(frame)) < _SEED_SHARE * len(working_map.members(host))
+        least_share = _EARLY_GUEST_SHARE if is_new else _URGENT_GUEST_SHARE
+        is_slight = len(working_map.members(frame)) < least_share * len(working_map.members(host))
         return bool(is_busy and is_slight and is_large(working_map))
 
     def _is_due(self, frame: int) -> bool:
