@@ -31,7 +31,9 @@ Seeds 1 (20,000 arrays) and 2 (9,000) were used for tuning. `docs/method-cutting
   threshold of percolation in a plane. Gateways bridge the gaps, and without them a site stays in pieces for minutes.
 - I expected comparing pairs to be the cost. Up to the province it is making each array's picks (0.6 ms) and the fits.
 
-## What is left
+## What was left
+
+[a-cheap-cold-start.md](a-cheap-cold-start.md) takes these up.
 
 - End to end, an uneven park of 9,000 ended with 47% in its largest frame, against 94% when the truth cut it at once. The late start, ten plans and
   thin first margins may each play a part. Margins widened by whole gateways gave 45%, so the other two should be tried next.

@@ -12,6 +12,9 @@ heavily loaded, so CPU times are good to about a fifth. Each figure is of one se
 
 ## Against one calibrator
 
+The rows "cut by the screen" had no gateway hints, by a fault of the benchmark. [a-cheap-cold-start.md](a-cheap-cold-start.md) has the causes
+of their slowness, and why districts are now the default.
+
 `python -m bench.districts WORLD --ties N --cut none|planner|truth`, on
 `soundfix simulate park --arrays 9000 --uneven --duration 330 --seed 41`, with a busy 32-core machine. The answers are
 those of the last 45 s. CPU and memory are those of calibration alone.
