@@ -65,8 +65,8 @@ async def _count_outlines(
     if "none" in verdicts:
         doubtful += await asyncio.to_thread(tally.add_outlines, outlines, bool(wanted_sections(request)))
     doubtful.sort()
-    for start in range(0, len(doubtful), size := page_size(request, _PAGE)):
-        incidents = await service.incidents_numbered(doubtful[start : start + size])
+    for start in range(0, len(doubtful), _PAGE):
+        incidents = await service.incidents_numbered(doubtful[start : start + _PAGE])
         shown = await shown_incidents(verdicts, request, incidents)
         tally.add(shown, [each.verdict or "none" for each in shown])
     return outlines.next
