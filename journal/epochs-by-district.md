@@ -59,15 +59,18 @@ that is searched, also where there is no event. So a move of over 1 km within a 
 
 The first guess was that the courier's 8 alerts a round were the limit. `python -m bench.alert_load` showed two others first.
 
-| At 21,000 lines a second | Opened within a second of the end | Event loop |
-|---|---|---|
-| One tool for one square in 130, with a record of every gunshot of the site | 86 of 138 | 27% |
-| With records only of those within 1 km of its square | 134 | 31% |
-| Reading all new lines in each round, and resting 0.25 s between rounds | 134 | 11% |
-| No tool | | 9% |
+Every tool kept a record of every gunshot of the site, though it was for one square in 130. And a courier read one page of lines for each round, so it fell behind as soon as a round took 50 ms.
 
-The bench had a fault when the first, second and last rows were taken: its times were not rounded, so its lines took a slow path. So the loop's figures are not comparable between rows.
-A courier had read one page of lines for each round, so it fell behind as soon as a round took 50 ms.
+| At 21,000 lines a second, for 12 s | Opened within a second of the end | Event loop |
+|---|---|---|
+| No tool | | 8% |
+| One tool, with a record of every gunshot | 134 of about 138 | 28% |
+| One tool, with records only within 1 km of its square | 134 | 14% |
+| Eight such tools, reading one page a round (under a profiler) | 698 of about 1,108 | 34% |
+| Eight, reading all new lines, and resting 0.25 s between rounds | 979 | 38% |
+| Twenty-two | 1,034 of about 3,046 | 44% |
+
+So all tools together get about 80 openings a second. The stand-in webhook shares the node's process, so that is a low figure. More would need couriers on other nodes than the leader.
 
 ## Recognising resent reports
 
@@ -82,3 +85,17 @@ These are milliseconds for one look-up of a second's reports, on that run's arch
 | **The same in a cache of their own** | 75 | 298 | 22; 50 |
 
 The keys slow a lone look-up. They were kept because resends come many at a time, when a node can least afford them.
+
+## What a drawn archive hid
+
+Every call by area took under a second on the drawn archive. The archive of that live run showed three things that it lacked: long incidents, late revisions, and many clients.
+
+| On that archive | Before | After | What changed |
+|---|---|---|---|
+| 300 feed clients of small areas catch up, in lines a second | 61 | 27,500 | Each had read and sorted the whole feed for itself. They now share pages of 4,096 lines. |
+| | 27,500 | 47,500 | Pages of 16,384, asked for before a client's turn. Near the end, a client reads on within one turn. |
+| A page of incidents of 6 km by 6 km | 8.0 s | 4.3 s | Fewer, larger look-ups, and a key for each event and incident of a block. Blocks of exactly 4,096 rows were also slow to transpose, which I put down to cache aliasing. |
+| | 4.3 s | 2.7 s | A saw has a line in nearly every block of the index. Only its rows are now made. |
+| A summary of that area | 55 s | 10 s | All of that, and pages of 1,000. |
+
+A summary of the whole site still takes over 300 s. A fifth of its incidents lie so near a square's edge, or have moved so much, that each of their events must be restated.

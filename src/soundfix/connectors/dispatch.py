@@ -58,6 +58,9 @@ class Dispatch:
                 tasks.create_task(keep_running(self._keep_looking))
 
     async def _keep_looking(self) -> NoReturn:
+        # A node may lead before it has finished starting, which is no problem to tell of.
+        while not self._service.ready:
+            await asyncio.sleep(_LOOK_EVERY_S)
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             with contextlib.suppress(Unavailable):
