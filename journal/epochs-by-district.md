@@ -52,8 +52,9 @@ in four districts, tied, for 520 s. Of 13,297 lines, 1% were restated. The two w
 No ellipse was smaller by district, and the widest ratio was 1.38.
 
 A search by area fitted one motion to about 15 epochs of a frame's life. By district that is an estimated 2 s for each new area, and a minute for a map that is zoomed out.
-A frame in force now gets a slack of 1 km and no fit. The furthest move in that run was 9 m. A bound from the maps themselves would load one for each change in the span
-that is searched, also where there is no event. So a move of over 1 km within a frame is missed, and a strict xfail says so.
+A frame in force now gets a slack of 1 km and no fit. The furthest move in that run was 9 m, but a slack alone missed a sound that a test moved by 3 km.
+It also missed the sounds of a former frame whose arrays had since lost their places. I first left both as limits, since an exact answer loads a map for each change in the span that is searched.
+That was a wrong trade: maps change only where there are sounds, and restating those loads the same maps. So `Strays` now looks at every epoch that a search meets.
 
 ## Alerts
 

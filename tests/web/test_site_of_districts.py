@@ -17,6 +17,7 @@ from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.gathering import gather
 from soundfix.connectors.told import Records
 from soundfix.districts.compose import compose
+from soundfix.districts.version import Version
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
 from soundfix.site.epochs.calibration_lines import calibration_lines
@@ -238,15 +239,51 @@ def test_a_tool_is_told_of_a_shot_that_corrected_ties_bring_from_far_away(store,
     assert shot.lat > north and south < site.first.all[0]["data"]["lat"] < north
 
 
-@pytest.mark.xfail(strict=True, reason="a search by area allows for moves of up to 1 km within a frame")
-def test_a_box_finds_a_sound_that_has_moved_kilometres_within_its_frame(store):
+@pytest.fixture(params=["open", "sealed in tiles"])
+def assert_boxes_find_all(store, request, monkeypatch):
+    monkeypatch.setattr("soundfix.store.segments.lines._TILE_LINES", 3)
+    monkeypatch.setattr("soundfix.store.segments.lines._LEAST_TILED", 10)
+    monkeypatch.setattr("soundfix.store.event_index._MOST_TILES_SHARE", 2.0)
+
+    def check():
+        if request.param != "open":
+            store.publish({"published": store.now_s + 86_400}, published_s=store.now_s + 86_400)
+            store.flush()
+            store.writer.seal_all()
+        restated = [line for line in all_pages(find_events, store.archive) if line.location.as_published]
+        for line in restated:
+            lon, lat = line.location.lon, line.location.lat
+            for way in ("bbox", "near"):
+                assert line in all_pages(
+                    find_events, store.archive, **{way: (lon - 1e-4, lat - 1e-4, lon + 1e-4, lat + 1e-4)}
+                )
+        return [line.location for line in restated]
+
+    return check
+
+
+def test_a_box_finds_a_sound_that_has_moved_kilometres_within_its_frame(store, assert_boxes_find_all):
     patch = np.setdiff1d(middle_of(store.site, 0)[:12], list(store.site.ties))
     store.shoot(patch)
     store.add_version(store.shifted(0, patch, [3000.0, 0.0, 0.0]))
     store.now_s += 60
     store.add_epoch()
-    for line in all_pages(find_events, store.archive):
-        lon, lat = line.location.lon, line.location.lat
-        assert line in all_pages(
-            find_events, store.archive, bbox=(lon - 1e-4, lat - 1e-4, lon + 1e-4, lat + 1e-4)
-        )
+    moved = [
+        at
+        for at in assert_boxes_find_all()
+        if np.hypot(at.x - at.as_published.x, at.y - at.as_published.y) > 2900
+    ]
+    assert len(moved) >= 6 and all(at.frame == at.as_published.frame for at in moved)
+
+
+def test_a_box_finds_a_sound_of_a_former_frame_whose_arrays_have_no_place_now(store, assert_boxes_find_all):
+    ties = store.site.ties
+    store.retie({})
+    store.add_epoch()
+    store.shoot(middle_of(store.site, 0)[:12])
+    store.retie(ties)
+    store.add_epoch()
+    for district in range(4):
+        assert store.add_version(Version(district, store.maker.newest[district].number + 1, plan=1))
+    store.add_epoch()
+    assert [at.as_published.lat for at in assert_boxes_find_all()] == [None] * 12

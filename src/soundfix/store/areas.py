@@ -11,7 +11,7 @@ from soundfix.model.calibration import Frame
 from soundfix.store.queries import Box, halves
 
 REACH_M = 1000.0
-"""On a site of districts, restating is taken to move no sound further than this within one frame."""
+"""On a site of districts, restating seldom moves a sound further than this within one frame."""
 
 # No site reaches this far from its frame's origin, and the projection is well behaved within it.
 _REACH_DEG = 10.0

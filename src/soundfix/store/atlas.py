@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Ints
 from soundfix.model.location import Location
 from soundfix.model.report import Names
@@ -74,7 +75,7 @@ class Atlas:
         self.surveys = Surveys(archive)
         self._passages: LRUCache[tuple[Maps, str, Maps], Passage | None] = LRUCache(_KEPT_PAIRS, _cost)
         self._moved: LRUCache[tuple[int, Maps], bool] = LRUCache(_KEPT_VERDICTS)
-        self._names = Names()
+        self._names, self._overview = Names(), Overview()
 
     def catch_up(self) -> "Atlas":
         """Learn which epoch is in force, and return self."""
@@ -126,9 +127,22 @@ class Atlas:
             self._has_map_moved(epoch, (at,)) for at in changed
         )
 
-    def arrays_near(self, area: Area) -> Ints:
+    def arrays_near(self, area: Area, reach_m: float = 2 * REACH_M) -> Ints:
         """Return the arrays that may have heard a sound which is now in an area."""
-        return np.flatnonzero(area.arrays_near(self._archive.overview(self.epoch), 2 * REACH_M))
+        return np.flatnonzero(area.arrays_near(self.overview(self.epoch), reach_m))
+
+    def overview(self, epoch: int) -> Overview:
+        """Return an epoch in brief, or the last before it that is stored."""
+        if epoch != self.epoch:
+            return self._archive.overview(self._archive.districts.kept(epoch))
+        if self._overview.number != epoch:
+            self._overview = self._archive.overview(epoch)
+        return self._overview
+
+    def stored_between(self, first: int, last: int) -> list[int]:
+        """Return the stored epochs from one to another."""
+        sql = "SELECT epoch FROM epochs WHERE epoch BETWEEN ? AND ?"
+        return [epoch for (epoch,) in self._archive.select(sql, first, last)]
 
     def _has_map_moved(self, epoch: int, maps: Maps) -> bool:
         """A placement that came later is compared with its first self."""

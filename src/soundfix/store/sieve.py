@@ -2,7 +2,7 @@
 
 The index is sifted by one rough motion for each frame, with slack for all that the frame has done under its
 name. Only the events that pass are restated, and tested exactly. On a site of districts, a frame that is
-in force gets a wide slack and no motion, since fitting one would mean surveying many maps.
+in force gets a wide slack and no motion, and `Strays` finds the events that have come from further away.
 """
 
 from functools import partial
@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.model import earth
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import Frame
 from soundfix.model.location import Location, Position
 from soundfix.site.epochs.restating import LEAST_SHARED, Points, Similarity
@@ -20,12 +20,12 @@ from soundfix.store.atlas import Atlas
 from soundfix.store.queries import Box, Query, halves, holds
 from soundfix.store.segments.directory import Directory
 from soundfix.store.segments.lines import BOUNDS, code_of
+from soundfix.store.strays import Strays
 
 # Between the epochs that are sampled, a frame can move and come back without a new name. An epoch records how
 # far, but one of a release up to 0.4.0 does not, so what one change of ties can do is always allowed.
 _LEAST_STRAYED_M = 50.0
 _OUTSIDE_M = 25.0  # for sounds outside the arrays, and for the rounding of that record
-_MOST_DISTRICTS = 9  # A box over more holds so many events that testing all is quicker than fitting.
 _ELLIPSE_GROWTH = 3.0  # Restating is taken to widen no ellipse more, besides the slack for its move.
 # The index rounds a position by less than these.
 _ROUNDING_M = 2.0
@@ -46,6 +46,7 @@ class Sieve:
         assert query.bbox is not None
         self._atlas, self._box, self._frame = atlas, query.bbox, query.frame
         self._area = Area(query.bbox, query.frame)
+        self._strays = Strays(atlas, self._area) if atlas.is_cut else None
         self._terms: dict[int, list[_Term]] = {}
         """By the `code_of` each frame that is being sifted. The events of any other all pass."""
 
@@ -62,24 +63,18 @@ class Sieve:
             return
         in_force = [frame for frame in atlas.surveys.frames(atlas.epoch) if frame.name == name]
         if not atlas.is_cut:
-            terms += self._fitted(name, epoch, None)
+            terms += self._fitted(name, epoch)
         elif in_force:
             slack_m = (REACH_M + atlas.strayed_m(name)) * np.array([-1, -1, 1, 1])
             terms += [_Term(1, tuple(box_m + slack_m)) for box_m in self._area.in_metres(in_force[0])]
-        elif len(atlas.surveys.homes(atlas.epoch, near := atlas.arrays_near(self._area))) <= _MOST_DISTRICTS:
-            terms += self._fitted(name, epoch, near)
-        else:
-            terms += [_Term(1, (-np.inf, -np.inf, np.inf, np.inf))]
 
-    def _fitted(self, frame: str, epoch: int, arrays: Ints | None) -> list[_Term]:
-        """Return a frame's terms by how these arrays' districts, or all, have moved throughout its life."""
+    def _fitted(self, frame: str, epoch: int) -> list[_Term]:
+        """Return a frame's terms by how its arrays have moved throughout its life."""
         atlas, strayed_m = self._atlas, _LEAST_STRAYED_M
         samples: dict[str, list[tuple[Frame, Points, Points]]] = {}
         for number in sorted(atlas.life_of(frame, epoch)):
-            strayed_m = max(strayed_m, atlas.surveys.around(number, arrays).strayed_m.get(frame, 0.0))
-            passage = atlas.passage(
-                number, frame, None if arrays is None else atlas.surveys.homes(number, arrays)
-            )
+            strayed_m = max(strayed_m, atlas.surveys.around(number, None).strayed_m.get(frame, 0.0))
+            passage = atlas.passage(number, frame)
             for pair in passage.pairs() if passage else ():
                 if len(pair[1]) >= LEAST_SHARED:
                     samples.setdefault(pair[0].name, []).append(pair)
@@ -109,7 +104,7 @@ class Sieve:
                 found |= (lows["frame"] == frame) & meets(
                     box_m, turned_m.real, reach_m, turned_m.imag, reach_m
                 )
-        return found
+        return _with_strays(found, self._strays, lows, highs)
 
     def holds(self, line: Location) -> bool:
         """Return whether a restated line is in the box. Metres of a former frame mean it as published."""
@@ -135,6 +130,7 @@ class RoughSieve:
     def __init__(self, atlas: Atlas, box: Box) -> None:
         tied = [frame.name for frame in atlas.surveys.frames(atlas.epoch) if frame.origin_lat_lon]
         self._box, self._frames = box, list(map(code_of, tied))
+        self._strays = Strays(atlas, Area(box))
         self._slack_m = REACH_M + max(map(atlas.strayed_m, tied), default=0.0)
 
     def tiles(self, directory: Directory) -> Mask:
@@ -146,7 +142,14 @@ class RoughSieve:
         reach_deg = (self._slack_m + _ELLIPSE_GROWTH * highs["semi_major_m"]) / earth.METRES_A_DEGREE
         (lon, across), (lat, along) = (_middle_and_half(lows, highs, field, 0.0) for field in ("lon", "lat"))
         is_near = meets(self._box, lon, across + reach_deg / np.cos(np.radians(lat)), lat, along + reach_deg)
-        return np.asarray(is_near | np.isnan(lat + reach_deg) | ~np.isin(lows["frame"], self._frames))
+        found = is_near | np.isnan(lat + reach_deg) | ~np.isin(lows["frame"], self._frames)
+        return _with_strays(found, self._strays, lows, highs)
+
+
+def _with_strays(found: Mask, strays: Strays | None, lows: Table, highs: Table) -> Mask:
+    if strays and not found.all():
+        found[~found] = strays.may_hold(lows.compress(~found), highs.compress(~found))
+    return found
 
 
 def _bounds_of(directory: Directory) -> tuple[Table, Table]:

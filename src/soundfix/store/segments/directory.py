@@ -66,6 +66,7 @@ class Column(enum.IntEnum):
     ARRAY = 14
     """Arrays are numbered as they first report, so this rules out the history from before an array."""
     SEMI_MAJOR_M = 15
+    SOLVED_EPOCH = 16
 
 
 ENTRY = np.dtype(

@@ -72,6 +72,7 @@ BOUNDS = {
     "lat": Column.LAT,
     "lon": Column.LON,
     "semi_major_m": Column.SEMI_MAJOR_M,
+    "solved_epoch": Column.SOLVED_EPOCH,
 }
 """The fields of which a tile has one range, unless none of its rows has a value."""
 
