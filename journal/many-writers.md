@@ -59,7 +59,7 @@ A table that forgets on a collision would be simpler, but by my reckoning it wou
 ## What the simulation and the province found
 
 `python -m bench.racing_parts --arrays 300 --parts 4 --seeds 1000 1240` had 1,667 crashes, 555 lost commits and 37,690 void lines. Most voids are injected:
-with true races alone there were 295 in 129,374 lines. One seed crashed a core, as below. No other broke a rule.
+with true races alone there were 295 in 129,374 lines. One seed crashed a core, as below. No other broke a rule, nor did seeds 2000 to 2059 after the last fix.
 
 | 136,582 sounds | One part, with no faults | Three to five parts, with faults |
 |---|---|---|

@@ -1,6 +1,7 @@
 """How the ledger joins parts' stamps, epochs, checkpoints and regions, and what their cores are told."""
 
 import contextlib
+import shutil
 
 import numpy as np
 import pytest
@@ -11,11 +12,15 @@ from soundfix.model.location import RegionState
 from soundfix.site.feed.published import Published
 from soundfix.site.storage.history import Batch, Deals, Revision
 from soundfix.site.storage.memory import MemoryHistory
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import read_newest
 from soundfix.store.archive_events import as_revisions
 from soundfix.store.feed.following import Follower, Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.records import LEADER, Feed, PartsPlan, part_seat
+from soundfix.store.segments.files import SegmentMissing, folder_of
+from soundfix.store.segments.sealing import write_next
 from tests.store.ledgers import BASE, START_S, Store, location, name_of
 
 
@@ -129,6 +134,37 @@ def test_a_restarted_node_judges_a_batch_without_its_archive_and_voids_one_that_
         assert write(store, 1, line(1, later_s), published_s=START_S + later_s).verdicts[0].cursors == [
             cursor
         ]
+
+
+def test_a_node_that_rejoins_among_racing_batches_gives_the_same_verdicts_with_no_further_segment(
+    store, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("soundfix.store.segments.lines.SEGMENT_LINES", 256)
+    for second in range(30):
+        rows = range(100 * second + 1, 100 * second + 101)
+        write(store, 0, *(line(row, row) for row in rows), published_s=START_S + second)
+    store._fence(part_seat(1))
+    store.flush()
+    while sealed := write_next(store.archive.blocks, lambda: store.state.position, set()):
+        store.writer.list_sealed(sealed)
+    store.restart()
+    # It copies the SQLite file, and fetches only the segments that its check of the copy asks for.
+    theirs, own = folder_of(store.path), folder_of(path := shutil.copy(store.path, tmp_path / "copy"))
+    own.mkdir()
+    with contextlib.closing(Archive(path, 0.0)) as archive:
+        for _ in theirs.iterdir():
+            try:
+                read_newest(archive)
+            except SegmentMissing as missing:
+                shutil.copy(next(each for each in theirs.iterdir() if each.name in str(missing)), own)
+    assert 1 < len(list(own.iterdir())) < len(list(theirs.iterdir()))
+    with contextlib.closing(Store(path)) as rejoined:
+        shutil.rmtree(own)
+        rejoined.archive.lines = None
+        for seen, stands in ((1200, [False, True]), (900, [False, False])):
+            lines = line(seen + 1, 1201), line(seen + 2, 9000 + seen)
+            (first,), (second,) = (write(each, 1, *lines).verdicts for each in (store, rejoined))
+            assert first == second and list(map(bool, first.cursors)) == stands
 
 
 class Reader:
