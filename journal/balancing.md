@@ -82,7 +82,10 @@ The first cold start of 65,000 arrays, on six nodes of four cores, filled every 
 | idle | 0 | 8.1, 0.1 ms | 17, 6 ms |
 | idle | 4 | 2.9, 0.1 ms | 6, 3 ms |
 
-We had meant calibration to give way to the backfill. But a cold start's backfill is some 1,000 core-seconds, and must not delay the rest of the map. So the two now share equally.
+On six separate and slower machines the map then stalled at 61%, with 0.2 of a core for each district. The backfill of the cold start took 0.3 of a core on each node, and standbys 0.45.
+So old debts now wait on a full machine, and a part's backfill runs at nice 19, so that the gap of a takeover no longer shares one district's time. That was not run at this size.
+Our first rule held every long debt whole. Its test failed, since a takeover's gap had merged with a newly placed array's past. That past is now set apart while the array still has no clock.
+Standbys stay. Without them a lost machine would stall its ground for seconds, which breaks a promise, where a slower map only costs time.
 
 **Splitting a part for being late lost.** In a crowd on 9,000 arrays (`bench.park local --crowd-at 25`), a part stayed 4 s behind and did not split again. We
 made a holder that stays 1 s behind count as 1.25 cores. That gave five parts for two, and 60% of sounds located where 87% had been, in the third half minute.

@@ -2,11 +2,16 @@
 
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
 
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.history import BackfillProcess
-from soundfix.cluster.roles.priorities import yield_to_node
+from soundfix.cluster.roles.priorities import must_hold_old_debts, yield_to_node
+from soundfix.store.records import Usage
 
 
 def nicenesses():
@@ -22,9 +27,31 @@ def test_all_of_a_cores_threads_yield_to_its_node():
     stream.close()
 
 
-def test_the_backfill_takes_only_idle_time_once_the_site_has_parts():
+def test_the_backfill_has_the_lowest_priority_once_the_site_has_parts():
     backfill = BackfillProcess()
-    assert backfill.submit(os.sched_getscheduler, 0).result() == os.sched_getscheduler(0)
+    assert backfill.submit(os.nice, 0).result() == max(10, os.nice(0))
     backfill.is_of_part = True
-    assert backfill.submit(os.sched_getscheduler, 0).result() == os.SCHED_IDLE
+    assert backfill.submit(os.nice, 0).result() == 19
     backfill._pool.close()
+
+
+@pytest.mark.parametrize(
+    ("seat", "idle_cores", "placed_share", "free_s"),
+    [
+        ("district/3", 0.0, 0.6, 10),
+        ("district/3", 0.0, 0.95, 200),
+        ("district/3", 0.5, 0.6, 1200),
+        ("calibrator", 0.0, 0.6, 1200),
+    ],
+)
+def test_old_debts_wait_only_beside_districts_on_a_full_machine_and_never_for_ever(
+    monkeypatch, seat, idle_cores, placed_share, free_s
+):
+    presence = SimpleNamespace(name="n1", holds={"part/2": 1, seat: 1})
+    census = SimpleNamespace(placed_share=lambda: placed_share)
+    usages = SimpleNamespace(of=lambda _: Usage(3.0, 1.0, 14e9, idle_cores=idle_cores))
+    held = []
+    for second in range(1200):
+        monkeypatch.setattr(time, "monotonic", lambda second=second: second + 0.5)
+        held.append(must_hold_old_debts(presence, census, usages))
+    assert held.count(False) == free_s

@@ -119,6 +119,25 @@ def test_at_a_cold_start_parts_gain_arrays_in_place_and_owe_them_from_the_first(
     assert_nothing_is_left(run, whole)
 
 
+def test_while_old_debts_are_held_a_takeovers_gap_is_still_located(world, true, whole, monkeypatch):
+    monkeypatch.setattr(backfill, "_RECENT_REPORTS", int(0.3 * len(world.reports)))
+    run = begun(world, calibration=Calibration())
+    run.leaders[0].holds_old_debts = True
+    run.until(0.75 * DURATION_S)
+    run.adopt(true)
+    run.until(DURATION_S - 4)
+    del run.leaders[0]
+    run.until(DURATION_S + 40)
+    run.lead(0)
+    run.leaders[0].holds_old_debts = True
+    run.until(DURATION_S + 100)
+    times_s = np.array([line.location.time for line in run.feed]) - world.header.start
+    assert np.sum(times_s > DURATION_S - 3) > 50 and not np.any(times_s < 3)
+    run.leaders[0].holds_old_debts = False
+    run.until(DURATION_S + 200)
+    assert_nothing_is_left(run, whole)
+
+
 def test_recent_debts_go_before_old_ones_and_a_takeover_keeps_them_apart(world, true, whole, monkeypatch):
     monkeypatch.setattr(backfill, "_RECENT_REPORTS", 8000)
     run = begun(world, calibration=Calibration())

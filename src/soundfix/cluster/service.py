@@ -6,6 +6,7 @@ read but the feed's first passes the barrier, so none is older than one that any
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
@@ -23,6 +24,7 @@ from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.cluster.roles.placer import Placer
+from soundfix.cluster.roles.priorities import must_hold_old_debts
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
@@ -150,7 +152,10 @@ class Service(SendersDesk):
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
         self.census = census = Census(replica, archive, presence.now_s)
-        self._core = CoreRole(Surroundings(replica, presence, census, metrics, tail), options.start_worker)
+        usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
+        holds = functools.partial(must_hold_old_debts, presence, census, usages)
+        surroundings = Surroundings(replica, presence, census, metrics, tail, holds_old_debts=holds)
+        self._core: CoreRole = CoreRole(surroundings, options.start_worker)
         self._feed = FeedTail(replica, presence, metrics)
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
@@ -161,14 +166,13 @@ class Service(SendersDesk):
         prepare = Prepare(
             str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
         )
-        self._calibrator = calibrator = CalibratorRole(
+        self._calibrator: CalibratorRole = CalibratorRole(
             HostNode(replica, presence, census, metrics, prepare), options.start_worker, options.searches
         )
-        self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: calibrator})
+        self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: self._calibrator})
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)
         presence.faults, presence.core_lag = self.faults, self._core.site_lag
-        usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
         planner = PartsPlanner(replica, presence, census, usages, options.parts)
         self._balancing = [planner.work, Placer(replica, presence, usages, planner).work]
         self._leader_work += self._balancing

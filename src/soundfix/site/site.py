@@ -100,6 +100,8 @@ class Site:
         self.next_report_id = history.head().next_report_id
         self.is_spare = False
         """Whether enough other cores stand by to take over from the leader. The caller sets it."""
+        self.holds_old_debts = False
+        """As `Backfill.holds_old`."""
         self.is_shed = False
         """Whether it must be cold unless it leads, because its machine is full. The caller sets it too."""
         self._withdrawals: Sequence[Withdrawn] = ()
@@ -310,6 +312,7 @@ class Site:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
         leader = self._leader
         if leader:
+            leader.backfill.holds_old = self.holds_old_debts
             leader.begin(None if self._instant else now_s)
         elif abs(now_s - self._followed_s) >= _FOLLOW_S:
             self._followed_s = now_s

@@ -79,6 +79,8 @@ class Usage(msgspec.Struct, array_like=True, frozen=True, gc=False):
     memory_bytes: float
     busy_cores: dict[SeatName, float] = {}
     """The recent CPU time of each seat's work there, over the time that passed."""
+    idle_cores: float = 1.0
+    """How many of its cores have lately run nothing at all."""
 
 
 class Beat(PlainBeat, tag=10, kw_only=True):

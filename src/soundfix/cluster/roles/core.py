@@ -8,6 +8,7 @@ import logging
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
@@ -88,6 +89,7 @@ class Surroundings:
     tail: Tail
     strained_s: float = -math.inf
     """When a core that leads was last behind for want of a whole processor."""
+    holds_old_debts: Callable[[], bool] = bool
 
     def exclusions(self) -> Exclude:
         """Return what does not count at present."""
@@ -351,6 +353,7 @@ class Core:
             is_spare,
             self._replica.rest.is_resting,
             sheds=not self.reads_all and time.monotonic() - self._node.strained_s < _SHED_S,
+            holds_old_debts=self._node.holds_old_debts(),
         )
 
 

@@ -135,6 +135,7 @@ class CoreHost:
                 self._history.reports.forget(message.archived_id)
                 self._status = message
                 self._site.is_spare, self._site.is_shed = message.is_spare, message.sheds
+                self._site.holds_old_debts = message.holds_old_debts
             case Planned():
                 self._hear()
                 self._site.assign(message.assignment())

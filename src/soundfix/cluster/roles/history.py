@@ -18,7 +18,6 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
-from soundfix.cluster.roles.priorities import use_only_idle_time
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -41,6 +40,7 @@ from soundfix.store.feed.ground import GroundLines
 from soundfix.store.tail import SharedReports
 
 _NICENESS = 10  # after live reports, and before calibration
+_PART_NICENESS = 19  # A part's backfill then gets as much as five districts, which is about one node's.
 _CACHED_EPOCHS = 6
 _HELD_S = 3600.0
 _SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
@@ -228,9 +228,8 @@ class Held(Executor):
 
 
 def _politely(job: Callable[[], _Result], is_of_part: bool) -> _Result:
-    if is_of_part:
-        use_only_idle_time()
-    os.setpriority(os.PRIO_PROCESS, 0, max(_NICENESS, os.getpriority(os.PRIO_PROCESS, 0)))
+    niceness = _PART_NICENESS if is_of_part else _NICENESS
+    os.setpriority(os.PRIO_PROCESS, 0, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
     return job()
 
 

@@ -42,6 +42,8 @@ class Status(_Message):
     """Whether the whole node rests, with nothing to locate."""
     sheds: bool = False
     """Whether the node's standbys must go cold, to leave the CPU to the parts that it holds."""
+    holds_old_debts: bool = False
+    """Whether the backfill of the distant past must wait, to leave the CPU to the node's districts."""
 
 
 class Exclude(_Message):

@@ -163,6 +163,10 @@ class Census:
         """Return which of these arrays a calibration has placed. Their numbers may be past the roster's."""
         return self._placed.take(arrays, mode="clip")
 
+    def placed_share(self) -> float:
+        """Return the share of the site's names that a calibration has placed."""
+        return int(np.count_nonzero(self._placed)) / max(len(self._ledger.roster.arrays), 1)
+
     def charged(self, arrays: Ints) -> Ints:
         """Return the sender in whose quota each of these arrays is, or -1."""
         free = self.absent(arrays) | self.is_placed(arrays)

@@ -34,6 +34,7 @@ _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of i
 _PROBE = random.Random(0).randbytes(8000).hex().encode()
 _PROBE_S = 0.55e-3
 _PROBES = 60
+_IDLE_FIELDS = slice(4, 6)  # of a line of /proc/stat
 _CGROUP = Path("/sys/fs/cgroup")
 
 Hardware = Callable[[], Usage]
@@ -78,14 +79,15 @@ class ThisMachine:
         zlib.compress(_PROBE)
         self._probes_s.append(time.thread_time() - began_s or _PROBE_S)
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
-        own_cores = sum(self._own.look(time.monotonic(), {"node": time.process_time()}).values())
-        spare_cores = cores - own_cores - _KERNEL_CORES - _ETCD_CORES * self._runs_etcd
+        rates = self._own.look(time.monotonic(), {"node": time.process_time(), "idle": _idle_s()})
+        spare_cores = cores - rates.get("node", 0.0) - _KERNEL_CORES - _ETCD_CORES * self._runs_etcd
         spare_bytes = self._memory_bytes - _NODE_BYTES - _ETCD_BYTES * self._runs_etcd
         return Usage(
             cores=max(spare_cores, _LEAST_SHARE * cores),
             # A cold cache only ever makes a probe slower, so the lower quartile is taken.
             speed=_PROBE_S / sorted(self._probes_s)[len(self._probes_s) // 4],
             memory_bytes=max(spare_bytes, _LEAST_SHARE * self._memory_bytes),
+            idle_cores=rates.get("idle", cores),
         )
 
 
@@ -116,6 +118,14 @@ class Usages:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and record.usage:
             self.by_node[record.node] = record.usage
+
+
+def _idle_s() -> float:
+    """Return for how long the processors that this node may use have been idle, or waited for a disk."""
+    own = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    ticks = (int(each) for line in lines if line[0] in own for each in line[_IDLE_FIELDS])
+    return sum(ticks) / os.sysconf("SC_CLK_TCK")
 
 
 def _cgroup_limit(name: str) -> float:

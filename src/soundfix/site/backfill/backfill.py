@@ -109,6 +109,8 @@ class Backfill:
         """How many sweeps wait, in this step, for the live locator to finish with their sounds."""
         self.busy = False
         """Whether `work` has more to do at once."""
+        self.holds_old = False
+        """Whether old debts must wait, because the machine's time is wanted for calibration."""
 
     @property
     def debts(self) -> BackfillQueue:
@@ -204,8 +206,10 @@ class Backfill:
             array, first_id, last_id = lifted[row][["array", "first_id", "last_id"]].tolist()
             self._misreadings.suspect(array, first_id, last_id, float(misread_s[row]))
         self._debtors.note_frames(epoch.frame_names, now_s)
+        recent_ids = round(_RECENT_REPORTS / share)
+        if self.holds_old:
+            self._old_debtors.take_unclocked(self._debtors, epoch.clocked, recent_ids)
         if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
-            recent_ids = round(_RECENT_REPORTS / share)
             self._old_debtors.take_older(spans, next_report_id - recent_ids, recent_ids)
             self._sweeps.insert(0, self._run(self._debtors, spans))
         self._old_debtors.note_frames(epoch.frame_names, now_s)
@@ -220,7 +224,7 @@ class Backfill:
         self._now_s, self.busy, self._num_settling = now_s, self._misreadings.work(now_s), 0
         if not self._misreadings.holds_sweeps:
             self.busy |= _step(self._sweeps) or (
-                self._num_settling == len(self._sweeps) and _step(self._old_sweeps)
+                self._num_settling == len(self._sweeps) and not self.holds_old and _step(self._old_sweeps)
             )
 
     def _take_noted(self) -> None:

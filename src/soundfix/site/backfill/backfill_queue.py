@@ -67,6 +67,17 @@ class Debtors:
         for first_id, last_id, arrays in shared:
             self.owe(arrays, first_id, last_id)
 
+    def take_unclocked(self, other: "Debtors", clocked: Mask, least_ids: int) -> None:
+        """Take over another's debts of arrays that have long had no clock, with their recent ends."""
+        spans, count = other._owed, len(other._owed)
+        owes_here = np.pad(self._owed["last_id"] >= 0, (0, count))[:count]
+        arrays = np.flatnonzero((spans["last_id"] >= 0) & ~np.pad(clocked, (0, count))[:count])
+        arrays = arrays[
+            owes_here[arrays] | (spans["last_id"][arrays] - least_ids >= spans["first_id"][arrays])
+        ]
+        self.owe(arrays, spans["first_id"][arrays], spans["last_id"][arrays])
+        spans[arrays], other._seen_s[arrays], other._ripe_s[arrays] = _NO_SPAN, np.nan, np.nan
+
     def take_older(self, spans: Table, stop_id: int, least_ids: int) -> None:
         """Owe what another's sweep has before an id, where that is long, and take it out of the sweep."""
         older = _within(spans, 0, stop_id - 1)
