@@ -6,6 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from soundfix.districts.plan import Plan
+from soundfix.site.balancing.demands import demands_of
 from soundfix.site.balancing.placing import Job, Machine, placed
 
 GB = 1e9
@@ -137,3 +139,15 @@ def test_one_machine_holds_everything_and_a_seat_that_stays_never_leaves_it():
     site.machines["new"] = Machine(30.0, 60 * GB)
     site.settle()
     assert [seat for seat, node in site.holders("part").items() if node == "n0"] == [largest]
+
+
+def test_small_districts_do_not_all_go_to_the_node_with_the_fewest_parts():
+    plans = [Plan(np.arange(900) % count, dict.fromkeys(range(count), np.zeros(0, int))) for count in (2, 6)]
+    machines = {f"n{number}": Machine(3.0, 14 * GB) for number in range(5)}
+    jobs = {
+        f"{is_part}/{number}": Job(is_part=is_part, able=machines, **demand._asdict())
+        for is_part, demands in zip((True, False), demands_of(*plans, np.full((900, 2), 0.75)), strict=True)
+        for number, demand in demands.items()
+    }
+    placing = placed({}, jobs, machines, may_move=False)
+    assert max(Counter(placing[seat][0] for seat in jobs if not jobs[seat].is_part).values()) <= 2

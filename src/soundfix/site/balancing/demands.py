@@ -27,8 +27,8 @@ CUTTING = Demand(cores=0.5, memory_bytes=1.5e9)
 """That of planning and stitching the districts."""
 # A part's memory includes its backfill's.
 _PART = _Prices(Demand(IDLE_CORES, 0.6e9), report_s=45e-6, array_cores=0.0, array_bytes=40e3)
-# At an ordinary peak about half of a district's time goes by its arrays, however little they hear.
-_DISTRICT = _Prices(Demand(0.02, 0.1e9), report_s=40e-6, array_cores=30e-6, array_bytes=250e3)
+# At an ordinary peak about half of a district's time is fixed. So even small districts are spread.
+_DISTRICT = _Prices(Demand(0.1, 0.1e9), report_s=40e-6, array_cores=5e-6, array_bytes=250e3)
 
 
 def demands_of(parts: Plan, districts: Plan, loads_hz: Floats) -> tuple[dict[int, Demand], dict[int, Demand]]:
