@@ -23,6 +23,8 @@ def bounds_of(record: Record, timing: Timing) -> Bounds:
     yield from _answers(timing)
     yield from _spells(record, timing)
     yield from _faults([cost for cost in timing.costs if not cost.fault.outage])
+    if lost := [cost.num_lost / cost.num_events for cost in timing.costs if cost.num_events]:
+        yield "never located, though three arrays heard it, round the worst fault, %", 100 * max(lost), 1
     if restarts := [cost.ready_s for cost in timing.costs if cost.fault.kind in ("kill", "power", "stop")]:
         yield "longest from restart to ready, s", max(restarts), 10
     if (calm_s := timing.is_calm(np.arange(record.run.start_s, record.run.end_s)).sum()) >= _LEAST_CALM_S:
@@ -72,10 +74,10 @@ def _faults(costs: list[Cost]) -> Bounds:
         ("crashes, pauses and cuts", stoppages),
         ("all faults that leave a majority", costs),
     ):
-        if chosen:
-            late = sum(cost.num_late for cost in chosen) / sum(cost.num_events for cost in chosen)
+        if num_events := sum(cost.num_events for cost in chosen):
+            late = sum(cost.num_late for cost in chosen) / num_events
             yield f"over 2 s from the third report, round {name}, %", 100 * late, 1
-    if single := [cost.stall_s for cost in stoppages if len(cost.fault.nodes) == 1]:
+    if single := [cost.stall_s for cost in stoppages if len(cost.fault.nodes) == 1 and cost.num_events]:
         yield "longest stall with one machine stopped, s", max(single), 1
 
 

@@ -28,13 +28,16 @@ def find_breaches(record: Record, site: Site) -> dict[str, list[str]]:
 
 
 def _print_costs(costs: list[Cost], start_s: float) -> None:
-    print(f"\n{'at s':>5} {'fault':<13}{'nodes':<16}{'roles hit':<28}  stall  median  ready  late/events")
+    print(
+        f"\n{'at s':>5} {'fault':<17}{'nodes':<16}{'roles hit':<38}",
+        " stall  median  ready  lost/late/events",
+    )
     for cost in costs:
         fault = cost.fault
         print(
-            f"{fault.start_s - start_s:5.0f} {fault.kind:<13}{' '.join(fault.nodes):<16}"
-            f"{' '.join(cost.roles):<28}{cost.stall_s:7.2f}{cost.typical_stall_s:8.2f}{cost.ready_s:7.1f}"
-            f"  {cost.num_late}/{cost.num_events}{', no majority' * fault.outage}"
+            f"{fault.start_s - start_s:5.0f} {fault.kind:<17}{' '.join(fault.nodes):<16}"
+            f"{' '.join(cost.roles):<38}{cost.stall_s:7.2f}{cost.typical_stall_s:8.2f}{cost.ready_s:7.1f}"
+            f"  {cost.num_lost}/{cost.num_late}/{cost.num_events}{', no majority' * fault.outage}"
         )
     num_aimed = sum(bool({"etcd", "leader"} & {*cost.roles}) for cost in costs)
     print(f"{num_aimed} of {len(costs)} faults hit etcd's leader or the leader's seat")

@@ -63,6 +63,9 @@ class Reader:
         if body := await self.call(node, "GET /v1/marks"):
             notes = [mark["note"] for mark in msgspec.json.decode(body)["marks"]]
             record.append(self._folder, record.Marks(node, notes))
+        for call in ("ties", "withdrawals"):
+            if body := await self.call(node, f"GET /v1/{call}"):
+                record.append(self._folder, record.Edited(call, node, msgspec.json.decode(body)[call]))
         texts = await self._read_feed(node, last_cursor)
         (self._folder / f"feeds/{node}.jsonl").write_bytes(b"".join(texts))
 

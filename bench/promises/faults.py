@@ -41,8 +41,9 @@ _DISK_ACTIONS = {
     "damaged": ["damage"],
 }
 _MINORITIES = ("alone", "cut", "mute", "deaf")
-_CHILDREN_KILLED = ("kill-etcd", "kill-core", "kill-helpers")  # the node itself starts these again
-_LEAVE_THE_LOG = ("kill-core", "pause-core", "kill-helpers")
+# The node itself starts these again.
+_CHILDREN_KILLED = ("kill-etcd", "kill-core", "kill-helpers", "kill-calibration")
+_LEAVE_THE_LOG = ("kill-core", "pause-core", "kill-helpers", "kill-calibration")
 _UNDONE_BY = {
     "pause": ("pause", "resume", DOWN_S),
     "pause-node": ("pause_node", "resume", DOWN_S),
@@ -121,6 +122,10 @@ class Machine:
     def kill_helpers(self) -> None:
         """The processes that search history, backfill, and solve for the calibrator."""
         self._signal_children("spawn_main", signal.SIGKILL)
+
+    def kill_calibration(self) -> None:
+        """The processes of the districts, the planner and the stitcher."""
+        self._signal_children("roles.calibration.", signal.SIGKILL)
 
     def wipe(self) -> None:
         shutil.rmtree(self._data)
@@ -224,7 +229,7 @@ def cause(fault: str, site: Site, machines: dict[str, Machine], folder: Path | N
     kind, _, aim = fault.partition(":")
     began_s, victims = time.monotonic(), site.names
     if aim != "all":
-        holders = site.holders()
+        holders = site.aims()
         aims = {holders.get(each, each) for each in aim.split("+")}
         victims = [name for name in site.names if name in aims] or site.names[:1]
         began_s += _AGREE_S

@@ -1,11 +1,13 @@
 """Rules of safety about what the nodes keep through faults: history, marks, epochs, the map and the time."""
 
 import hashlib
+import itertools
 from collections import Counter
 
+import msgspec
 import numpy as np
 
-from bench.promises.record import EXTRA_OFFERED, EXTRA_TAKEN, Record
+from bench.promises.record import EXTRA_OFFERED, EXTRA_TAKEN, NO_ANSWER, Record
 from bench.promises.safety import Breaches, first_seen_s, keys_in
 
 _KEPT_SHARE = 0.9  # of the arrays ever placed; the calibrator may take a few back, but a cold start takes all
@@ -96,6 +98,31 @@ def acknowledged_marks_are_kept_once(record: Record) -> Breaches:
         yield from (f"{held.node} has {note} {count} times" for note, count in counts.items() if count > 1)
 
 
+def acknowledged_ties_and_withdrawals_are_kept(record: Record) -> Breaches:
+    yield from (str(edit) for edit in record.edits if edit.status not in (NO_ANSWER, 200, 429, 503))
+    held = {(each.call, each.node): {row.get("array") for row in each.rows} for each in record.edited}
+    for edit, node in itertools.product(record.edits, record.run.nodes):
+        if edit.status == 200 and edit.array not in held.get((edit.call, node), ()):
+            yield f"{node} lost {edit}"
+
+
+def no_event_rests_on_a_withdrawn_report(record: Record) -> Breaches:
+    held = next((each for each in record.edited if each.call == "withdrawals" and each.rows), None)
+    if held is None:
+        return
+    yield from (f"withdrawal {row['id']} is not done" for row in held.rows if not row["done"])
+    with (record.folder / f"reports/{held.node}.jsonl").open("rb") as file:
+        withdrawn = {
+            (report["array"], report["boot"], report["seq"])
+            for report in map(msgspec.json.decode, file)
+            for row in held.rows
+            if report["array"] == row["array"] and row["since"] <= report["received"] < row["until"]
+        }
+    for line in {line["event"]: line for line in record.lines}.values():
+        if line["status"] != "retracted" and not withdrawn.isdisjoint(map(tuple, line["reports"])):
+            yield f"{line['event']} is left with a withdrawn report at {line['cursor']}"
+
+
 RULES = (
     lines_name_real_reports_and_events,
     a_delayed_line_is_located_or_retracted,
@@ -105,4 +132,6 @@ RULES = (
     every_node_keeps_the_same_reports,
     history_is_the_feed_on_every_node,
     acknowledged_marks_are_kept_once,
+    acknowledged_ties_and_withdrawals_are_kept,
+    no_event_rests_on_a_withdrawn_report,
 )

@@ -54,6 +54,9 @@ class Asker:
             with (self._folder / "result/regions.jsonl").open("ab") as file:
                 file.write(text + b"\n")
 
+    def cited(self) -> list:
+        return self._newest.get("reports", [])
+
     async def run(self, searches: bool) -> None:
         """Ask until cancelled."""
         async with asyncio.TaskGroup() as tasks:
@@ -127,8 +130,8 @@ class Asker:
     async def _watch_holders(self) -> None:
         while True:
             by_role = await asyncio.to_thread(self._site.holders)
-            parts = await asyncio.to_thread(self._site.parts_held)
-            record.append(self._folder, record.Holders(time.time(), by_role, parts))
+            seats = await asyncio.to_thread(self._site.seats)
+            record.append(self._folder, record.Holders(time.time(), by_role, seats))
             await asyncio.sleep(_HOLDERS_EVERY_S)
 
     async def try_tokens(self) -> None:

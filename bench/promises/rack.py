@@ -110,7 +110,8 @@ class RackMachine(Machine):
 
 
 @contextlib.contextmanager
-def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str, Machine]]]:
+def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tuple[Site, dict[str, Machine]]]:
+    """`tables` are added to the settings."""
     if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("--apart needs namespaces of its own: run it under `unshare --net --mount`")
     cores = sorted(os.sched_getaffinity(0))
@@ -130,7 +131,9 @@ def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str,
     ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     settings = folder / "soundfix.toml"
-    settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', settings.read_text()))
+    text = settings.read_text().replace("\n[calibration]\n", "\n")
+    settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', text) + tables)
+    _run("ip link set lo up")
     site, machines = Site.load(folder), {}
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     with contextlib.ExitStack() as stack:
@@ -141,6 +144,7 @@ def rack_running(folder: Path, num_nodes: int) -> Iterator[tuple[Site, dict[str,
             stack.callback(machines[name].kill)
             usage = [sys.executable, "-m", "bench.promises.usage", folder, name, folder.parent]
             stack.callback(subprocess.Popen([*pinned.split(), *usage]).terminate)
+        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, cores)
         yield site, machines
 

@@ -64,8 +64,8 @@ class Readiness(Struct):
 class Holders(Struct):
     time_s: float
     by_role: dict[str, str]
-    parts: dict[str, int] = {}
-    """By node, on a site of several parts: how many it locates."""
+    seats: dict[str, str] = {}
+    """The holder of each seat."""
 
 
 class Fault(Struct):
@@ -123,6 +123,23 @@ class Marks(Struct):
     notes: list[str]
 
 
+class Edit(Struct):
+    """One attempt to add an array's tie, or to withdraw some of its reports."""
+
+    call: str
+    array: str
+    node: str
+    status: int = NO_ANSWER
+
+
+class Edited(Struct):
+    """The ties or the withdrawals that a node holds at the end."""
+
+    call: str
+    node: str
+    rows: list[dict]
+
+
 class Usage(Struct):
     """One server over the last few seconds, by its own clock."""
 
@@ -175,6 +192,8 @@ LINES = {
     OldEpoch: "old-epochs",
     Marking: "markings",
     Marks: "marks",
+    Edit: "edits",
+    Edited: "edited",
     Usage: "usage",
 }
 
@@ -200,6 +219,7 @@ class Record:
         self.access, self.usage = read(folder, Access), read(folder, Usage)
         self.histories, self.old_epochs = read(folder, History), read(folder, OldEpoch)
         self.markings, self.marks = read(folder, Marking), read(folder, Marks)
+        self.edits, self.edited = read(folder, Edit), read(folder, Edited)
         self.faults = sorted(read(folder, Fault), key=lambda fault: fault.start_s)
         paths = sorted(folder.glob("clients/*"), key=lambda path: int(path.stem))
         self.followers = [msgspec.msgpack.decode(path.read_bytes(), type=Follower) for path in paths]

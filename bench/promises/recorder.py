@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from bench.promises.admin import Admin
 from bench.promises.ending import PROGRESS_S, Reader
 from bench.promises.followers import NOT_YET, Following, follow_all, open_session
 from bench.promises.gateway import Gateway
@@ -47,6 +48,8 @@ class Load:
     even: bool = False
     start_s: float | None = None
     """Of the live part, where other machines must know it beforehand."""
+    edits_s: float = 0.0
+    """For how long an admin adds ties and withdraws reports."""
 
     @classmethod
     def of(cls, args: argparse.Namespace) -> "Load":
@@ -112,6 +115,8 @@ async def _record(
         if load.tied and not await reader.call(site.names[0], "PUT /v1/ties", ties):
             raise RuntimeError(f"{site.names[0]} did not take the ties: is the site running?")
         asking = tasks.create_task(asker.run(load.searches))
+        if load.edits_s:
+            tasks.create_task(Admin(site, session, folder, asker.cited).run(run.start_s + load.edits_s))
         following = tasks.create_task(Following(first, site, asker.hear).run(last_cursor, folder))
         with contextlib.suppress(TimeoutError):  # the check names what was never acknowledged
             async with asyncio.timeout(run.end_s - time.time() + PROGRESS_S):

@@ -53,18 +53,23 @@ class Site:
             return bool(_fetch(f"{self.urls[name]}/readyz", {}))
         return False
 
-    def parts_held(self) -> dict[str, int]:
-        """Return how many parts each node locates, if it takes the site to have several."""
+    def seats(self) -> dict[str, str]:
+        """Return the holder of each seat that has one, by the node's own word."""
         with ThreadPoolExecutor() as pool:
-            counts = zip(self.names, pool.map(self._parts_of, self.names), strict=True)
-            return {name: held for name, (held, num_parts) in counts if num_parts > 1}
+            held = pool.map(self._seats_of, self.names)
+            return {seat: name for name, seats in zip(self.names, held, strict=True) for seat in seats}
 
-    def _parts_of(self, name: str) -> tuple[int, int]:
+    def aims(self) -> dict[str, str]:
+        """Return the `holders`, and as `part` and `district` those of the seats with the highest numbers."""
+        seats = self.seats()
+        rising = sorted(seats, key=lambda seat: (len(seat), seat))
+        return {seat.partition("/")[0]: seats[seat] for seat in rising} | self.holders()
+
+    def _seats_of(self, name: str) -> list[str]:
         with contextlib.suppress(OSError, HTTPException):
-            metrics = _fetch(f"{self.urls[name]}/metrics", self.bearer("viewer"))
-            found = dict(re.findall(rb"\nsoundfix_core_(parts\w*) (\d+)", metrics))
-            return int(found.get(b"parts_held", 0)), int(found.get(b"parts", 0))
-        return 0, 0
+            metrics = _fetch(f"{self.urls[name]}/metrics", self.bearer("viewer")).decode()
+            return re.findall(r'\nsoundfix_seat\{seat="(\S+)"\} 1', metrics)
+        return []
 
     def _roles_of(self, name: str) -> list[str]:
         roles, table, keys = [], self.settings[name], self.folder / "keys"

@@ -10,6 +10,8 @@ import numpy as np
 from bench.promises.record import EXTRA_OFFERED, EXTRA_TAKEN, Fault, Holders, Record
 from bench.promises.safety import PROMPT_S, keys_in
 from bench.promises.spells import spell_figures
+from soundfix.simulator.scoring.answers import recalled_events
+from soundfix.simulator.scoring.maps import cold_start_end_s
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.waits import first_seen_s, third_report_s, wait_figures
 from soundfix.simulator.world import load_world
@@ -35,7 +37,10 @@ class Cost:
     ready_s: float
     """From the fault's end until all its nodes were ready."""
     num_events: int
+    """None of a cold start is counted."""
     num_late: int
+    num_lost: int
+    """Those that have no location at the end."""
 
 
 class Timing:
@@ -50,6 +55,10 @@ class Timing:
         self.spells = [spell_figures(record, world, score, spell) for spell in world.header.spells]
         self._third_s = third_report_s(world)
         self._wait_s = first_seen_s(world, score.feed, score.feed.located) - self._third_s
+        self._counted = (world.events["time_s"] >= cold_start_end_s(world, score.maps)) & ~world.events[
+            "optional"
+        ]
+        self._recalled = recalled_events(world, score.feed, score.verdicts)[1]
         self.calm_figures = wait_figures(world, score.feed, self.is_calm(world.events["time_s"]))
         """The waits of the sounds that no fault was near."""
         starts_s = [*(fault.start_s for fault in record.faults), record.run.end_s + _EARLY_S]
@@ -94,14 +103,25 @@ class Timing:
         since_s = fault.start_s - _EARLY_S
         *_, held = Holders(0, {}), *(each for each in self._record.holders if each.time_s < since_s + 1)
         roles = sorted(role for role, node in held.by_role.items() if node in fault.nodes)
-        roles += ["part"] * any(held.parts.get(node) for node in fault.nodes)
+        seats = (seat for seat, node in held.seats.items() if node in fault.nodes and "/" in seat)
+        roles += sorted({seat.partition("/")[0] for seat in seats})
         stalls_s = [_longest_gap_s(got["seen_s"], since_s, until_s) for got in self._watchers]
-        waits_s = self._wait_s[(self._third_s >= since_s) & (self._third_s < until_s)]
+        near = (self._third_s >= since_s) & (self._third_s < until_s)
+        waits_s, recalled = self._wait_s[near & self._counted], self._recalled[near & self._counted]
         ready_s = max(
             (self._ready_again_s(node, fault.end_s) - fault.end_s for node in fault.nodes), default=0
         )
         num_late = int((waits_s > PROMPT_S).sum())
-        return Cost(fault, roles, max(stalls_s), float(np.median(stalls_s)), ready_s, len(waits_s), num_late)
+        return Cost(
+            fault,
+            roles,
+            max(stalls_s),
+            float(np.median(stalls_s)),
+            ready_s,
+            len(waits_s),
+            num_late,
+            int((~recalled).sum()),
+        )
 
     def _ready_again_s(self, node: str, since_s: float) -> float:
         changes = [change for change in self._record.readiness if change.node == node]

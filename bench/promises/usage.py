@@ -47,7 +47,7 @@ def watch(site: Site, name: str, folder: Path) -> None:
             with contextlib.suppress(psutil.Error):
                 spent_s[process] = sum(process.cpu_times()[:2])
                 cores = (spent_s[process] - before_s.get(process, spent_s[process])) / _EVERY_S
-                worker = "background" if process.nice() else "core"
+                worker = "core" if "core_process" in " ".join(process.cmdline()) else "background"
                 kind = "etcd" if process.name() == "etcd" else worker if place else "node"
                 usage.cores[kind] = usage.cores.get(kind, 0.0) + cores
                 usage.largest_mb = max(usage.largest_mb, process.memory_info().rss / _MB)

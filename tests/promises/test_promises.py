@@ -14,7 +14,7 @@ import pytest
 from bench.promises import keeping, safety
 from bench.promises.check import find_breaches
 from bench.promises.local import record_locally, site_running
-from bench.promises.record import Record
+from bench.promises.record import Edit, Edited, Record
 from bench.promises.recorder import Load
 from bench.promises.site import Site
 
@@ -188,6 +188,16 @@ def lose_a_mark(record):
     record.marks[-1].notes.remove(next(each.note for each in record.markings if each.status == 200))
 
 
+def lose_a_tie(record):
+    record.edits.append(Edit("ties", "stranger", "n1", 200))
+
+
+def leave_a_withdrawn_report_in_its_event(record):
+    array = located(record)[-1]["reports"][0][0]
+    row = {"id": "w", "array": array, "since": 0, "until": record.run.end_s, "done": True}
+    record.edited.append(Edited("withdrawals", "n1", [row]))
+
+
 def restate_a_time(record):
     answer = next(each.answer for each in answered(record, "event") if "time" in each.answer)
     answer |= {"as_published": answer | answer.get("as_published", {}), "time": 0}
@@ -220,6 +230,8 @@ PLANTED = {
     change_an_old_epoch: keeping.every_node_keeps_every_epoch,
     lose_a_page_of_history: keeping.history_is_the_feed_on_every_node,
     lose_a_mark: keeping.acknowledged_marks_are_kept_once,
+    lose_a_tie: keeping.acknowledged_ties_and_withdrawals_are_kept,
+    leave_a_withdrawn_report_in_its_event: keeping.no_event_rests_on_a_withdrawn_report,
     restate_a_time: safety.what_was_read_never_changes,
 }
 
