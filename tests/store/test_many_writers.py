@@ -125,6 +125,19 @@ def test_a_former_part_is_forgotten_once_every_other_has_a_checkpoint_of_the_new
     assert write(store, 1, checkpoint=b"new", plan=3).regions == [] and 2 not in store.state.checkpoints
 
 
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_a_region_that_goes_back_to_its_former_part_does_not_go_back_in_time(store, is_merged):
+    plan(store, 0, 1)
+    write(store, 0, regions=[region("r1")])
+    write(store, 1, regions=[region("r1", "degraded", START_S + 5)], published_s=START_S + 5)
+    if is_merged:
+        plan(store, 0)
+        outcome = write(store, 0, checkpoint=b"new", plan=3, published_s=START_S + 9)
+    else:
+        outcome = write(store, 1, regions=[], published_s=START_S + 9)
+    assert outcome.regions == [region("r1", published=START_S + 9)]
+
+
 def test_a_restarted_node_judges_a_batch_without_its_archive_and_voids_one_that_is_too_old(store):
     write(store, 0, line(1, 7))
     store.restart()

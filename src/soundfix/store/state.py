@@ -148,8 +148,20 @@ class State(msgspec.Struct, dict=True):
         if gone is not None:
             kept = {each.region: each for each in self.part_regions.get(part, ()) if each.region not in gone}
             changed = list((kept | {each.region: each for each in changed}).values())
-        self.part_regions = self.part_regions | {part: changed}
+        self._replace_regions(part, self.part_regions | {part: changed})
+
+    def _replace_regions(self, part: int, by_part: dict[int, list[RegionState]]) -> None:
+        """Take lists that differ only in this part's. An older state that now shows is dated anew."""
+        listed_s = {each.region: each.published for each in self.part_regions.get(part, ())}
+        self.part_regions = by_part
         vars(self).pop("regions", None)
+        if anew := {
+            each: msgspec.structs.replace(each, published=max(self.published_s, listed_s[each.region]))
+            for each in self.regions
+            if each.published < listed_s.get(each.region, 0.0)
+        }:
+            self.part_regions = {key: [anew.get(each, each) for each in own] for key, own in by_part.items()}
+            vars(self).pop("regions")
 
     def served_regions(self, part: int) -> list[RegionState]:
         """Return the regions that are shown as a part has them, but for those already marked as unserved."""
@@ -171,8 +183,7 @@ class State(msgspec.Struct, dict=True):
     def forget_part(self, part: int) -> None:
         """Drop the checkpoint and the regions of a former part, whose ground others have taken over."""
         self.checkpoints = {each: kept for each, kept in self.checkpoints.items() if each != part}
-        self.part_regions = {each: kept for each, kept in self.part_regions.items() if each != part}
-        vars(self).pop("regions", None)
+        self._replace_regions(part, {each: kept for each, kept in self.part_regions.items() if each != part})
 
     def set_seats(self, kind: SeatName, numbers: Iterable[int]) -> None:
         """Make these parts' or districts' the only seats of their kind, but for the one that names it."""
