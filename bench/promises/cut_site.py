@@ -2,15 +2,14 @@
 
     unshare --net --mount python -m bench.promises.cut_site RECORD
 
-Settings make a small site behave as a large one. The parts' size is changed again and again, so that they
-split and merge, and each fault comes early if the seats change. A backup is made after the last fault, and
-is restored at the end.
+Settings make a small site behave as a large one. The sizes of parts and districts are changed meanwhile, so
+that they split and merge, and each fault comes early if the seats change. A backup is made after the last
+fault, and is restored at the end.
 """
 
 import argparse
 import dataclasses
 import itertools
-import re
 import signal
 import subprocess
 import sys
@@ -29,18 +28,12 @@ from bench.promises.site import Site
 _FAULTS = (
     "kill:calibrator kill-calibration:calibrator pause:district power:leader copy:all kill-core:part "
     "cut:part kill-calibration:district empty:calibrator pause:leader stop:part old:part "
-    "pause-core:part power:all rest:all deaf:leader kill-helpers:all power:part+district mute:calibrator"
+    "pause-core:part power:all rest:all deaf:leader kill-helpers:all power:part+calibrator mute:district"
 )
-_DISTRICT_ARRAYS = 160
-_PART_ARRAYS = (330, 700)  # taken in turn
-_SETTINGS = f"""
-[calibration]
-district_arrays = {_DISTRICT_ARRAYS}
-[parts]
-arrays = {_PART_ARRAYS[0]}
-settle_s = 20
-"""
-_RESIZE_EVERY = 6  # faults. A node reads the new size when it next starts.
+_SETTINGS = "\n[calibration]\ndistrict_arrays = {}\n[parts]\narrays = {}\nsettle_s = 20\n"
+# The arrays of a district and of a part, taken in turn. A node reads them when it next starts.
+_SIZES = ((160, 330), (100, 700), (100, 330), (400, 500))
+_RESIZE_EVERY = 5  # faults
 _LEAST_GAP_S = 10.0  # from one fault's end, so that its node is back before the next
 _MOST_GAP_S = 16.0
 _LOOK_EVERY_S = 0.3
@@ -60,10 +53,12 @@ def _await_change(site: Site, stopping: threading.Event) -> None:
 def _cause_faults(
     site: Site, machines: dict[str, Machine], faults: list[str], until_s: float, stopping: threading.Event
 ) -> None:
-    settings, sizes = site.folder / "soundfix.toml", itertools.cycle(_PART_ARRAYS)
+    settings, sizes = site.folder / "soundfix.toml", itertools.cycle(_SIZES)
+    head = settings.read_text().removesuffix(_SETTINGS.format(*_SIZES[0]))
     for number, fault in enumerate(itertools.cycle(faults)):
         if number % _RESIZE_EVERY == 0:
-            settings.write_text(re.sub(r"\narrays = \d+", f"\narrays = {next(sizes)}", settings.read_text()))
+            settings.with_suffix(".new").write_text(head + _SETTINGS.format(*next(sizes)))
+            settings.with_suffix(".new").replace(settings)
         if not fault.startswith("copy:"):
             _await_change(site, stopping)
         if stopping.is_set() or time.time() > until_s:
@@ -98,7 +93,7 @@ def main() -> None:
     folder, stopping = args.record.absolute(), threading.Event()
     backup = folder / "backup.soundfix"
     with (
-        rack_running(folder / "site", args.nodes, _SETTINGS) as (site, machines),
+        rack_running(folder / "site", args.nodes, _SETTINGS.format(*_SIZES[0])) as (site, machines),
         ThreadPoolExecutor(1) as pool,
     ):
         start_s = load.write_world(folder)

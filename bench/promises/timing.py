@@ -102,9 +102,7 @@ class Timing:
     def _cost(self, fault: Fault, until_s: float) -> Cost:
         since_s = fault.start_s - _EARLY_S
         *_, held = Holders(0, {}), *(each for each in self._record.holders if each.time_s < since_s + 1)
-        roles = sorted(role for role, node in held.by_role.items() if node in fault.nodes)
-        seats = (seat for seat, node in held.seats.items() if node in fault.nodes and "/" in seat)
-        roles += sorted({seat.partition("/")[0] for seat in seats})
+        roles = sorted({role.partition("/")[0] for role, node in held.by_role.items() if node in fault.nodes})
         stalls_s = [_longest_gap_s(got["seen_s"], since_s, until_s) for got in self._watchers]
         near = (self._third_s >= since_s) & (self._third_s < until_s)
         waits_s, recalled = self._wait_s[near & self._counted], self._recalled[near & self._counted]
