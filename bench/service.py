@@ -1,7 +1,7 @@
 """The service's own share of the wait, its stalls and its CPU, on a site that is already calibrated.
 
     python -m bench.service fernmoor --duration 60 --clients 200
-    python -m bench.service fernmoor --duration 120 --fault kill --variant cold
+    python -m bench.service fernmoor --duration 120 --fault kill --variant warm
     python -m bench.service park --duration 40 --gather-ms 5
 
 Reports are sent when due, whatever is outstanding, so a stall is not hidden. Faults hit the leader.

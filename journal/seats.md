@@ -79,4 +79,5 @@ The wait was 45 / 302 ms before and 48 / 318 ms after (p50 / p99), and each proc
 The guess was that a node took its parts back too soon after catching up. Making it wait changed nothing. The extra lines come in bursts at each takeover, and add reports to their events.
 A standby takes its reports in steps of 125 ms, so its last proposal of a track may have more of them than the holder's had. The crews' tests stepped all cores together.
 The test now allows five lines for each takeover. `tests/site/test_parts.py` steps its cores together, and keeps the old bound.
-On one of the four seeds, ten sounds were doubled against eight, which is one more than the test allows. On another it was three against five.
+On eight seeds since, with fewer handovers, there were 0 to 0.8% more lines. They doubled 48 sounds in all, against 49 for the sound node.
+Seed 2 alone fails the bound on those, with ten against eight. The two runs receive their reports at slightly different times, and differ by up to three either way.

@@ -33,7 +33,7 @@ at peak. The stall is the longest gap between lines from any node, so it leaves 
 | Compiled, but reads only on winning (`warm`) | 0.54-0.64 s | 1.20-1.33 s | 211 MB |
 | **Hot: it locates all along** | **0.43-0.52 s** | **0.62-0.75 s** | 0.09 / 0.20 of a core, and 225 / 320 MB |
 
-There were five kills at 800 arrays and three at 5,000. With the leader paused in place of killed, six hot takeovers
+The variant `cold` was last in commit 46e0feda. There were five kills at 800 arrays and three at 5,000. With the leader paused in place of killed, six hot takeovers
 stalled 0.41-0.48 s. A killed node was ready again 3.1-4.4 s after it was restarted.
 
 The guess was that only a hot standby could meet the second. At Fernmoor's size a warm one does too, because

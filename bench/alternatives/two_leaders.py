@@ -10,7 +10,7 @@ import itertools
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.seats import SeatLost, Seats, Tenure
-from soundfix.store.ledger import Ledger, Outcome
+from soundfix.store.ledger import Ledger
 from soundfix.store.records import LEADER, Beat
 from soundfix.store.state import Seat
 
@@ -42,20 +42,20 @@ async def run_together(*work):
 
 def install():
     compete, may_claim = Seats.run, Seats._may_claim
-    add_steps, apply, names = Ledger._add_steps, Ledger.apply, {}
+    pass_fence, apply, names = Ledger._pass_fence, Ledger.apply, {}
 
     def apply_noting_names(ledger, position, record):
         if isinstance(record, Beat):
             names[record.origin] = record.node
         return apply(ledger, position, record)
 
-    def add_first_come(ledger, feed):
-        if feed.sequence == 0:
+    def pass_first_come(ledger, feed):
+        if (feed.seat, feed.sequence) == (LEADER, 0):
             if feed.term // RUNS != ledger.state.cursor:
-                return Outcome(taken=False)
+                return False
             ledger.state.seats[LEADER] = Seat(feed.term, names.get(feed.origin, ""), feed.origin)
-        return add_steps(ledger, feed)
+        return pass_fence(ledger, feed)
 
     Seats.run = lambda keeper: run_together(race(keeper), compete(keeper))
     Seats._may_claim = lambda keeper, seat: seat != LEADER and may_claim(keeper, seat)
-    Ledger._add_steps, Ledger.apply = add_first_come, apply_noting_names
+    Ledger._pass_fence, Ledger.apply = pass_first_come, apply_noting_names
