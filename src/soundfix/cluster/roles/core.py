@@ -189,7 +189,9 @@ class Core:
     async def take_message(self) -> None:
         """Wait for the core's next message, or raise `WorkerEnded`."""
         message = await self._worker.receive(_STUCK_S)
-        self._pulsed_s = time.monotonic()
+        silent_s, self._pulsed_s = time.monotonic() - self._pulsed_s, time.monotonic()
+        if _SLOW_S <= silent_s < math.inf:
+            _logger.warning("the core of %s was silent for %.1f s", self.seat, silent_s)
         if isinstance(message, Pulse):
             self._count_cpu(message.cpu_s - self.pulse.cpu_s)
             self.read_id, self.pulse = message.next_report_id, message
