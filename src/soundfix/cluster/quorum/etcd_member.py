@@ -224,7 +224,19 @@ class EtcdMember:
         except _UNREADABLE:
             return False
         num_applied = sum(index <= applied for index in puts)
-        return agrees and applied <= end.index_ and fits(values, list(puts.values())) == {num_applied} - {0}
+        places = fits(values, list(puts.values()))
+        if len(places) > 1 and self._has_only(len(puts)):
+            # Late copies of the first records fit at the start too, but no values came before those.
+            places = {count for count in places if count >= len(values)} or places
+        return agrees and applied <= end.index_ and places == {num_applied} - {0}
+
+    def _has_only(self, num_puts: int) -> bool:
+        """Whether its write-ahead log has every entry from the very first, and just so many puts."""
+        try:
+            requests = read_requests(self._wal_dir, 0)
+        except _UNREADABLE:
+            return False
+        return sum(PUT in kinds_of(request) for request, _ in requests if request) == num_puts
 
     async def reaches(self, index: int) -> bool:
         """Whether its log has this entry. After a snapshot, etcd itself answers nobody for five seconds."""
