@@ -112,7 +112,7 @@ class Leader:
         self._regions_changed = False
         self._sent_regions: list[RegionState] | None = None
         self._checkpoint_s = -math.inf
-        self._checkpoint_changed = self._checkpoint_was_sent = False
+        self._checkpoint_changed = self._checkpoint_was_sent = self._is_handing_over = False
         self._progress: deque[tuple[float, int]] = deque()
         self._num_refits = self._num_backfill_steps = 0
         self._now_s: float | None = None
@@ -231,6 +231,10 @@ class Leader:
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter = self._new_arbiter()
 
+    def hand_over(self) -> None:
+        """Have the next chores make a checkpoint that leaves the open tracks to the next owners' locators."""
+        self._checkpoint_s, self._is_handing_over = -math.inf, True
+
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
         self._feed_writer.advance(now_s)
@@ -269,7 +273,8 @@ class Leader:
         while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S:
-            checkpoint = self._next_checkpoint(verdicts)
+            done_id = next_report_id if self._is_handing_over else self._progress[0][1]
+            checkpoint, self._is_handing_over = self._next_checkpoint(verdicts, done_id), False
             self._checkpoint_changed |= checkpoint != self._checkpoint
             self._checkpoint, self._checkpoint_s = checkpoint, heard_s
 
@@ -348,10 +353,10 @@ class Leader:
             arrays = own[own == each.number] if each.column == "array" else own
             self.backfill.owe(arrays, each.first_id, stop_id if each.number >= 0 else 0)
 
-    def _next_checkpoint(self, verdicts: Verdicts) -> Checkpoint:
+    def _next_checkpoint(self, verdicts: Verdicts, done_id: int) -> Checkpoint:
         epoch, last_change = self._invalidations.progress
         checkpoint = Checkpoint(
-            done_report_id=self._progress[0][1],
+            done_report_id=done_id,
             suspects=self._misreadings.suspects,
             epoch=epoch,
             last_change=last_change,

@@ -308,6 +308,12 @@ class Site:
         del self._proposals[:count]
         return self._leader.close()
 
+    def hand_over(self) -> None:
+        """Say that arrays will move straight after the next `decide`, to cores that have their open tracks."""
+        assert self._leader and self._instant
+        self._leader.hand_over()
+        self._chores_s = -math.inf
+
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
         leader = self._leader

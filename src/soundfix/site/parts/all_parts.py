@@ -18,11 +18,14 @@ from soundfix.model.report import Roster
 from soundfix.model.tables import widened
 from soundfix.site.balancing.loads import Loads, PartOptions
 from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_plan
+from soundfix.site.leader import OPEN_S
+from soundfix.site.parts.tracks import CUT_SHORT_S
 from soundfix.site.site import Site
 from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.memory import MemoryHistory, MemoryView
 
-_PLANNING_S = 6.0  # The plan is looked at this often, so a part reads its future arrays for this long.
+# The plan is looked at this often. By then a part has heard the whole of its future arrays' open sounds.
+_PLANNING_S = CUT_SHORT_S + OPEN_S
 # A part writes the lines of this long in one turn. Its neighbours' lines are stamped up to as much too late.
 _TURN_S = 0.04
 
@@ -86,7 +89,6 @@ class AllParts:
 
     def decide(self, now_s: float) -> Iterator[Batch]:
         """Yield what is new for the feed. Each batch has been committed."""
-        self._replan(now_s)
         for part, core in self._cores.items():
             self._views[part].follow(core.ground.read_arrays)
         self._enter([core for core in self._cores.values() if core.needs_epoch])
@@ -94,8 +96,13 @@ class AllParts:
             list(self._run(lambda core: core.locate(now_s), cores))
             while (core := min(cores, key=attrgetter("proposed_s"))).proposed_s < math.inf:
                 yield from self._committed(core.publish_until(core.proposed_s + _TURN_S))
+        plan = self._next_plan(now_s)
         for core in cores:
+            if plan is not None:
+                core.hand_over()
             yield from self._committed(core.decide(now_s))
+        if plan is not None:
+            self._follow(plan)
 
     def _committed(self, batch: Batch | None) -> Iterator[Batch]:
         if batch:
@@ -108,13 +115,13 @@ class AllParts:
         ):
             core.enter(prepared)
 
-    def _replan(self, now_s: float) -> None:
+    def _next_plan(self, now_s: float) -> Plan | None:
         if (elapsed_s := now_s - self._planned_s) < _PLANNING_S:
-            return
+            return None
         counts, self._counts = widened(self._counts, len(self._roster.arrays)), self._counts[:0]
         self._planned_s, calibration = now_s, self._epoch[1]
         if not elapsed_s > 0:
-            return
+            return None
         self._loads.add(counts, elapsed_s, self._plan, {})
         is_whole = self._plan is WHOLE_SITE and is_small(len(counts), self._loads.total_hz, self._options)
         if not (self._steps or is_whole):
@@ -127,9 +134,10 @@ class AllParts:
                 may_merge=now_s > self._split_s + self._options.settle_s,
             )
             self._steps = steps_to(self._plan, wanted_plan(survey, WHOLE_SITE, lambda _: calibration))
-        if self._steps:
-            self._split_s = now_s if len(self._steps[0].margins) > len(self._cores) else self._split_s
-            self._follow(self._steps.pop(0))
+        if not self._steps:
+            return None
+        self._split_s = now_s if len(self._steps[0].margins) > len(self._cores) else self._split_s
+        return self._steps.pop(0)
 
     def _follow(self, plan: Plan) -> None:
         self._plan, self._plan_number = plan, self._plan_number + 1
