@@ -153,6 +153,24 @@ def test_recent_debts_go_before_old_ones_and_a_takeover_keeps_them_apart(world, 
     assert_nothing_is_left(run, whole)
 
 
+def test_a_sweep_goes_on_while_plans_take_strip_after_strip_of_its_ground(world, true, whole, monkeypatch):
+    run, looks = begun(world, tiles(true, 10, 1) // 9, calibration=Calibration()), []
+    run.until(DURATION_S + 30)
+    loser = run.leaders[0]._leader.backfill
+    look = loser._look
+    monkeypatch.setattr(loser, "_look", lambda *given: looks.append(given[0].missed_ids) or look(*given))
+    run.adopt(true)
+    while not looks:
+        run.until(run.now_s - world.header.start + 0.01)
+    for kept in (8, 7, 6, 5):
+        assert loser.busy
+        run.follow((tiles(true, 10, 1) >= kept).astype(int))
+        run.until(run.now_s - world.header.start + 0.5)
+    assert_nothing_is_left(run, whole)
+    assert np.bincount(np.concatenate(looks)).max() == 1
+    assert count_doubled(run) <= count_doubled(whole) + 2
+
+
 def test_arrays_that_no_checkpoint_names_are_owed_from_their_first_report(world, true, whole):
     run = begun(world, np.where(tiles(true, 2, 1), NO_DISTRICT, 0))
     run.until(40)

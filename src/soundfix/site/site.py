@@ -309,7 +309,7 @@ class Site:
         return self._leader.close()
 
     def hand_over(self) -> None:
-        """Say that arrays will move straight after the next `decide`, to cores that have their open tracks."""
+        """Say that arrays will move right after the next `decide`, to cores that have their open tracks."""
         assert self._leader and self._instant
         self._leader.hand_over()
         self._chores_s = -math.inf

@@ -29,6 +29,7 @@ from soundfix.site.backfill.backfill_queue import (
     MOST_LISTED,
     BackfillQueue,
     Debtors,
+    in_spans,
     swept_to,
 )
 from soundfix.site.backfill.copies import Copies
@@ -79,6 +80,10 @@ class _Found(NamedTuple):
     epoch: Epoch
     num_gross: int
     """`Misreadings.num_gross` before they were looked for."""
+    num_releases: int
+    """How often the backfill had released arrays by then."""
+    spans: Table
+    """What their sweep still owes."""
 
 
 class Backfill:
@@ -104,7 +109,7 @@ class Backfill:
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
         self._old_debtors, self._old_sweeps = Debtors({}), list[Iterator[bool]]()
-        self._now_s = -np.inf
+        self._now_s, self._num_releases = -np.inf, 0
         self._num_settling = 0
         """How many sweeps wait, in this step, for the live locator to finish with their sounds."""
         self.busy = False
@@ -161,12 +166,9 @@ class Backfill:
     def release(self, arrays: Ints) -> None:
         """Leave the work on these arrays to their next owner."""
         self._take_noted()
-        for debtors, sweeps in ((self._debtors, self._sweeps), (self._old_debtors, self._old_sweeps)):
-            if debtors.is_sweeping(arrays):
-                # At the edge of the new margin, it would take a sound's last reports for another sound.
-                sweeps.clear()
-                debtors.abandon_sweeps()
-            debtors.release(arrays)
+        self._num_releases += len(arrays) > 0
+        self._debtors.release(arrays)
+        self._old_debtors.release(arrays)
         self._doubts.release(arrays)
         self._misreadings.release(arrays)
 
@@ -247,11 +249,11 @@ class Backfill:
     def _run(self, debtors: Debtors, spans: Table) -> Steps[None]:
         first_id, stop_id = int(spans["first_id"].min()), int(spans["last_id"].max()) + 1
         reach_id = stop_id
-        while first_id < stop_id:
+        while first_id <= spans["last_id"].max():
             if found := (yield from self._jobs.run(gather_debts, spans, first_id, reach_id, self._now_s)):
-                (ids, site_time_s, doubts, first_id), _ = found
-                self._doubts.add(doubts)
-                yield from self._sweep_group(debtors, spans, ids, site_time_s)
+                (ids, site_time_s, doubts, first_id, arrays), _ = found
+                self._doubts.add(doubts.compress(spans["last_id"][doubts["array"]] >= 0))
+                yield from self._sweep_group(debtors, spans, ids, arrays, site_time_s)
             elif reach_id - first_id > _LEAST_PUT_OFF:
                 reach_id = (first_id + reach_id) // 2
             else:
@@ -261,7 +263,9 @@ class Backfill:
             swept_to(spans, first_id)
         debtors.end_sweep(spans)
 
-    def _sweep_group(self, debtors: Debtors, spans: Table, ids: Ints, site_time_s: Floats) -> Steps[None]:
+    def _sweep_group(
+        self, debtors: Debtors, spans: Table, ids: Ints, arrays: Ints, site_time_s: Floats
+    ) -> Steps[None]:
         start, runs = 0, list[_Found]()
         while start < len(ids):
             stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
@@ -270,7 +274,10 @@ class Backfill:
                 yield False
             since_s, until_s = site_time_s[start] - BEFORE_S, site_time_s[stop - 1] + AFTER_S
             missed, near = ids[start:stop], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
-            if not (yield from self._sweep_window(Window(missed, ids[near], since_s, until_s), runs)):
+            # At the edge of the margin, a released array's reports could pass for another sound.
+            missed = missed[spans["last_id"][arrays[start:stop]] >= 0]
+            window = Window(missed, ids[near], since_s, until_s)
+            if len(missed) and not (yield from self._sweep_window(window, spans, runs)):
                 debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
             start = stop
         yield from self._copies.merge(waiting=True)
@@ -289,23 +296,24 @@ class Backfill:
         for index, event in newest_first([run.sounds[0] for run in rest]):
             yield from self._offer(rest[index]._replace(sounds=[event]))
 
-    def _sweep_window(self, window: Window, runs: list[_Found]) -> Steps[bool]:
+    def _sweep_window(self, window: Window, spans: Table, runs: list[_Found]) -> Steps[bool]:
         """Offer a window's bangs, and add its runs' events to `runs`. Return whether all arrays counted."""
-        shunned, num_gross = np.zeros(len(self._jobs.epoch.clocked), bool), self._misreadings.num_gross
+        shunned = np.zeros(len(self._jobs.epoch.clocked), bool)
+        before = self._misreadings.num_gross, self._num_releases, spans
         if not (looked := (yield from self._look(window, shunned))):
             return False
         (parcels, epoch), offered_ids, divided = looked, set[int](), list[_Found]()
         for sounds, used in map(open_parcel, parcels):
             runs += [
-                _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, num_gross)
+                _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, *before)
                 for each in sounds
                 if each.sort != Sort.BANG
             ]
             bangs = [each for each in sounds if each.sort == Sort.BANG]
-            yield from self._offer(_Found(bangs, used, epoch, num_gross))
+            yield from self._offer(_Found(bangs, used, epoch, *before))
             offered_ids.update(*(each.report_ids for each in bangs))
             if again := list(filter(self._arbiter.is_divided, bangs)):
-                divided.append(_Found(again, used, epoch, num_gross))
+                divided.append(_Found(again, used, epoch, *before))
         # Other sounds may since have taken their own reports back, and left two events of one.
         for found in divided:
             yield from self._offer(found)
@@ -329,9 +337,12 @@ class Backfill:
         yield True
 
     def _offer_one(self, sound: Proposal, found: _Found) -> None:
+        owed, has_shrunk = found.reports, found.num_releases != self._num_releases
+        if has_shrunk:
+            owed = owed.compress(in_spans(owed, found.spans))
         if self._is_outdated(found):
-            self.owe_reports(found.reports)
-        else:
+            self.owe_reports(owed)
+        elif not has_shrunk or np.isin(sound.report_ids, owed["id"]).any():
             self._arbiter.offer(sound, found.epoch)
 
     def _is_outdated(self, found: _Found) -> bool:

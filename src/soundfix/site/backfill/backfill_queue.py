@@ -85,18 +85,9 @@ class Debtors:
         self.owe(arrays, older["first_id"], older["last_id"])
         spans[arrays] = _within(spans[arrays], stop_id, LAST_ID)
 
-    def is_sweeping(self, arrays: Ints) -> bool:
-        """Return whether a sweep has any of these arrays' debts."""
-        return any((spans["last_id"][arrays[arrays < len(spans)]] >= 0).any() for spans in self._sweeping)
-
-    def abandon_sweeps(self) -> None:
-        """Owe again all that the sweeps have yet to finish."""
-        self._owed = reduce(_widened, [self._owed, *self._sweeping])
-        self._sweeping, self._leading, self._hurried = [], None, True
-
     def release(self, arrays: Ints) -> None:
-        """Forget these arrays' debts, which are another part's now. No sweep may have them."""
-        for spans in (self._owed, self._put_off):
+        """Forget these arrays' debts, which are another part's now. Sweeps go on without them."""
+        for spans in (self._owed, self._put_off, *self._sweeping):
             spans[arrays[arrays < len(spans)]] = _NO_SPAN
         arrays = arrays[arrays < len(self._owed)]
         self._seen_s[arrays] = self._ripe_s[arrays] = np.nan

@@ -91,6 +91,8 @@ class Gathered(NamedTuple):
     doubts: Table
     next_id: int
     """The id to go on from."""
+    arrays: Ints
+    """Those of the `ids`."""
 
 
 def gather_debts(
@@ -98,7 +100,7 @@ def gather_debts(
 ) -> Gathered:
     """Return the next group of owed reports."""
     history, epoch, doubts = opener(), Epoch(0, calibration), list[Table]()
-    ids, times_s, head = list[Ints](), list[Floats](), history.head()
+    ids, arrays, times_s, head = list[Ints](), list[Ints](), list[Floats](), history.head()
     first_id = max(first_id, min(head.first_report_id, stop_id - 1))
     debtors = history.of(np.flatnonzero(spans["last_id"] >= 0))
     while first_id < stop_id and sum(map(len, ids)) < _GROUP_REPORTS:
@@ -110,10 +112,17 @@ def gather_debts(
         doubts.append(find_doubts(reports.compress(~forgotten), epoch, now_s))
         possible = (time_s >= head.kept_from_s) & (time_s < now_s + Locator.HORIZON_S)
         ids.append(reports["id"][possible])
+        arrays.append(reports["array"][possible])
         times_s.append(time_s[possible])
     site_time_s = np.concatenate(times_s)
     order = np.argsort(site_time_s, kind="stable")
-    return Gathered(np.concatenate(ids)[order], site_time_s[order], joined(*doubts), first_id)
+    return Gathered(
+        np.concatenate(ids)[order],
+        site_time_s[order],
+        joined(*doubts),
+        first_id,
+        np.concatenate(arrays)[order],
+    )
 
 
 def _old_strays(detections: Table, epoch: Epoch, now_s: float) -> Mask:
