@@ -13,6 +13,7 @@ from soundfix.model.calibration import NO_ROW, Calibration, Frame
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site import replay
+from soundfix.site.backfill import backfill
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.recording import Recording
 from soundfix.site.storage.history import Batch
@@ -178,6 +179,13 @@ def test_parts_follow_saws_as_one_does():
 
 def test_a_replay_cuts_a_busy_site_into_parts_and_threads_do_not_change_its_feed(world, true, monkeypatch):
     recording, runs = Recording(world.reports[:35_000], world.roster, [], 0), []
+    num_owed, look_again = [0, 0, 0], backfill.look_again
+
+    def counted(opener, calibration, window, *rest):
+        num_owed[len(runs)] += len(window.missed_ids)
+        return look_again(opener, calibration, window, *rest)
+
+    monkeypatch.setattr(backfill, "look_again", counted)
     with ThreadPoolExecutor(4) as threads:
         for load_hz, run_jobs in ((9000.0, map), (500.0, map), (500.0, threads.map)):
             monkeypatch.setattr(replay, "_PART_OPTIONS", PartOptions(load_hz=load_hz))
@@ -196,3 +204,4 @@ def test_a_replay_cuts_a_busy_site_into_parts_and_threads_do_not_change_its_feed
     assert runs[1].feed == runs[2].feed
     assert_as_good(runs[1], runs[0])
     assert share_held_up(runs[1], runs[0], 0.045) <= 0.02
+    assert num_owed[1] <= num_owed[0] + 0.05 * len(recording.reports), "a move has been swept"
