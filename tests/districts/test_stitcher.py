@@ -1,5 +1,7 @@
 """The stitcher alone, on a site that is 320 km from east to west: first without noise, then with it."""
 
+from dataclasses import replace
+
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -7,6 +9,7 @@ from soundfix.districts.compose import compose
 from soundfix.districts.cutting.places import mapped_points_m, site_map
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.overview import Overview, briefs_of, stitched_briefs
+from soundfix.districts.stitching.pieces import condense
 from soundfix.model.calibration import position_covariance_m2
 from tests.districts.drawn import NOW_S, DrawnSite
 
@@ -43,6 +46,24 @@ def test_the_stated_errors_hold_the_true_ones():
         sigmas2 = np.vecdot(errors_m, np.linalg.solve(covariance_m2, errors_m[:, :, None])[:, :, 0])
         assert len(found.frames) == 1 and len(found.rejected_ties) <= num_ties / 200
         assert np.mean(sigmas2 > 5.99) <= 0.05 and np.median(sigmas2) > 0.02
+
+
+def test_bowed_districts_meet_without_a_step_in_height(monkeypatch):
+    def bowed(found, *rest):
+        at_m = found.placements["position_m"]
+        at_m[:, 2] += 1.5e-6 * (at_m[:, 0] - at_m[:, 0].mean()) * (at_m[:, 1] - at_m[:, 1].mean())
+        return condense(found, *rest)
+
+    def steps_m(stitch):
+        found = compose(site.plan, stitch, site.versions).placements
+        pairs = KDTree(found["position_m"][:, :2]).query_pairs(600.0, output_type="ndarray")
+        pairs = pairs[np.ptp(site.plan.home[found["array"][pairs]], axis=1) > 0]
+        return np.quantile(np.ptp(found["position_m"][pairs, 2], axis=1), 0.9)
+
+    monkeypatch.setattr("tests.districts.drawn.condense", bowed)
+    stitch = (site := DrawnSite(3, 3, 1000, 8, 0.0, seed=2)).maker().advance(NOW_S).stitch
+    rigid = {key: replace(each, bumps_m=None) for key, each in stitch.alignments.items()}
+    assert steps_m(stitch) < 8.0 < 20.0 < steps_m(replace(stitch, alignments=rigid))
 
 
 def test_a_poor_fit_at_a_corner_does_not_part_a_district_from_the_site():

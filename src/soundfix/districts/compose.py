@@ -13,6 +13,7 @@ import numpy as np
 
 from soundfix.districts.excerpts import excerpt, side_by_side
 from soundfix.districts.plan import Plan
+from soundfix.districts.stitching.heights import rises_m
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import reprojection
 from soundfix.districts.stitching.stitch import Alignment, Stitch, between_grid_m2
@@ -220,6 +221,8 @@ def _aligned(
     moved, flat = motion.placements(placements), motion.scale * motion.rotation[:2, :2]
     moved["era_shift_m"] = motion.scale * placements["era_shift_m"] @ motion.rotation.T
     moved["shared_covariance_m2"] = own_m2 = flat @ placements["shared_covariance_m2"] @ flat.T
+    if alignment.bumps_m is not None:
+        moved["position_m"][:, 2] += rises_m(alignment.bumps_m, placements["position_m"])
     if alignment.added_m2 is None:
         return moved
     is_tied = frame.origin_lat_lon is not None

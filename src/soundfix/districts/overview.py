@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from soundfix.districts.plan import Plan
+from soundfix.districts.stitching.heights import rises_m
 from soundfix.districts.stitching.stitch import Stitch
 from soundfix.districts.version import REGIONS_A_DISTRICT
 from soundfix.model import earth
@@ -100,7 +101,10 @@ def stitched_briefs(plan: Plan, stitch: Stitch, districts: Iterable[tuple[int, I
         for index in pieces.get(district, ()):
             alignment, inside = stitch.alignments[district, index], np.flatnonzero(indices == index)
             rows["frame"][inside] = alignment.frame
-            rows["position_m"][inside] = alignment.site_from_district.apply(rows["position_m"][inside])
+            own_m = rows["position_m"][inside]
+            rows["position_m"][inside] = alignment.site_from_district.apply(own_m)
+            if alignment.bumps_m is not None:
+                rows["position_m"][inside, 2] += rises_m(alignment.bumps_m, own_m)
         parts.append((arrays[own], rows))
     found = _unknown(max((int(arrays.max(initial=-1)) for arrays, _ in parts), default=-1) + 1)
     for arrays, rows in parts:

@@ -16,6 +16,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.districts.stitching.borders import shared_rows
 from soundfix.districts.stitching.continuity import Continuity
+from soundfix.districts.stitching.heights import fit_bumps
 from soundfix.districts.stitching.network import join
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import TiedNetwork, reprojection
@@ -117,6 +118,7 @@ def _of_network(tied: TiedNetwork, continuity: Continuity) -> Assembly:
                 float(found.shift_share),
                 float(found.bending_share),
                 tied.verdicts(row),
+                bumps_m=fit_bumps(tied.network, row),
             )
         )
     return Assembly(tied.frame(site_from_network), pieces, alignments)

@@ -37,6 +37,8 @@ class Alignment:
     verdicts: tuple[str, ...] = ()
     """The cause against each of the piece's first ties, or "". They overrule the district's own."""
     time: TimeShift = field(default_factory=TimeShift)
+    bumps_m: Floats | None = None
+    """(n, 3): the x, y and height of each bell-shaped bump that is added to the district's heights."""
 
     def site_from_piece(self, piece: Piece) -> Sim3:
         """Return the change from the piece's untied axes."""
