@@ -26,7 +26,7 @@ Its cost is that the gainer sweeps the last 5 to 15 s of the gained ground again
 | Fault | Sounds under two ids | Repair |
 |---|---|---|
 | A gainer had long read the arrays of its old margin, but not their neighbours. It took the far reports of a sound for a new one. | 6, then 3 | An array counts as newly read if three neighbours are. |
-| A loser's sweep went on, with reports that now lay at the edge of its margin. | 16, then 6 together with the row above | Sweeps that hold a lost array begin again. |
+| A loser's sweep went on, with reports that now lay at the edge of its margin. | 16, then 6 together with the row above | Sweeps that held a lost array began again. They now [go on without it](#replay). |
 | A gainer published echoes, from crags that it had had only 10 s to learn. | 6, then within the test's bound of 5 | The loser's checkpoint gives five bearings for each array that others read. |
 | Part 0 was home to 26 arrays that first reported after the plan was made, scattered over another part's ground. | 17, then 3 | It does not use an array whose region and neighbours it does not read. |
 | A loser's locator gave up the tracks that it could no longer read, and the arbiter retracted their events. | It broke the order of revisions in a replay. | The arbiter forgets those tracks. |
@@ -72,3 +72,37 @@ One process for each part would scale further, but needs the ledger's voiding in
 
 It is slower than one arbiter was. With the true map, 100 s of 24,000 arrays (8204) took 110 s of the main thread and 211 s of CPU in all, against 81 and 205. Most of the difference is
 spent once: the site is one part for its first 12 s, and each gainer sweeps its new ground. The machine was too full for wall times to mean much. The peak of memory fell from 2.95 to 2.47 GB.
+
+### What the difference was
+
+"Spent once" was half wrong. A log of every second look showed two causes.
+
+- Each gainer swept up to 15 s of its new ground, which at the split was one association of 354,000 reports. A replay's parts now commit a checkpoint at the moment of the move.
+  A gainer reads its future ground for 8 s, where it was 6 s, so that it has every open track.
+- A plan that took one owed array ended the loser's sweep, which began its group again with wider debts. With a plan every few seconds, one window was looked at three times.
+  A sweep now goes on without the lost arrays. A running site does the same.
+
+| Uneven park of 24,000 (8201) for 100 s, the backfill in the main thread | Main thread, s | All CPU, s |
+|---|---|---|
+| One arbiter, three runs | 59, 62, 64 | 153, 159, 159 |
+| Parts, two runs | 100, 103 | 174, 178 |
+| With the checkpoint at the move alone | 97 | 169 |
+| With sweeps that go on alone | 100 | 176 |
+| With both | 77 | 150 |
+
+Neither gains much alone. The first moved the plans to moments at which they ended more sweeps, and without it few sweeps of this world were ended.
+
+| A new park (8502), four threads and four workers, side by side on a full machine | Wall, s | Main thread, s | All CPU, s | Sounds; twins; ghosts |
+|---|---|---|---|---|
+| One arbiter | 121 | 47 | 197 | 90,410; 98; 41 |
+| Parts | 164 | 84 | 226 | 90,427; 94; 48 |
+| With both | 142 | 76 | 192 | 90,436; 97; 49 |
+
+Three plans in the middle of a cold start's sweep, on six new worlds of 500 arrays (8601 to 8606), located the same 5,815 sounds as before. Five were doubled, where six had been.
+The last line came 1 to 3 s later.
+
+**Still missed.** The CPU in all is back to one arbiter's, but the wall time is 17% longer. The first 8 s are located on one thread, and the rest on only two or three.
+Fewer of a part's windows are large enough to be shared among workers. Not built:
+
+- The backfill's jobs could run beside the main thread, and count as done a fixed time later. They take about 25 s of it in the first table. They would need a snapshot of history, and a shelf that two threads can use.
+- The main thread could write the first lines of a step while the rest is located. Writing takes about 19 s.

@@ -108,3 +108,36 @@ Against 0.5.0, in turns on one core, a report then took 28.4 µs against 41.1 on
 | Also, a bullet's fit is given up half way where no rifle is known | 21.2; 20.5 |
 
 A part of a live site of 65,000 arrays took 30 µs with a core to itself, and about 50 while every core of the machine was busy.
+
+## Work that nobody uses
+
+The cores of a site of 65,000 arrays took about 200 µs for each of its reports, where 130 was wanted. Nothing below was kept, and that target is missed.
+The figures are for 368,000 reports of one part of that site, with its own calibration. A copy of the locator counted cycles round its kernels.
+
+| Kernel, with all that it calls | Share | Calls a report |
+|---|---|---|
+| `publish` | 27% | 0.37 |
+| `weigh_readings`, within `publish` | 16% | 0.14 |
+| `published_covariance`, within `publish` | 3% | 0.13 |
+| `search` | 25% | 0.45 |
+| `admit` | 11% | 1 |
+| `_set_cracks_aside` | 6% | 0.05 |
+
+A margin and a standby could at most leave out the readings, the covariance and the making of proposals, which are about a fifth of the locator. But the readings decide when a first line comes,
+and the covariance decides when it is revised. So the tracks would differ from the owner's, and each would need a new fit at a takeover. For a margin of 0.4 the gain would be about 4% of a holder. It was not built.
+
+The costs of a step are small. In turns on one core, steps of 5, 30 and 300 ms took 37.1, 36.0 and 34.9 µs a report. So the 50 µs of a live core probably come from the caches that it shares.
+
+| Tried alone, in turns on one core | µs a report | Proposals |
+|---|---|---|
+| Nothing | 32.5 | |
+| All of a witness's recent reports are fetched ahead, and not only four | 32.6 | The same |
+| Where there are no rifles, fewer than three cracks end a trace at once; idle witnesses are passed over | 32.9 | The same |
+| A reading passes over the reports that another track holds firmly | 32.4 | Changed |
+| No readings for a bang whose reports are all labelled as saws | 31.6 | Changed |
+
+The last gains 3%, which is within the noise, and its harm was not measured.
+
+**Margins are the larger cost.** A part reads its districts' margins. Until a cold start ends, those follow shared sounds and not distances. At 400 s of that run the parts read 1.57 times the site's reports.
+With only the arrays within 1.5 half ranges of their own, and those with no place, they would have read 1.24 times. First margins have been narrowed since, so less is left to gain.
+Trimming by the map during a start would also bring more plans. It was not built.
