@@ -18,6 +18,9 @@ for 1,454 core-seconds. A province's district gets a third of a core at most. Ea
 The first three were mended together, so their gains are not known apart. With all the changes, an uneven site of 12,000 arrays on a third
 of a core took 319 s with hints. With no hints, and before the tracker's turns, it took 415 s.
 
+The rows for seeds 43 and 51, and that with 8,100 ties, in `docs/method-districts.md` were run with replay's steps lengthened from 15 s to 20 or 30 s,
+so that the hosts waited less for each other. That delays each plan. Only the districts' rows with 8 ties for seeds 41 and 43 are of the final code.
+
 ## Options tried, on single districts at a third of a core
 
 | Option | First map | 90% | Kept |
