@@ -305,6 +305,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A mark stayed on a retracted incident whose sound lived on](bugs/mark-left-on-retracted-incident.md)
 - [Marks followed only an incident's first sound](bugs/marks-follow-only-founder.md)
 - [After three crashes of the core, a quiet forest was marked `degraded`](bugs/masked-reports-pass-for-heartbeats.md)
+- [Sounds that a young map doubled on a border stay doubled once it is mended (open)](bugs/mended-map-leaves-twins.md)
 - [A takeover just after two frames joined lost the sounds between them](bugs/merge-debts-lost-at-takeover.md)
 - [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
@@ -370,6 +371,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
+- [In a province's cold start one array was 176 m out, and one area's ellipses missed (open)](bugs/province-cold-start-misses-locally.md)
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
