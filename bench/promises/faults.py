@@ -31,6 +31,7 @@ SKEW_S = 300.0
 _AGREE_S = 2.0  # every machine has asked for the roles before any acts
 _LAG_S = 4.0
 _DEAD_S = 1.0  # a killed node has let go of its files
+_STARVED_RUN_S = 0.01  # of each second, which is less than any part needs
 _DAMAGE_BYTES = 1 << 16
 # What is done to a killed node's disk.
 _DISK_ACTIONS = {
@@ -43,7 +44,7 @@ _DISK_ACTIONS = {
 _MINORITIES = ("alone", "cut", "mute", "deaf")
 # The node itself starts these again.
 _CHILDREN_KILLED = ("kill-etcd", "kill-core", "kill-helpers", "kill-calibration")
-_LEAVE_THE_LOG = ("kill-core", "pause-core", "kill-helpers", "kill-calibration")
+_LEAVE_THE_LOG = ("kill-core", "pause-core", "starve-core", "kill-helpers", "kill-calibration")
 _UNDONE_BY = {
     "pause": ("pause", "resume", DOWN_S),
     "pause-node": ("pause_node", "resume", DOWN_S),
@@ -113,6 +114,14 @@ class Machine:
     def pause_core(self) -> None:
         self._signal_children("core_process", signal.SIGSTOP)
 
+    def run_core_briefly(self) -> None:
+        cores = self._children("core_process")
+        self.resume()
+        time.sleep(_STARVED_RUN_S)
+        for core in cores:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                core.suspend()
+
     def kill_etcd(self) -> None:
         self._signal_children("--data-dir", signal.SIGKILL)
 
@@ -154,12 +163,18 @@ class Machine:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             os.killpg(self.pid, number)
 
-    def _signal_children(self, in_command: str, number: int) -> None:
+    def _children(self, in_command: str) -> list[psutil.Process]:
+        found = []
         for child in psutil.Process(self.pid).children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                if in_command in " ".join(child.cmdline()):
-                    child.send_signal(number)
-                    print(f"  signalled {child.name()}, process {child.pid}", file=sys.stderr)
+                found += [child] * (in_command in " ".join(child.cmdline()))
+        return found
+
+    def _signal_children(self, in_command: str, number: int) -> None:
+        for child in self._children(in_command):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.send_signal(number)
+                print(f"  signalled {child.name()}, process {child.pid}", file=sys.stderr)
 
 
 class OwnMachine(Machine):
@@ -198,6 +213,9 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
         return _crash(victims, kind, 0, DOWN_S)
     if kind == "stop":
         actions = ((0, "stop"), (DOWN_S - _DEAD_S, "kill"), (DOWN_S, "start"))
+        return [Step(at_s, name, action) for name in victims for at_s, action in actions]
+    if kind == "starve-core":
+        actions = [*((at_s, "run_core_briefly") for at_s in range(round(LONG_S))), (LONG_S, "resume")]
         return [Step(at_s, name, action) for name in victims for at_s, action in actions]
     if kind == "alone":
         return script("pause", others, site)
