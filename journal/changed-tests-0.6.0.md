@@ -62,3 +62,51 @@ Nothing was softened.
 
 - In `calibrate/test_checker.py`, the step of a fifth of a second with no receipts is a plain test now. Its author says that it passes by luck.
 - Three cases in that file are no longer strict expected failures, since they lie near their limit. They can now neither pass nor fail a run.
+
+# After the redesign into parts and districts
+
+This second review is by another model that wrote none of the changes. It covers the tests that were changed or deleted after commit 46e0feda,
+and the new ones whose authors say that they changed them after a failure. The changes were read; old forms were not run against the new code.
+
+No surviving test of the cluster under faults has an easier limit, timing, workload or seed. The generators are unchanged. The scorer gains figures for borders,
+and an area's recall now counts a line that lies in the next tile, which is right.
+
+## Deleted tests, and their equals
+
+| Deleted | Equal | Verdict |
+|---|---|---|
+| `site/test_chair.py`: dead or paused nodes, a new leader, a late frame, a part with no crew | `site/test_parts.py`, `cluster/test_parts_like_one.py`, `site/test_racing_parts.py` | As strict, on the same world and bounds, but for the count of lines below. |
+| The same: crews that are cut off, never answer, are only slow, or share unevenly | `cluster/test_seats.py`, `cluster/test_balancing.py`, `site/test_placing.py` | Each case has a counterpart. |
+| The same: letters and speakers; `cluster/test_post.py` | None | Right, since cores no longer write to each other. |
+| `cluster/test_simulated_faults.py`, with crews | `cluster/test_simulated_parts.py` | Stricter: the same world, faults and seeds, while parts also move. |
+| A backlog does not split a site | `site/test_balancing.py` | It had no equal until this review, and the behaviour had been lost. **Easier:** the new test checks the arithmetic, and plays no site. |
+| A downpour does not cut a site | `site/test_balancing.py` | **Easier.** It assumes that the core takes 0.7 of a processor. Rain that takes over 0.85 now splits the site, by design. |
+| A sudden crowd is shared within 10 s | `cluster/test_balancing.py` | **Easier.** It times a load on the whole site, not on one corner. A crowd that shows only in CPU time takes 15 to 30 s. |
+| The core is told of gateways | `cluster/test_cut_site.py`, for the planner | As strict. |
+| The planner's rings of reports | None | Right, since the rings are gone. |
+
+## Easier
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cluster/test_parts_like_one.py` | It allows five more lines for each takeover than the crews' 0.5%. | Easier, and changed after a failure. The extra lines are revisions, and the bounds on lost, doubled and late sounds are the same. |
+| `site/test_any_order_open_worlds.py`, world 7633 | Time bounds may be 14.2 s wide, not 6. They are 8.7. | Easier, and changed after a failure. It is sound if, as its author found, nothing proves that world's step of 8.2 s. |
+| `site/test_any_order_rare_worlds.py`, world 7184 | Its expected failure is gone. | `locate/test_close_shots.py` has one for a like pair of shots. The world itself is no longer played. |
+| `districts/test_epochs.py`, a district's own axes and time | It reads 600 s ahead, not 3,600. | **Six times easier** on rates, after a failure of 2.1 ms against 1 ms whose cause was guessed. That is 0.7 m of path after an hour with no epoch. |
+| The same, read back from its blocks | It no longer reads a version from a difference. | `store/test_district_epochs.py` does, to 0.3 mm and 1 µs where it was to the byte, since versions are now rounded. |
+| `districts/test_stitcher.py` | 1.0 m became 1.5 (it is 1.05), 0.03 m/s became 0.05 (0.038), and 0.05 m became 0.8. | Easier. The first two bounds were guesses, and the last follows a rounding to whole metres. |
+| `districts/test_changing_plans.py` | The median semi-major may be 17.4 m, not 15. It is 15.7. | **Easier than the Must.** One calibrator gives 15.8 m on that world. |
+| `districts/test_borders.py` | The world of drift was rebuilt three times. Borders may have one point more of twins and of misses. The mixed test needs 40 sounds, not 50. | Easier. One point is as much as the whole Must for twins. Its control does fail without the stitch. It compares borders only from 90 s on, and [live runs](../docs/promises.md#several-parts-and-districts) have most twins just after the first maps. |
+| `cluster/test_district_faults.py` | The change of wind is added back before times are compared. An epoch is due 30 s after a version, not every 30 s. | Easier, and changed after failures, but sound. The test no longer bounds a slope of time that a wind makes up for. |
+| `site/test_parts.py`, the replay | Lines may be 45 ms late, not 20. | Easier, as a replay's turn is now longer. |
+| `cluster/test_balancing.py` | A split needs two parts, not three, and has 3 s for its checkpoints. | Slightly easier. The promises are checked as before. |
+| `cluster/test_seats.py`; `cluster/test_cut_site.py`, the harmful report | A part is handed back in 33 s, not 10. A district has 16 s more to read on. | Easier. Both follow waits that are there by design. |
+| `web/test_crews.py` | It waits for the panel to fill before it taps. | The assertions are the same. But the wait avoids a fault that users still meet: the button moves just after the page opens, so a quick tap misses. |
+| `bench/promises`, by this review's author | The bounds round a fault no longer count a cold start's sounds or silence. | Easier only for a fault in a cold start, which could not pass before. There are two more rules, and a bound on the sounds that are never located. |
+
+## As strict
+
+- `store/test_ledger.py` asks only an earlier release's disorderly batch to end the term. A new one is void or restamped, which `test_many_writers.py` checks.
+- `store/test_racing_writers.py` has a smaller window, in the rule and in its naive twin alike. It still finds the breach in a weakened rule.
+- `store/test_log.py` turns off a new cache, so that its records are still more than a node keeps. `web/test_restated_history.py` mends a fixture.
+- The `core` fault now kills all of a node's cores. Several expected failures became plain tests or strict ones. The rest follow new names.

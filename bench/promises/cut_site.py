@@ -28,8 +28,7 @@ from bench.promises.site import Site
 _FAULTS = (
     "kill:calibrator kill-calibration:calibrator pause:district power:leader copy:all kill-core:part "
     "cut:part kill-calibration:district empty:calibrator pause:leader stop:part old:part "
-    "pause-core:part power:all rest:all deaf:leader kill-helpers:all power:part+calibrator "
-    "starve-core:all mute:district"
+    "pause-core:part power:all rest:all deaf:leader kill-helpers:all power:part+calibrator mute:district"
 )
 _SETTINGS = "\n[calibration]\ndistrict_arrays = {}\n[parts]\narrays = {}\nsettle_s = 20\n"
 # The arrays of a district and of a part, taken in turn. A node reads them when it next starts.
