@@ -89,7 +89,7 @@ and an area's recall now counts a line that lies in the next tile, which is righ
 
 | Test | Change | Verdict |
 |---|---|---|
-| `cluster/test_parts_like_one.py` | It allows five more lines for each takeover than the crews' 0.5%. | Easier, and changed after a failure. The extra lines are revisions, and the bounds on lost, doubled and late sounds are the same. |
+| `cluster/test_parts_like_one.py` | It allows five more lines for each takeover than the crews' 0.5%. | Easier, and changed after a failure. The extra lines are revisions, and the bounds on lost, doubled and late sounds are the same. Seed 2 of eight misses the one on doubled sounds, and was not run by default. It is now a strict expected failure of that bound alone. |
 | `site/test_any_order_open_worlds.py`, world 7633 | Time bounds may be 14.2 s wide, not 6. They are 8.7. | Easier, and changed after a failure. It is sound if, as its author found, nothing proves that world's step of 8.2 s. |
 | `site/test_any_order_rare_worlds.py`, world 7184 | Its expected failure is gone. | `locate/test_close_shots.py` has one for a like pair of shots. The world itself is no longer played. |
 | `districts/test_epochs.py`, a district's own axes and time | It reads 600 s ahead, not 3,600. | **Six times easier** on rates, after a failure of 2.1 ms against 1 ms whose cause was guessed. That is 0.7 m of path after an hour with no epoch. |

@@ -129,11 +129,16 @@ def share_held_up(run, whole, by_s):
     return np.mean([ours.get(sound, np.inf) > at_s + by_s for sound, at_s in theirs.items()])
 
 
+class TooManyDoubled(AssertionError):
+    """A test that expects this failure still fails on any other."""
+
+
 def assert_as_good(parted, whole, more_lines=0):
     found, wanted = parted.located().keys(), whole.located().keys()
     assert len(wanted) > 1000
     assert len(found ^ wanted) <= 0.002 * len(wanted)
-    assert count_doubled(parted) <= count_doubled(whole) + 0.001 * len(wanted)
     parted_ids, whole_ids = ({line.location.event for line in run.feed} for run in (parted, whole))
     assert len(parted_ids) <= 1.002 * len(whole_ids)
     assert len(parted.feed) <= 1.005 * len(whole.feed) + more_lines
+    if count_doubled(parted) > count_doubled(whole) + 0.001 * len(wanted):
+        raise TooManyDoubled(f"{count_doubled(parted)} against {count_doubled(whole)}")
