@@ -27,3 +27,6 @@ paid to look up the resends.
 That run had no core to spare, since the players need three and the clients one. So one machine cannot say whether six hold the province when
 they have their cores to themselves, and it cannot try seven or more. **Does the load that is held follow the number of machines, and how many does each size need?**
 The smallest cluster that answers it for a size is that size's machines, with one for the players and one for the clients.
+
+The cold starts below mix two things: how soon a map forms, and how much load a mapped site holds. So one more run asks whether six
+machines hold a province that starts from its true calibration.
