@@ -76,7 +76,7 @@ def site(tmp_path, monkeypatch):
 
 
 def count(node, name, outcome):
-    return node.service.registry.get_sample_value("soundfix_alerts_total", {"name": name, "outcome": outcome})
+    return node.sample("soundfix_alerts_total", {"name": name, "outcome": outcome})
 
 
 def stored(node, prefix):

@@ -58,7 +58,7 @@ def stored(node):
 
 
 def metric(node, name, /, **labels):
-    return node.service.registry.get_sample_value(f"soundfix_{name}", labels)
+    return node.sample(f"soundfix_{name}", labels)
 
 
 async def refuse(*_):

@@ -168,6 +168,14 @@ class Node(Author):
     def on_loop(self, function, *arguments):
         self._loop.call_soon_threadsafe(function, *arguments)
 
+    def sample(self, name, labels):
+        """Read a metric on the node's own thread, as `/metrics` does, unless the node has stopped."""
+        found, read = Future(), self.service.registry.get_sample_value
+        if not self._thread.is_alive():
+            return read(name, labels)
+        self.on_loop(lambda: found.set_result(read(name, labels)))
+        return found.result(DEADLINE_S)
+
     def decide(self, lines=(), regions=None):
         """Hand lines to the node as its core would."""
         batch = Batch(self.epoch, time.time(), [Revision(line, []) for line in lines], regions)

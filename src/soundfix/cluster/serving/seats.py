@@ -334,6 +334,7 @@ class Seats:
                     await self._serve(claim.seat, claim.term + 1)
         finally:
             self._engaged.discard(claim.seat)
+            self._note(claim.seat, time.monotonic())  # The next claim must start from the seat as it now is.
             self._next_due_s = -math.inf
 
     async def _claim(self, claim: Claim) -> bool:
