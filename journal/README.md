@@ -5,16 +5,19 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 ## Design decisions
 
 - [Measuring a bend from the residuals](a-bend-from-residuals.md)
+- [A cold start by districts on a third of a core](a-cheap-cold-start.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
+- [A district's slight step shows only at its edge](a-step-that-shows-at-its-edge.md)
 - [An idle site, and the price of an entry](an-idle-site.md)
 - [One arbiter that knows events by their reports](arbiter-and-backfill.md)
 - [The archive: 19 bytes a report, and a year that costs nothing at start-up](archive.md)
 - [An array's gateway, battery and state, and how long an operator waits for them](arrays-for-operators.md)
 - [Grouping reports as they come](association.md)
 - [Audit: the code against its sources](audit.md)
+- [Planning parts, and placing seats](balancing.md)
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
 - [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
@@ -26,6 +29,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
 - [A cold start among birds, saws and strangers](cold-start-in-clutter.md)
 - [The cold start](cold-start.md)
+- [The core of one part](cores-of-parts.md)
 - [What the fixes of 0.5.0 cost](costs-of-0.5.0.md)
 - [The calibration's uncertainty, without a dense inverse](covariance.md)
 - [Finding a crack in the map](cracks.md)
@@ -36,9 +40,11 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [How long to wait after the third report](deciding-sooner.md)
 - [Delivering alerts, and holding uplinks](delivery.md)
 - [From audio to reports](detector.md)
+- [Running districts on the nodes](districts-on-nodes.md)
 - [Calibrating by district, and stitching maps and time](districts.md)
 - [Ellipses that hold](ellipses.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
+- [Storing and reading calibration by district](epochs-by-district.md)
 - [Where an untied fix's error and area come from](error-account.md)
 - [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
@@ -52,12 +58,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Holding uplinks on the node's disk](held-uplinks.md)
 - [Hills where no array stands](hills.md)
 - [Joining two parts across a thin strip](joining-across-a-strip.md)
+- [The ladder of sizes](ladder.md)
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
 - [The screen, as products of signatures](link-screen.md)
 - [The locator's speed](locator-speed.md)
 - [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
+- [Many writers of one feed](many-writers.md)
 - [The map page](map.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
 - [Mountains, slopes, warm boxes and mirrors](mountains.md)
@@ -74,6 +82,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Telling an outage from a quiet forest](outage-or-silence.md)
 - [Packed lines](packed-lines.md)
 - [Packed reports, applied by compiled code](packed-reports.md)
+- [The park on eight machines](park-on-eight-machines.md)
 - [Spreading the locating](parts.md)
 - [Pages that agree with one another](pinned-pages.md)
 - [Planning a site from its boundary](planning.md)
@@ -93,6 +102,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Small steps and wander: a race of filters](rival-clocks.md)
 - [From 800 arrays to 20,000](scale.md)
 - [Scoring from the truth alone](scoring.md)
+- [Seats for parts and districts](seats.md)
 - [Real forests in the second generator](second-generator.md)
 - [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
@@ -113,6 +123,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
+- [The log on twenty nodes](the-log-on-twenty-nodes.md)
 - [The real Earth](the-real-earth.md)
 - [The service's share of the wait](the-wait.md)
 - [Thunder: a front that a bang must beat](thunder.md)
@@ -187,6 +198,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One report each of three shots makes a line (partly open)](bugs/chance-triples.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
+- [A node claimed a seat from a stale reading](bugs/claims-from-a-stale-reading.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
@@ -248,6 +260,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two or three new ties that shared a blunder outvoted eight right ones](bugs/few-new-ties-outvote-many.md)
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
+- [A district's first map was shown while it was still bent](bugs/first-map-shown-while-bent.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
 - [Five of 240 worlds break a target that release 0.4.0 met (open)](bugs/five-worlds-worse-than-0.4.0.md)
 - [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
@@ -267,7 +280,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
 - [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
-- [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (open)](bugs/horn-walk-falls-short.md)
+- [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (explained, and open)](bugs/horn-walk-falls-short.md)
 - [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
 - [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
 - [An incident stayed a chainsaw when its only chainsaw was retracted](bugs/incident-keeps-kind-of-retracted-sound.md)
@@ -283,6 +296,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
 - [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
+- [Late copies of a log's first records made a sound member seem damaged](bugs/late-copies-hide-a-sound-member.md)
 - [A late old node copied an archive, served, and lost the reports' tokens](bugs/late-old-node-copies-archive-and-forgets-tokens.md)
 - [A node that was off during an upgrade lost reports' tokens](bugs/late-old-node-forgets-tokens.md)
 - [A survey was ignored if sounds had already made a small map](bugs/late-survey-ignored.md)
@@ -316,6 +330,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
 - [Narrowing a table's `kinds` retracted a real saw](bugs/narrowed-kinds-retract-real-saw.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
+- [After a step back, an array's new clock began hours late (fixed)](bugs/new-clock-begins-hours-late.md)
 - [A new frame took its scale from air that another had measured long before](bugs/new-frame-borrows-stale-air.md)
 - [New labels turned a known kind into `other`](bugs/new-labels-crowd-out-known-kind.md)
 - [A new shot at the spot of a retracted incident reached the tools up to two minutes late](bugs/new-shot-after-retraction-alerts-late.md)
@@ -337,8 +352,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
 - [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
 - [The past was read with a line from the other side of a step](bugs/older-line-from-across-a-step.md)
+- [One array's chance window of retriggers was applied to a whole site](bugs/one-array-s-retriggers-for-all.md)
 - [One device under two names counted as two witnesses](bugs/one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
+- [One lost clock stopped a quiet site's checks of its time (fixed)](bugs/one-lost-clock-stops-site-time.md)
 - [Shots from one spot confirmed the headings of a site that had been rehung](bugs/one-spot-confirms-rehung-headings.md)
 - [An open shot stayed on the page after it was retracted](bugs/open-incident-outlives-retraction.md)
 - [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](bugs/open-withdrawal-blinds-second-token.md)
@@ -437,6 +454,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Arrays that were redeployed on a like layout were never placed again](bugs/redeployed-in-same-order-never-placed.md)
 - [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
+- [A region's state went back in time](bugs/region-goes-back-in-time.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
 - [A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)](bugs/rehung-on-nearby-trees.md)
 - [Far shots from one side calibrated a rehung site at wrong places](bugs/rehung-site-misplaced-by-far-shots.md)
@@ -454,6 +472,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
+- [A calibrator that had restarted gave up places that it could not learn again (fixed)](bugs/restart-forgets-inherited-places.md)
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
 - [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
 - [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
@@ -512,6 +531,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
 - [A ranger's mark overruled a verdict that he had not seen](bugs/seen-overrules-a-verdict.md)
+- [A segment that was put back was not noticed](bugs/segment-put-back-is-not-noticed.md)
 - [`Client.send` repeated a batch that could never arrive, and did not say so](bugs/send-never-ends-on-slow-link.md)
 - [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
 - [Send stored nothing, on a mark whose first try had landed](bugs/send-stores-nothing.md)
@@ -542,7 +562,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
 - [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
 - [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
+- [A step back that passed for drift left a shot outside its bounds (fixed)](bugs/step-back-passes-for-drift.md)
 - [A step in an outage moved all that a stand-in had dated](bugs/step-in-an-outage-voids-a-stand-in.md)
+- [A step in height along a border had sounds published twice](bugs/step-in-height-doubles-border-sounds.md)
 - [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
@@ -572,6 +594,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A GPX file of ties, and an EUI in capitals, named no cause](bugs/tie-slips.md)
 - [A right tie was blamed with its array's wrong one, and a new tie was green before it was judged](bugs/tie-state-kept-by-array.md)
 - [Ties above the header were dropped without a word](bugs/ties-above-header-dropped.md)
+- [Many ties tilted a long site by kilometres](bugs/ties-tilt-a-long-site.md)
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
 - [Many ties put the ends of a wide site 14 m out](bugs/tilt-shortened-a-wide-site.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
@@ -602,7 +625,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
-- [A volley's shots were mixed while clocks were vague (fixed, but for equal gaps)](bugs/volleys-mixed-on-vague-clocks.md)
+- [A volley's shots were mixed while clocks were vague (fixed for vague fixes)](bugs/volleys-mixed-on-vague-clocks.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)

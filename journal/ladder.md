@@ -30,3 +30,28 @@ The smallest cluster that answers it for a size is that size's machines, with on
 
 The cold starts below mix two things: how soon a map forms, and how much load a mapped site holds. So one more run asks whether six
 machines hold a province that starts from its true calibration.
+
+## What the separate machines showed
+
+[docs/sizing.md](../docs/sizing.md#the-province) has the four runs. The province is not solid, so 130,000 and 260,000 arrays were not tried.
+
+The self-made overload was gone in the three cold starts. These changes were made together, so their own gains are not known: districts run on idle time,
+the throttle goes by seconds, full machines split no parts, and a successor makes a handover.
+
+| Guess | What happened |
+|---|---|
+| Six machines to themselves would do better than 24 shared cores. | They did worse. Their cores were slower, the tunnel took a third of one, and 2,000 clients cost more than 500. |
+| The stall at 61% on six was only a lack of CPU. | A starved district also had a longer backlog to listen to after each long round, and each merged fragment restarted its passes. Both were mended before the run on ten, which did not stall. Six were not run cold again. |
+| With half a core each, districts would finish in time. | On ten machines 63% of arrays were in use at 214 s, but still just under 90% at 550 s. Districts then read about 1.65 times their own arrays, and a round took 25 to 37 s. |
+| The wait would be near the park's 100 ms. | Its median was about 300 ms. An acknowledgement took 60 ms, a gateway waited for the last one, a core's step took 25 ms, and a part committed only 13 to 18 batches a second. |
+
+Two runs had faults of the test's own. The run on eight was meant for ten: two nodes did not start, and two others ran under names whose addresses
+were other machines', so they could not be called. In the mapped run the script froze etcd's leader and then its successor, so two of six were lost and not one.
+
+## What to try next
+
+1. **Resends after a stall.** After the power cut, and after the double loss, each gateway sent its backlog to every node. Looking up repeats and the slow path for large requests took much of the nodes' time. Writes then took 5 s, and seats were lost for that.
+2. **A district's rounds.** Solve only the ground that has changed, and keep margins narrow until the map is whole.
+3. **Margins of parts.** In the first run parts read 1.57 times the site's reports, where 1.24 would do.
+4. **The node's own process,** at 0.6 to 0.9 of a core. Its archive was 19% of the samples and the feed's clients 17%. The reserve would not fit in its one event loop on these machines.
+5. **The wait.** One batch in flight for each part adds a commit's time to every line.

@@ -2,34 +2,30 @@
 
 import csv
 import sys
+from collections import defaultdict
 from pathlib import Path
 
 from matplotlib.figure import Figure
 
-ON_TIME, BELOW_FLOOR = 0.99, 0.01
-PARK_HZ = 15_000
-STYLES = {"Held": "og", "Held, but late for the sound": "^y", "Not held": "xr"}
-
-
-def verdict(run):
-    held, late, failed = STYLES
-    if float(run["within_2s"] or 0) < ON_TIME:
-        return failed
-    return held if float(run["below_floor"]) <= BELOW_FLOOR else late
+ON_TIME = 0.99
+COLOURS = {"0.3.0": "tab:grey", "cells": "tab:orange", "0.6.0": "tab:blue"}
 
 
 def main():
+    points = defaultdict(list)
     with Path(__file__).with_name("load.csv").open() as file:
-        runs = list(csv.DictReader(file))
+        for run in csv.DictReader(file):
+            is_held = float(run["within_2s"] or 0) >= ON_TIME
+            points[run["design"], is_held].append((int(run["machines"]), int(run["arrays"])))
     figure = Figure((6.4, 4), layout="constrained")
-    axes = figure.add_subplot(xlabel="Machines, of 4 cores each", ylabel="Reports a second", ylim=(0, 50_000))
-    for label, style in STYLES.items():
-        chosen = [run for run in runs if verdict(run) == label]
-        machines, loads_hz = ([int(run[name]) for run in chosen] for name in ("machines", "reports_per_s"))
-        axes.plot(machines, loads_hz, style, label=label)
-    axes.axhline(PARK_HZ, color="grey", linestyle=":", label="A park's usual peak")
-    axes.set_xticks(sorted({int(run["machines"]) for run in runs}))
-    figure.legend(loc="outside upper center", ncols=2, frameon=False)
+    axes = figure.add_subplot(xlabel="Machines, of 4 cores each", ylabel="Arrays", xticks=range(0, 21, 2))
+    for (design, is_held), runs in sorted(points.items()):
+        marker, verdict = ("o", "held") if is_held else ("x", "not held")
+        axes.plot(
+            *zip(*runs, strict=True), marker, c=COLOURS[design], mfc="none", label=f"{design}, {verdict}"
+        )
+    axes.set_ylim(bottom=0)
+    figure.legend(loc="outside upper center", ncols=len(COLOURS), frameon=False)
     figure.savefig(sys.argv[1], dpi=110)
 
 
