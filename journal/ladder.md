@@ -33,7 +33,7 @@ machines hold a province that starts from its true calibration.
 
 ## What the separate machines showed
 
-[docs/sizing.md](../docs/sizing.md#the-province) has the four runs. The province is not solid, so 130,000 and 260,000 arrays were not tried.
+[docs/sizing.md](../docs/sizing.md#the-province) has the five runs. The province is not solid, so 130,000 and 260,000 arrays were not tried.
 
 The self-made overload was gone in the three cold starts. These changes were made together, so their own gains are not known: districts run on idle time,
 the throttle goes by seconds, full machines split no parts, and a successor makes a handover.
@@ -47,10 +47,11 @@ the throttle goes by seconds, full machines split no parts, and a successor make
 
 Two runs had faults of the test's own. The run on eight was meant for ten: two nodes did not start, and two others ran under names whose addresses
 were other machines', so they could not be called. In the mapped run the script froze etcd's leader and then its successor, so two of six were lost and not one.
+It was run again with a new seed and one loss, which also overwhelmed the site. Its best minute had suggested that six machines hold the province, and that was wrong.
 
 ## What to try next
 
-1. **Resends after a stall.** After the power cut, and after the double loss, each gateway sent its backlog to every node. Looking up repeats and the slow path for large requests took much of the nodes' time. Writes then took 5 s, and seats were lost for that.
+1. **Resends after a stall.** After the power cut, the client's rules have each gateway send its backlog to every node. The losses on six machines looked alike, but were not profiled. Looking up repeats and the slow path for large requests took much of the nodes' time. Writes then took 5 s, and seats were lost for that.
 2. **A district's rounds.** Solve only the ground that has changed, and keep margins narrow until the map is whole.
 3. **Margins of parts.** In the first run parts read 1.57 times the site's reports, where 1.24 would do.
 4. **The node's own process,** at 0.6 to 0.9 of a core. Its archive was 19% of the samples and the feed's clients 17%. The reserve would not fit in its one event loop on these machines.

@@ -28,6 +28,7 @@ SETTLE_S = 25.0  # after the last sound, for its late reports and final revision
 AREA_M = 2000.0
 CLIENTS_PER_PROCESS = 500
 JOINING_S = 10.0
+MANY_REGIONS = 200  # Only past this does a client ask for just its own, which release 0.5.0 cannot give.
 EPOCHS_FETCHED = 12
 EXPORTS = 6
 TIMELINE = "timeline.jsonl"
@@ -102,9 +103,11 @@ async def watch_areas(site, numbers, folder):
             corner_m = rng.uniform(region.bbox_m[:2], region.bbox_m[2:]) - AREA_M / 2
             box = [*corner_m.tolist(), *(corner_m + AREA_M).tolist()]
             filters = {"bbox": ",".join(map(str, box)), "frame": region.frame}
+            if len(regions) > MANY_REGIONS:
+                filters["regions"] = "near"
             boxes[number] = (region.frame, time.time(), box)
         async with site.client(number) as client:
-            async for news in client.follow(**filters, regions="near"):
+            async for news in client.follow(**filters):
                 if isinstance(news, Location):
                     lines.extend((number, int(news.cursor), time.time(), news.published))
 
