@@ -53,6 +53,12 @@ class QuietSite(Run):
         report = Report(array=name, boot=int(row["boot"]), seq=next(self._seqs[name]), time=time_s, **fields)
         return msgspec.json.encode(report)
 
+    def arrays(self):
+        """Return each array's name, its boot, and how far its reports' times are ahead of their receipts."""
+        reports, names = self._world.reports, self._world.roster.arrays.names
+        rows = reports[np.unique(reports["array"], return_index=True)[1]]
+        return [(names[r["array"]], int(r["boot"]), float(r["array_time_s"] - r["received_s"])) for r in rows]
+
     async def send_heartbeats(self, every_s):
         """Each array has a phase of its own, and stamps its heartbeats by its own clock."""
         reports, began_s = self._world.reports, time.time()
@@ -112,13 +118,15 @@ class QuietSite(Run):
     async def shoot(self, fault=None):
         """Return the shot's first located line, and how long after its third report that came."""
         shot = self._next_shot()
+        labels = {(each["array"], each["boot"], each["seq"]) for each in (json.loads(b) for _, b in shot)}
         await asyncio.sleep(shot[0][0] - time.time())
         self.lines.clear()
         async with fault or contextlib.nullcontext():
             await self.play(shot)
             while True:
                 for text, came_s in self.lines.items():
-                    if (line := json.loads(text[6:]))["status"] == "located":
+                    line = json.loads(text[6:])
+                    if line["status"] == "located" and labels.intersection(map(tuple, line["reports"])):
                         return line, came_s - shot[2][0]
                 await asyncio.sleep(0.05)
 

@@ -5,7 +5,7 @@
 A fault is KIND:AIM. The kinds are kill, pause (which looks like a cut to the others) and stop, a clean one.
 It is aimed at the node that leads etcd, at the leader's, or at a holder of a part that does neither.
 A stall is the longest time in which no node applied a line of a part. `--variant` is as in
-`bench/alternatives/node_variant.py`: `warm` has no hot standbys. The run ends with its score and its cost.
+`bench/alternatives/node_variant.py`: `spare` has no standbys. The run ends with its score and its cost.
 """
 
 import argparse

@@ -31,7 +31,7 @@ from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.serving import housekeeping
 from soundfix.cluster.tasks import running
-from soundfix.model.calibration import PLACEMENT, REGION, Calibration, Frame
+from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame
 from soundfix.model.report import Report, parse_reports
 from soundfix.model.tables import joined, rows_of
 from soundfix.simulator.truth import make_world
@@ -99,8 +99,10 @@ class Others:
         placements = np.zeros(count, PLACEMENT)
         placements["array"] = np.arange(count)
         placements["position_m"][:, :2] = self.draw.uniform(0, SPACING_M * count**0.5, (count, 2))
+        arrays = np.zeros(count, ARRAY)
+        arrays["placement"], arrays["clock"] = np.arange(count), NO_ROW
         block = pack_calibration(
-            Calibration((Frame("f1"),), np.zeros(1, REGION), placements=placements), None
+            Calibration((Frame("f1"),), np.zeros(1, REGION), arrays=arrays, placements=placements), None
         )
         for part, start in enumerate(range(0, len(block), records.PART_BYTES)):
             stop = start + records.PART_BYTES

@@ -11,7 +11,7 @@ groups:
           summary: >-
             No node can serve, so nothing is being located. Each node's /readyz says what it waits for. After a
             power cut, start every replica, even with an empty disk; if one cannot be started, run
-            `soundfix recover --without NAME`.
+            the `soundfix recover` command that /readyz names.
 
       - alert: SoundfixNoLeader
         expr: max(soundfix_leading) == 0 and max(soundfix_ready) == 1

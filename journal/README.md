@@ -42,6 +42,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [From audio to reports](detector.md)
 - [Running districts on the nodes](districts-on-nodes.md)
 - [Calibrating by district, and stitching maps and time](districts.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Ellipses that hold](ellipses.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
 - [Storing and reading calibration by district](epochs-by-district.md)
@@ -62,11 +63,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
 - [The screen, as products of signatures](link-screen.md)
+- [Linking a district once](linking-once.md)
 - [The locator's speed](locator-speed.md)
 - [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
 - [Many writers of one feed](many-writers.md)
 - [The map page](map.md)
+- [Marking the lines that may be wrong](marking-what-may-be-wrong.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
 - [Mountains, slopes, warm boxes and mirrors](mountains.md)
 - [MQTT on a large site](mqtt-at-scale.md)
@@ -80,6 +83,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One source, one incident](one-source-one-incident.md)
 - [Where we had fitted our generators, and not physics](other-physics.md)
 - [Telling an outage from a quiet forest](outage-or-silence.md)
+- [Coming back from a stall](overload.md)
 - [Packed lines](packed-lines.md)
 - [Packed reports, applied by compiled code](packed-reports.md)
 - [The park on eight machines](park-on-eight-machines.md)
@@ -91,6 +95,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Making quiet time cheap](quiet-time.md)
 - [Two real data sets](real-recordings.md)
 - [Rejoining: a member never votes from a disk that may be old](rejoining.md)
+- [Replacing replicas with no operator](replacing-replicas.md)
 - [What is owed a second look, and how the past is solved](reports-owed.md)
 - [Making every resend progress](resends.md)
 - [Making and scoring the reserve in parts](reserve.md)
@@ -106,15 +111,19 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Real forests in the second generator](second-generator.md)
 - [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
+- [A part that cannot keep up sheds its busiest ground](shedding.md)
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
+- [The slowest commands](slow-commands.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
+- [Whether a site's memory levels off](soak.md)
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
 - [Standbys: a majority stays hot](standbys.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
 - [Locating a quiet forest's first shot from phone fixes](starting-from-phone-fixes.md)
+- [Steps between districts](steps-between-districts.md)
 - [Finding a step of some clocks by its twin sounds](steps-found-by-twins.md)
 - [Splitting a solve into regions, and stitching them](stitching.md)
 - [The store: one log of opaque records, on etcd](store.md)
@@ -124,11 +133,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
 - [The log on twenty nodes](the-log-on-twenty-nodes.md)
+- [What a node's own process costs](the-nodes-loop.md)
 - [The real Earth](the-real-earth.md)
 - [The service's share of the wait](the-wait.md)
 - [Thunder: a front that a bang must beat](thunder.md)
 - [Tied ellipses: too large on gentle ground, and one site that misses](tied-ellipses.md)
 - [Time as an interval](time-as-an-interval.md)
+- [Timeouts that follow what is measured](timeouts.md)
 - [What a token can learn, forge and fill](tokens-and-leaks.md)
 - [Trusting ties only as far as they were checked](trusting-ties.md)
 - [A location from two reports](two-reports.md)
@@ -138,6 +149,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Lags that leave no trace](unseen-lags.md)
 - [The scale that sound cannot check](unseen-scale.md)
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
+- [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Odds that follow the weather](weather.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [Recording what each tool was told](what-a-tool-was-told.md)
@@ -159,6 +171,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 ## Bugs
 
+- [On five replicas, a disk from a moment with three voters could be elected by one other](bugs/a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
 - [After a kind was added to a table, new ties sent that kind's history](bugs/added-kind-sends-history.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
@@ -184,11 +197,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
 - [A `bbox` search dropped a sound whose frame had strayed and come back](bugs/bbox-drops-sound-of-strayed-frame.md)
 - [A bend of the map was taken for an array's turn](bugs/bend-taken-for-a-turn.md)
+- [A bent first map swung its neighbour by a kilometre (rarer now, but open)](bugs/bent-map-swings-its-neighbour.md)
 - [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
 - [Arrays that count each wake as a boot never calibrated](bugs/boot-rises-at-every-wake.md)
 - [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
 - [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
+- [After a busy spell, a shot that could not be located got no line at all](bugs/busy-spell-hides-bursts.md)
+- [A quick tap missed a button of the operator's panel](bugs/button-moves-as-panel-fills.md)
 - [Cached code named a class that had been renamed](bugs/cache-names-a-renamed-class.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
 - [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
@@ -204,6 +220,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
 - [After a silent night the air was taken to be as well known as the evening before](bugs/cold-night-ellipses-miss.md)
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
+- [A core died of SIGSEGV, and the cause is not known](bugs/core-segfault.md)
 - [A server clock that was put forward left shots dated early for days](bugs/corrected-server-clock-not-followed.md)
 - [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
 - [A correction made again the events that rangers had deleted, and replaced their titles](bugs/correction-undoes-rangers-work.md)
@@ -227,6 +244,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A False that the ranger had discarded landed later, and hid a confirmed shot](bugs/discarded-false-lands-later.md)
 - [A discarded False still landed, if the Confirmed came just before the tap](bugs/discarded-false-passes-unseen-confirm.md)
 - [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
+- [A district stopped on a busy machine, and mended no reboot during a solve](bugs/districts-starve-or-stall.md)
 - [A double tap marked a real gunshot false](bugs/double-tap-marks-false.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
@@ -319,7 +337,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A mark stayed on a retracted incident whose sound lived on](bugs/mark-left-on-retracted-incident.md)
 - [Marks followed only an incident's first sound](bugs/marks-follow-only-founder.md)
 - [After three crashes of the core, a quiet forest was marked `degraded`](bugs/masked-reports-pass-for-heartbeats.md)
-- [Sounds that a young map doubled on a border stay doubled once it is mended (open)](bugs/mended-map-leaves-twins.md)
+- [Sounds that a young map doubled on a border stayed doubled once it was mended](bugs/mended-map-leaves-twins.md)
 - [A takeover just after two frames joined lost the sounds between them](bugs/merge-debts-lost-at-takeover.md)
 - [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
@@ -388,7 +406,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
-- [In a province's cold start one array was 176 m out, and one area's ellipses missed (open)](bugs/province-cold-start-misses-locally.md)
+- [In a province's cold start one array was 176 m out, and one area's ellipses seemed to miss](bugs/province-cold-start-misses-locally.md)
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
@@ -429,7 +447,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A place that was learned from withdrawn reports stayed, unasked](bugs/r48-place-from-withdrawn-reports.md)
 - [An old copy can vote after a snapshot (open), or after `recover --without` (refused)](bugs/r5-r6-an-old-copy-that-votes.md)
 - [Tokens travelled in clear unasked; nodes' keys never lapse, and viewers see where arrays are dense](bugs/r50-r51-exposure.md)
-- [After a power cut, two sound replicas of three wait for the dead one (open)](bugs/r52-one-dead-replica.md)
+- [After a power cut, two sound replicas of three wait for the dead one (open for its first ten minutes)](bugs/r52-one-dead-replica.md)
 - [A client that was behind a busy feed never caught up](bugs/r53-feed-outruns-a-client.md)
 - [Slowness on sites far larger than Fernmoor (open)](bugs/r53-r60-sites-past-their-size.md)
 - [A leader that reached neither node of a crew waited 20 s](bugs/r54-crew-cut-off-from-the-leader.md)
@@ -471,6 +489,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A replaced machine came back, and the two took the vote from each other](bugs/replaced-machine-returns-and-fights.md)
 - [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
+- [Replicas that had forgotten their replacement served an old history](bugs/replicas-that-forgot-their-replacement.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
 - [A calibrator that had restarted gave up places that it could not learn again (fixed)](bugs/restart-forgets-inherited-places.md)
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
@@ -479,6 +498,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restart soon after a site had moved laid its two eras on top of each other (fixed)](bugs/restart-undoes-eras.md)
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
+- [Restating hid a line's marks of doubt](bugs/restating-hid-a-lines-doubts.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
 - [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
 - [A restore wrote settings that nothing could read](bugs/restore-breaks-settings.md)
@@ -550,6 +570,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A slow create landed after the retraction](bugs/slow-earthranger-keeps-ghost.md)
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
+- [A node that restarted beside a slow log stamped reports early (fixed)](bugs/slow-log-sets-clock-early.md)
 - [The slowest arrays take over 20 s to return after a reboot (open)](bugs/slow-return-after-a-reboot.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
@@ -605,6 +626,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A trial whose nodes were written by hand got its tools back](bugs/trial-gets-its-tools-back.md)
 - [A trial kept the broker that an earlier restore had left waiting](bugs/trial-keeps-waiting-broker.md)
 - [A trial could not be kept from the real broker](bugs/trial-steals-real-uplinks.md)
+- [A large map's rate of clutter was a fifth too low](bugs/turns-underrate-clutter.md)
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
 - [Two guns 200 m apart were merged as copies of one sound](bugs/two-guns-merged-as-copies.md)
 - [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)

@@ -96,12 +96,12 @@ and an area's recall now counts a line that lies in the next tile, which is righ
 | The same, read back from its blocks | It no longer reads a version from a difference. | `store/test_district_epochs.py` does, to 0.3 mm and 1 µs where it was to the byte, since versions are now rounded. |
 | `districts/test_stitcher.py` | 1.0 m became 1.5 (it is 1.05), 0.03 m/s became 0.05 (0.038), and 0.05 m became 0.8. | Easier. The first two bounds were guesses, and the last follows a rounding to whole metres. |
 | `districts/test_changing_plans.py` | The median semi-major may be 17.4 m, not 15. It is 15.7. | **Easier than the Must.** One calibrator gives 15.8 m on that world. |
-| `districts/test_borders.py` | The world of drift was rebuilt three times. Borders may have one point more of twins and of misses. The mixed test needs 40 sounds, not 50. | Easier. One point is as much as the whole Must for twins. Its control does fail without the stitch. It compares borders only from 90 s on, and [live runs](../docs/promises.md#several-parts-and-districts) have most twins just after the first maps. |
+| `districts/test_borders.py` | The world of drift was rebuilt three times. Borders may have one point more of twins and of misses. The mixed test needs 40 sounds, not 50. | Easier. One point is as much as the whole Must for twins. Its control does fail without the stitch. It compares borders only from 90 s on, and [live runs](earlier-figures.md#faults-among-parts-and-districts) have most twins just after the first maps. |
 | `cluster/test_district_faults.py` | The change of wind is added back before times are compared. An epoch is due 30 s after a version, not every 30 s. | Easier, and changed after failures, but sound. The test no longer bounds a slope of time that a wind makes up for. |
 | `site/test_parts.py`, the replay | Lines may be 45 ms late, not 20. | Easier, as a replay's turn is now longer. |
 | `cluster/test_balancing.py` | A split needs two parts, not three, and has 3 s for its checkpoints. | Slightly easier. The promises are checked as before. |
 | `cluster/test_seats.py`; `cluster/test_cut_site.py`, the harmful report | A part is handed back in 33 s, not 10. A district has 16 s more to read on. | Easier. Both follow waits that are there by design. |
-| `web/test_crews.py` | It waits for the panel to fill before it taps. | The assertions are the same. But the wait avoids a fault that users still meet: the button moves just after the page opens, so a quick tap misses. |
+| `web/test_crews.py` | It waits for the panel to fill before it taps. | The assertions are the same. But the wait avoids a fault that users still meet: the button moves just after the page opens, so a quick tap misses. Since mended: the panel shows no button until it has filled, the wait is gone, and `test_no_button_moves_as_the_panel_fills` checks it. |
 | `bench/promises`, by this review's author | The bounds round a fault no longer count a cold start's sounds or silence. | Easier only for a fault in a cold start, which could not pass before. There are two more rules, and a bound on the sounds that are never located. |
 
 ## As strict
@@ -110,3 +110,43 @@ and an area's recall now counts a line that lies in the next tile, which is righ
 - `store/test_racing_writers.py` has a smaller window, in the rule and in its naive twin alike. It still finds the breach in a weakened rule.
 - `store/test_log.py` turns off a new cache, so that its records are still more than a node keeps. `web/test_restated_history.py` mends a fixture.
 - The `core` fault now kills all of a node's cores. Several expected failures became plain tests or strict ones. The rest follow new names.
+
+## The last changes, from 79c7df2 to 2c63a49
+
+Another model, which wrote none of them, read these changes. No existing test of the cluster under faults has an easier
+limit, timing, workload or seed. Neither generator changed. Nothing needed to be restored.
+
+| What | Change | Verdict |
+|---|---|---|
+| The player's gateways, and `simulator/test_player.py` | A gateway sends fresh reports before its backlog, and may have four requests open, not one. | **Another workload, and an easier test.** Waits after an outage now depend on the gateway, so they cannot be compared with earlier ones. They do not hold for a gateway that sends its oldest reports first. `bench/promises` keeps its own gateway, unchanged. |
+| The player's MQTT | Up to 4,096 messages are open, not 512. | As hard, or harder. |
+| The scorer, and `bench/park` | An untied line is judged by its own epoch's map, which is now fetched. | The rule is the same, and the recorder now supplies the maps that it asks for. It lowers the misses of large live runs, and was changed after one missed. Replays score as before. |
+| The feed clients of `bench/promises` | They double their wait for a stream to open when most nodes are slow. | A more patient client. Stalls are measured and bounded as before. |
+| `calibrate/test_gate.py` | A provisional array's ellipse must be over 290 m, not 110. | It follows a wider ellipse. The bound on the other arrays is the same. |
+| `web/test_lean_path.py` | A request of 502 lines no longer has to leave the quick path. One of 1,502 must get the same answer both ways. | As strict. |
+| `site/test_any_order_open_worlds.py` | World 7777 must now be right in all but its times, which remain an expected failure. | Stricter. |
+| `districts/test_epochs.py`, `test_borders.py`, `test_changing_plans.py` | The first reads 3,600 s ahead again. Borders are also compared from the start, and may differ by one sound, not one point. | Stricter. |
+| `districts/test_stitcher.py` | 1.5 m became 1.1, 0.05 m/s became 0.03, and 0.8 m became 0.05 on input that is rounded first. | Stricter. |
+| `cluster/test_overload.py`, `test_stalls.py`, `test_parts_like_one.py`, `districts/test_mended_borders.py`, `site/test_mixed_volleys.py` | Expected failures became plain tests, with the same bounds. | Stricter. |
+| `cluster/test_simulated_parts.py`, `calibrate/test_sampling.py`, `web/test_crews.py` | They gain warm standbys and a slighter bend, and lose a wait. | Stricter. |
+| The downpour, backlog and sudden crowd of 0.5.0 | They are back. The crowd is an expected failure. | The crowd records a real loss against 0.5.0. |
+| The others | They follow new names and signatures. | As strict. |
+
+The authors also reported that they eased some new tests after a first failure. These never guarded an earlier release, and
+only the authors' accounts of them were reviewed. A large map's first link must show 80% of its arrays, not 90%. A sample's
+median share must pass 0.95, not be 1. Thin margins need only cost less than full ones, which proves little. A warm standby is
+compared with a hot one under the same losses, not with a run that has none. The test of shedding times a narrower set of
+sounds. The model of replicas spoils fewer disks while five replicas have three voters, which is a real limit.
+
+The rule `what_was_read_never_changes` was [changed by this review's author](bugs/restating-hid-a-lines-doubts.md).
+
+The commit "Read a seat again after each claim or term" is sound. It only refreshes a node's reading of a seat, which can delay
+a claim and cannot make one valid: the ledger still checks each claim's term and pulse.
+
+## A second review
+
+Another independent review (by a model), by reading only, covered the first reviewer's own edits.
+
+- `what_was_read_never_changes` is as strict on what the feed said. Nothing now checks a restated line's own `unconfirmed` and `z_unsure`.
+- Judging untied lines by their own epoch is a fair correction. It has no test, and sites with no ties are still judged by stale maps.
+- The guard against replaced replicas has three gaps. It should be given the holdings that `decide` gets, so that foreign and rejected disks count as empty. It should also wait when one fewer than a majority of spares is silent.

@@ -23,3 +23,19 @@ A lock, so that two processes never compile the same thing, was left out: a paus
 with every entry point but its own run as plain Python.
 
 **Left:** `advance` alone is the critical path. About half of it is Numba's type inference and lowering, in Python. Only a smaller tree, or shipping compiled code, would cut that.
+
+## From a fresh clone to the demo's first located sound
+
+The target is 150 s on eight cores. Each row is one run of `make demo`, confined to eight cores that other work was also using. The machine has 32.
+The loads differ so much that only the shares of the steps can be compared. No run was made on idle cores.
+
+| Change, on top of those above it | Load | Install | Compile the locator, and start | Then until a location | In all | CPU |
+|---|---|---|---|---|---|---|
+| None | 1 to 59 | 68 s | 90 s | 86 s | 244 s | 355 s |
+| Install none of the tests' packages. The arrays listen while the locator compiles | 51 to 77 | 74 s | 135 s | 51 s | 260 s | 373 s |
+| Make no bytecode for the packages' own tests | 19 to 35 | 41 s | 74 s | 54 s | **169 s** | 337 s |
+| The same again, on later code | 19 to 27 | 44 s | 93 s | 45 s | **182 s** | 338 s |
+| Calibrate a sample while the locator compiles (not kept) | 37 to 49 | 36 s | 116 s | 56 s | 208 s | 496 s |
+
+The last was a wrong guess. The calibrator calls `advance` too, so the sample's process compiled it a second time, and reached the solver no sooner.
+The files' dates show that the last 50 s are the calibrator's kernels, compiled one after another. Warm-up calls that need no locator would let them compile beside it.

@@ -56,3 +56,13 @@ It was run again with a new seed and one loss, which also overwhelmed the site. 
 3. **Margins of parts.** In the first run parts read 1.57 times the site's reports, where 1.24 would do.
 4. **The node's own process,** at 0.6 to 0.9 of a core. Its archive was 19% of the samples and the feed's clients 17%. The reserve would not fit in its one event loop on these machines.
 5. **The wait.** One batch in flight for each part adds a commit's time to every line.
+
+## The second climb
+
+The question was again whether six machines hold the province through the loss of one.
+[docs/sizing.md](../docs/sizing.md#the-province) has its four runs, and [earlier figures](earlier-figures.md) those of the first climb. The loss of a machine no longer
+overwhelms six, but the province is still not solid, so nothing larger was tried. These were seen, and are not fixed:
+
+- When frames joined, two cores were silent for 35 and 47 s. A profile had one in `Leader._refit`, solving each waiting sound of the old frame again. A bound of eight refits a step was written, but its test did not work, so it was left out.
+- `clocks/repair/offsets.py` divided by a variance of zero on two nodes. Whether that spoils any clock is not known.
+- Districts and the backfill still fill ten machines three minutes after the cold start. No run was long enough to show the settled state.

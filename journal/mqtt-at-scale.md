@@ -33,3 +33,30 @@ A spare connection, and a node whose shared subscription is refused, take everyt
 
 Five nodes in three groups stored all 55,466 uplinks of 1,200 arrays, once each, with the leader's machine frozen halfway and no resending
 (`python -m bench.park local DIR --nodes 5 --arrays 1200 --via mqtt --lose-at 25`). Only mosquitto has been tried.
+
+## The whole park
+
+The first try measured the player. aiomqtt took about 300 µs a message, so three players sent only 11,000 a second. The player
+now publishes through `Link`, still with one uplink to a message.
+
+Reading the node's side showed two limits that `bench.way_in` hides, since its log answers in 12 ms.
+
+| Limit | Change |
+|---|---|
+| A sender had one batch of 1,000 on its way, which is under the park's rate once a write takes 67 ms. | It may have eight. |
+| An uplink that waited 0.1 s went to the disk, with a statement for each row. So a busy node gave itself more work. | It waits four times as long while the log takes others, and a statement has 500 rows. |
+
+Reading the socket every 5 ms, and some trimming, brought only 47 µs down to 44 (`bench.way_in mqtt --rate 15000 --arrays 20000 --no-tls`,
+one run each). The guess that waking for each message was most of the cost was wrong. By `perf`, 72% of it is the interpreter, with no peak.
+
+The park then ran once from its true calibration, at 18,000 uplinks a second. Its three nodes, the broker, the players and
+200 clients shared eight cores. The node that led etcd was frozen at 65 s. Each node's own process took about 0.75 of a core.
+
+| From | Within 2 s | Median wait; slowest 1% |
+|---|---|---|
+| 0 s, while the site was cut into parts | 85.9% | 1,125 ms; never |
+| 30 s | 99.9% | 317; 939 ms |
+| 60 s, with the loss | 80.8% | 1,022; 3,404 ms |
+
+All 1,616,529 reports were stored once. The waits miss their targets, and a core half as fast could not take every uplink.
+Five or more nodes share them. Compiled code from the socket to the record would be the next step, and was not built.

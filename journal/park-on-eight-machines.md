@@ -80,7 +80,7 @@ gateways and the clients, but not that. Cores busy on eight machines with 60,000
 | The leader's core, with the arbiter | 0.56 | 0.81 | |
 | Another core, with two or three of the eight parts | 0.7 to 1.1 | 0.8 to 1.3 | |
 | etcd; where it leads | 0.2; 0.4 | 0.2; 0.4 | [1,500 entries a second within 10 ms](../docs/operations.md#the-log-alone) |
-| The feed's fan-out, to 750 clients a node | under a tenth of a node's time | | [2,000 area clients for 13% of a loop](../docs/api.md#speed-of-the-feed) |
+| The feed's fan-out, to 750 clients a node | under a tenth of a node's time | | [2,000 area clients for 13% of a loop](earlier-figures.md#speed-of-the-feed) |
 
 Memory gives too. Each part's locator has room for every array of the site, and a core that has just started holds all the parts. It then
 takes up to 2.7 GB at 40,000 arrays, and 2.9 to 3.7 GB at 60,000. Nothing larger was run, and nothing above 20,000 from a cold start.

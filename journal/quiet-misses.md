@@ -23,3 +23,9 @@ The map uses each array's twelve nearest in place of a fix's hearers, so the loc
 22.4 and 17.7 m. One week of the first generator had 6.0%, and one of the second exactly 5.0%. With three test sounds a km², no week was over.
 
 A profile of a replayed week showed no cheap gain in CPU. The largest single step is the fit of the receipts, at 11%, and no function takes over 3% by itself.
+
+**Since then.** A line whose members seem to be of several shots is [widened](marking-what-may-be-wrong.md), and the week that had 6.0% has 2.2%.
+
+Counting why each stride of a replay ended did show a gain in CPU. Three in four ended when heartbeats could first be missed, though the recording had them.
+A stride now follows the coming heartbeats, which took one week's rounds of chores from 4,706 to 2,988. A second look at a lone stray also stops early.
+Three weeks, run side by side, took 19.3, 21.0 and 24.5 s before, and 15.2, 21.1 and 21.8 s after. The two changes were not timed apart.

@@ -47,7 +47,7 @@ twice, in per cent. Without retriggers that is 0.2, and recall is 99.8%.
 
 ## Left
 
-If most arrays retrigger at one gap, on gunshots alone and at their level, the reports are those of double shots. Both events stand.
+If most arrays retrigger at one gap, on gunshots alone and at their level, the reports are those of double shots. Both events stand, and after about four such shots the second [says `may_repeat`](marking-what-may-be-wrong.md).
 
 At 500 ms a volley's own gaps fall in the window, and such a shot is lost to that array. A site that starts from its ties learns from one sound at a time, so
 its epochs seldom hold a window, and a restart must learn it again.

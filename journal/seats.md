@@ -9,7 +9,7 @@ applied a line of a part, from `python -m bench.seats`. It leaves out a client's
 
 ## Hot standbys, or a replay on a spare
 
-Three nodes held 14,000 uneven arrays in two parts of the usual size. `--variant warm` in `bench/alternatives/node_variant.py` runs no standbys:
+Three nodes held 14,000 uneven arrays in two parts of the usual size. `--variant spare` in `bench/alternatives/node_variant.py` runs no standbys:
 a spare process takes the part, and reads its last 6 s again.
 
 | | **Hot standbys** | Replay on a spare |
@@ -81,3 +81,4 @@ A standby takes its reports in steps of 125 ms, so its last proposal of a track 
 The test now allows five lines for each takeover. `tests/site/test_parts.py` steps its cores together, and keeps the old bound.
 On eight seeds since, with fewer handovers, there were 0 to 0.8% more lines. They doubled 48 sounds in all, against 49 for the sound node.
 Seed 2 alone fails the bound on those, with ten against eight. The two runs receive their reports at slightly different times, and differ by up to three either way.
+That explanation was wrong: see [warm-standbys.md](warm-standbys.md).

@@ -56,7 +56,7 @@ Choosing each report's clock by how the sounds fit was not built. Worlds 5, 131,
 
 ## What is left
 
-[The manual](../docs/time.md#figures) has the figures on fresh seeds. An earlier hundred, 7000 to 7099, had six lines outside their bounds. Five were shots that vague clocks had let pass for a run,
+[The manual](earlier-figures.md#bounds-on-time) has the figures on fresh seeds. An earlier hundred, 7000 to 7099, had six lines outside their bounds. Five were shots that vague clocks had let pass for a run,
 so a run's bounds now reach back to its first sound. With slow links, 7 worlds of 40 still have such lines. In the four whose stories were read, the link slowed in a silence of days, or soon after a reboot.
 An age can take a receipt back only as far as the one before it, which is the likely reason that two worlds miss with ages too. Both were [traced and mended later](unseen-lags.md), and that guess was wrong.
 

@@ -12,14 +12,18 @@ from aiohttp import web
 from soundfix.cluster.errors import Revoked
 from soundfix.store.settings import hash_token
 from soundfix.web import ingest
-from soundfix.web.calls import SERVICE, authorise, bearer, refusal_of
+from soundfix.web.calls import SERVICE, answer_by, authorise, bearer, refusal_of
 
 PATH = "/v1/reports/stream"
 
 
 async def serve(request):
     await authorise(request, "device")
-    service, reader, digest = request.app[SERVICE], ingest._Reader(request.app), hash_token(bearer(request))
+    service, take, digest = (
+        request.app[SERVICE],
+        request.app[ingest.ADMISSION].take,
+        hash_token(bearer(request)),
+    )
     socket = web.WebSocketResponse(compress=False, max_msg_size=ingest.MAX_BODY_BYTES)
     await socket.prepare(request)
     async for message in socket:
@@ -28,7 +32,7 @@ async def serve(request):
         try:
             if (token := service.token_with(digest)) is None:
                 raise Revoked
-            status, value = 200, await reader.take(token.sender, message.data)
+            value, status = await answer_by(take, token.sender, message.data)
         except Exception as error:
             if (refusal := refusal_of(error)) is None:
                 raise

@@ -5,10 +5,12 @@ own-MS    No relay: each node appends its own reports, at once if idle and else 
 fixed-MS  The same on a timer: a record is cut every MS milliseconds, whenever its first report came.
 pool-A-B  The relay with fixed gaps: A milliseconds between a node's records, and B between entries.
 patient   Lines wait for the whole gap between entries, as reports do.
-warm      No hot standbys: a spare process is up and compiled, and replays the last seconds once it has won.
+spare     No standbys: a spare process is up and compiled, and replays the last seconds once it has won.
 away      A node talks to etcd's leader, and not to its own member.
 serial    The leader commits one record of lines at a time.
 stay      etcd's lead is put on n1, and left there.
+hasty     Holders beat twice as often, and others claim after half the silence and a third of the last word.
+elect-MS  etcd's election timeout is MS milliseconds, whatever the settings say.
 threaded  History is always searched on a thread, and never in a process of its own.
 turn-US   A thread that reads history holds Python's lock for US microseconds at a time.
 accept-N  N handles accept connections on the port.
@@ -28,12 +30,14 @@ import time
 from bench.alternatives import beside_the_write, in_turns, two_leaders
 from soundfix.cli.main import main
 from soundfix.cluster import node, service
+from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.cores import CoreRole
-from soundfix.cluster.serving import bundler, historian, intake, lanes
+from soundfix.cluster.serving import bundler, historian, intake, lanes, presence, seats
+from soundfix.cluster.serving.manners import MANNERS
 from soundfix.cluster.serving.relay import Relay
-from soundfix.store.records import Feed
+from soundfix.store.records import LEADER, Feed
 
 
 def batch_on_a_timer(period_s):
@@ -73,7 +77,7 @@ def choose(variant):
             append_alone(float(gap_ms) / 1000)
         case ["pool", *gaps_ms]:
             set_gaps(*(float(gap_ms) / 1000 for gap_ms in gaps_ms))
-        case ["warm"]:
+        case ["spare"]:
             stand_by_for_nothing()
         case ["away"]:
             backing.Replicated._fit_home = lambda _: None
@@ -81,6 +85,11 @@ def choose(variant):
             core._IN_FLIGHT = 1
         case ["stay"]:
             backing.better_place = lambda own, others: "n1" if "n1" in others else None
+        case ["hasty"]:
+            presence._LEADER_BEAT_S, seats._LAST_WORD_S = 0.05, 0.025
+            MANNERS[LEADER] = dataclasses.replace(MANNERS[LEADER], patience_s=0.1)
+        case ["elect", timeout_ms]:
+            LogSettings.election_timeout_ms = int(timeout_ms)
         case ["threaded"]:
             historian._WORTH_S = math.inf
         case ["turn", turn_us]:

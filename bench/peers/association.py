@@ -52,7 +52,7 @@ def run_product(name: str, world: World, calibration: Calibration) -> Outcome:
     proposals, cpu_s = stream(world, calibration, LocatorOptions())
     newest = {proposal.track: proposal.report_ids for proposal in proposals}
     groups = [ids for ids in newest.values() if ids]
-    return judge(name, world, groups, world.header.end, len(world.reports) / cpu_s)
+    return judge(name, world, groups, world.header.end, len(world.reports) / cpu_s.sum())
 
 
 def run_pyocto(world: World, python: str) -> Iterator[Outcome]:

@@ -28,10 +28,13 @@ DOWN_S = 8.0
 LONG_S = 20.0  # a full disk or a wrong clock needs time to show
 SLOW_S = 15.0
 SKEW_S = 300.0
+REPLACE_AFTER_S = 8.0  # on a site with spares, so that a node which is down for DOWN_S races its replacement
+_AWAY_S = 25.0  # by then the replacement is over
 _AGREE_S = 2.0  # every machine has asked for the roles before any acts
 _LAG_S = 4.0
 _DEAD_S = 1.0  # a killed node has let go of its files
 _STARVED_RUN_S = 0.01  # of each second, which is less than any part needs
+_SLOW_SYNC_MS = 400
 _DAMAGE_BYTES = 1 << 16
 # What is done to a killed node's disk.
 _DISK_ACTIONS = {
@@ -45,6 +48,14 @@ _MINORITIES = ("alone", "cut", "mute", "deaf")
 # The node itself starts these again.
 _CHILDREN_KILLED = ("kill-etcd", "kill-core", "kill-helpers", "kill-calibration")
 _LEAVE_THE_LOG = ("kill-core", "pause-core", "starve-core", "kill-helpers", "kill-calibration")
+# These last until another fault ends them, as `start` ends `down`.
+_LASTING = {
+    "down": "kill",
+    "slow-disk": "slow_disk",
+    "quick-disk": "restore_disk",
+    "far": "delay_links",
+    "near": "restore_links",
+}
 _UNDONE_BY = {
     "pause": ("pause", "resume", DOWN_S),
     "pause-node": ("pause_node", "resume", DOWN_S),
@@ -159,6 +170,19 @@ class Machine:
     def free(self) -> None:
         self.filler.unlink()
 
+    def slow_disk(self) -> None:
+        """Tracing slows the node's other calls too, so this is somewhat worse than a slow disk."""
+        node = psutil.Process(self.pid)
+        traced = [node, *(child for child in node.children() if child.name() == "etcd")]
+        delay = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_exit={_SLOW_SYNC_MS}ms"]
+        attach = [f"--attach={process.pid}" for process in traced]
+        self._tracer = subprocess.Popen(["strace", "-fqq", "-o/dev/null", *delay, *attach])
+        self.children.append(self._tracer)
+
+    def restore_disk(self) -> None:
+        self._tracer.terminate()
+        self._tracer.wait()
+
     def _signal(self, number: int) -> None:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             os.killpg(self.pid, number)
@@ -206,6 +230,8 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
         return [Step(0, name, kind) for name in victims]
     if kind in _CHILDREN_KILLED:
         return [Step(0, name, kind.replace("-", "_")) for name in victims]
+    if kind in _LASTING:
+        return [Step(0, name, _LASTING[kind]) for name in victims]
     if kind in _UNDONE_BY:
         do, undo, lasts_s = _UNDONE_BY[kind]
         return [step for name in victims for step in (Step(0, name, do), Step(lasts_s, name, undo))]
@@ -217,6 +243,9 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
     if kind == "starve-core":
         actions = [*((at_s, "run_core_briefly") for at_s in range(round(LONG_S))), (LONG_S, "resume")]
         return [Step(at_s, name, action) for name in victims for at_s, action in actions]
+    if kind.startswith("long-"):
+        steps = script(kind.removeprefix("long-"), victims, site)
+        return [step._replace(at_s=_AWAY_S) if step.at_s == DOWN_S else step for step in steps]
     if kind == "alone":
         return script("pause", others, site)
     if not kind.startswith("lag-"):
@@ -255,7 +284,7 @@ def cause(fault: str, site: Site, machines: dict[str, Machine], folder: Path | N
     if folder and kind not in ("start", "copy", "rest"):
         start_s = time.time() + began_s - time.monotonic()
         hit = sorted({step.node for step in steps})
-        minority = victims * (kind in _MINORITIES)
+        minority = victims * (kind.removeprefix("long-") in _MINORITIES)
         outage = 2 * len(hit) > len(site.names) and kind not in _LEAVE_THE_LOG
         record.append(folder, record.Fault(kind, hit, start_s, start_s + steps[-1].at_s, minority, outage))
     for step in steps:

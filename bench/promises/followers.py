@@ -6,6 +6,7 @@ Each has a home node, and goes back to it when it is ready again, so that no nod
 import asyncio
 import contextlib
 import socket
+import statistics
 import struct
 import time
 import zlib
@@ -74,6 +75,8 @@ class Following:
         self._site = site
         self._on_block = on_block
         self._cursor = 0
+        self._opening_s = _SILENCE_S
+        """How long a stream may take to open. That needs a write, so a slow log can take longer."""
 
     async def run(self, last_cursor: Synchronized, folder: Path) -> None:
         """Follow to the last cursor, or until that is made 0, and then write the record."""
@@ -102,7 +105,12 @@ class Following:
                 homecoming.cancel()
                 stream.ended_s = time.time()
             num_refusals = 0 if stream.opened_s else num_refusals + 1
+            if stream.opened_s and stream.opened_s < stream.asked_s + _SILENCE_S:
+                self._opening_s = _SILENCE_S
             if num_refusals >= (len(self._site.names) if follower.moves else 1):
+                # The wait doubles only once most nodes in a whole round have been too slow.
+                waits_s = [each.ended_s - each.asked_s for each in follower.streams[-num_refusals:]]
+                self._opening_s *= 2 if statistics.median_low(waits_s) > 0.9 * self._opening_s else 1
                 num_refusals = 0
                 await asyncio.sleep(_RETRY_S)
 
@@ -122,7 +130,7 @@ class Following:
             headers["Last-Event-ID"] = str(self._cursor)
         url, has_regions = f"{self._site.urls[stream.node]}/v1/feed", False
         async with (
-            asyncio.timeout(_SILENCE_S if follower.moves else None) as silence,
+            asyncio.timeout(self._opening_s if follower.moves else None) as silence,
             session.get(url, params=query, headers=headers) as answer,
         ):
             stream.status = answer.status

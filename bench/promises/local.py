@@ -22,10 +22,12 @@ from pathlib import Path
 
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
+from bench.promises.distant import distant_running
 from bench.promises.faults import Machine, can_cause, cause
 from bench.promises.rack import rack_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.site import Site
+from bench.promises.warm import make_standbys_warm, report_warm_takeovers
 
 USUAL_FAULTS = (
     "kill:leader pause:etcd empty:calibrator pause:leader kill:etcd old:leader "
@@ -91,7 +93,7 @@ def record_locally(
     with running as (site, machines):
         for _, fault in plan:
             if not can_cause(fault, site, machines[site.names[0]]):
-                sys.exit(f"the fault `{fault}` needs --apart")
+                sys.exit(f"the fault `{fault}` needs --apart or --round-trip")
         start_s, stopping = load.write_world(folder), threading.Event()
 
         def cause_faults() -> None:
@@ -119,16 +121,25 @@ def main() -> None:
     either.add_argument("--broken", choices=BREAKAGES, help="put a bug into the nodes")
     either.add_argument("--apart", action="store_true", help="give each node a network, a disk and a clock")
     either.add_argument("--small", action="store_true", help="have small parts and districts")
+    either.add_argument("--round-trip", type=float, help="seconds between any two nodes, after `far:all`")
+    parser.add_argument("--far", action="store_true", help="have that round trip from the start")
+    parser.add_argument("--spares", action="store_true", help="with --apart: three replicas, soon replaced")
+    parser.add_argument("--warm", action="store_true", help="have warm standbys, whatever the load")
     args = parser.parse_args()
+    if args.warm:
+        make_standbys_warm()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
     together = site_running(site, args.nodes, args.broken, args.small)
-    running = rack_running(site, args.nodes) if args.apart else together
+    running = rack_running(site, args.nodes, spares=args.spares) if args.apart else together
+    if args.round_trip:
+        running = distant_running(site, args.nodes, args.round_trip, args.far)
     record_locally(site.parent, load, plan, running)
-    sys.exit(check.report(args.record, site))
+    missed = check.report(args.record, site)
+    sys.exit((args.warm and not report_warm_takeovers(site)) or missed)
 
 
 if __name__ == "__main__":

@@ -15,13 +15,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import psutil
-
-from bench.promises.faults import Machine, fill_disk
+from bench.promises.faults import REPLACE_AFTER_S, Machine, fill_disk
 from bench.promises.site import Site
 
 _DISK_MB = 1500
-_SLOW_SYNC_MS = 400
 _CORES = 2  # for each node; the recorder has those that are left, and as many at least
 
 
@@ -84,18 +81,6 @@ class RackMachine(Machine):
     def fill(self) -> None:
         fill_disk(self.filler)
 
-    def slow_disk(self) -> None:
-        """Tracing slows the node's other calls too, so this is somewhat worse than a slow disk."""
-        node = psutil.Process(self.pid)
-        traced = [node, *(child for child in node.children() if child.name() == "etcd")]
-        delay = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_exit={_SLOW_SYNC_MS}ms"]
-        attach = [f"--attach={process.pid}" for process in traced]
-        self._tracer = subprocess.Popen(["strace", "-fqq", "-o/dev/null", *delay, *attach])
-
-    def restore_disk(self) -> None:
-        self._tracer.terminate()
-        self._tracer.wait()
-
     def put_clock_on(self) -> None:
         os.kill(self.pid, signal.SIGUSR1)
 
@@ -110,8 +95,10 @@ class RackMachine(Machine):
 
 
 @contextlib.contextmanager
-def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tuple[Site, dict[str, Machine]]]:
-    """`tables` are added to the settings."""
+def rack_running(
+    folder: Path, num_nodes: int, tables: str = "", spares: bool = False
+) -> Iterator[tuple[Site, dict[str, Machine]]]:
+    """`tables` are added to the settings. With `spares` there are three replicas, which are soon replaced."""
     if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("--apart needs namespaces of its own: run it under `unshare --net --mount`")
     cores = sorted(os.sched_getaffinity(0))
@@ -128,10 +115,13 @@ def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tup
         "--listen=0.0.0.0",
         "--plain-http",
         "--data=disk",
+        *["--replicas=3"] * spares,
     ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     settings = folder / "soundfix.toml"
     text = settings.read_text().replace("\n[calibration]\n", "\n")
+    if spares:
+        text = re.sub(r"# replace_after_s = .*", f"replace_after_s = {REPLACE_AFTER_S}", text)
     settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', text) + tables)
     _run("ip link set lo up")
     site, machines = Site.load(folder), {}

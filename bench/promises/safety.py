@@ -20,7 +20,7 @@ _NOTICE_S = 3.0  # for a fault to take hold, and for a node to find that it is c
 _ALWAYS = ("event", "revision", "epoch", "status", "published", "cursor")
 _POSITION = ("x", "y", "z", "ellipse")
 _LOCATED = ("solved_epoch", "reports", "delayed", "kind", "incident", "time", "frame", "region")
-_RESTATED = (*_POSITION, "frame", "region", "lat", "lon")
+_RESTATED = (*_POSITION, "frame", "region", "lat", "lon", "z_unsure", "unconfirmed")
 
 Breaches = Iterator[str]
 
@@ -254,7 +254,7 @@ def _as_published(answer: dict) -> dict:
     """History gives a position by the newest ties, and must keep the feed's own beside it."""
     if "as_published" not in answer:
         return answer
-    kept = {name: value for name, value in answer.items() if name not in ("as_published", "lat", "lon")}
+    kept = {name: value for name, value in answer.items() if name not in ("as_published", *_RESTATED)}
     return kept | {name: value for name, value in answer["as_published"].items() if name in _RESTATED}
 
 

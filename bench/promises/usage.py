@@ -19,7 +19,7 @@ _EVERY_S = 5.0
 _MB = 2**20
 
 
-def _processes(pid_file: Path) -> list[psutil.Process]:
+def processes(pid_file: Path) -> list[psutil.Process]:
     """The node first, and then its etcd member and its workers."""
     with contextlib.suppress(OSError, ValueError, psutil.Error):
         node = psutil.Process(int(pid_file.read_text()))
@@ -27,7 +27,13 @@ def _processes(pid_file: Path) -> list[psutil.Process]:
     return []
 
 
-def _size_mb(folder: Path) -> float:
+def kind_of(child: psutil.Process) -> str:
+    if child.name() == "etcd":
+        return "etcd"
+    return "core" if "core_process" in " ".join(child.cmdline()) else "background"
+
+
+def size_mb(folder: Path) -> float:
     with contextlib.suppress(OSError):  # a fault may wipe it meanwhile
         return sum(path.stat().st_size for path in folder.rglob("*")) / _MB
     return 0.0
@@ -39,16 +45,15 @@ def watch(site: Site, name: str, folder: Path) -> None:
     psutil.cpu_percent(percpu=True)
     while True:
         time.sleep(_EVERY_S)
-        log_mb = _size_mb(site.folder / site.settings[name]["dir"] / "etcd")
+        log_mb = size_mb(site.folder / site.settings[name]["dir"] / "etcd")
         busy = np.take(psutil.cpu_percent(percpu=True), own_cores).mean() / 100
         usage = record.Usage(name, time.time(), float(busy), log_mb, cores={}, largest_mb=0.0)
         before_s, spent_s = spent_s, {}
-        for place, process in enumerate(_processes(site.folder / f"{name}.pid")):
+        for place, process in enumerate(processes(site.folder / f"{name}.pid")):
             with contextlib.suppress(psutil.Error):
                 spent_s[process] = sum(process.cpu_times()[:2])
                 cores = (spent_s[process] - before_s.get(process, spent_s[process])) / _EVERY_S
-                worker = "core" if "core_process" in " ".join(process.cmdline()) else "background"
-                kind = "etcd" if process.name() == "etcd" else worker if place else "node"
+                kind = kind_of(process) if place else "node"
                 usage.cores[kind] = usage.cores.get(kind, 0.0) + cores
                 usage.largest_mb = max(usage.largest_mb, process.memory_info().rss / _MB)
         record.append(folder, usage)

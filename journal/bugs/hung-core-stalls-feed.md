@@ -8,6 +8,7 @@
   the seat if they are paused, or if none has run or waited for a processor or a disk since the last look. In four pauses of the
   leader's core (`python -m bench.promises.local RECORD grove --arrays 250 --faults pause-core:leader`), the feed stalled for 0.52 to
   0.64 s. With 60 arrays another node led after 0.45 to 0.53 s, though the check gave gaps of up to 2.5 s in that thin feed.
-- **Still open.** A core that loops without end looks busy, and holds the feed for 2.4 s.
-- **Test.** `tests/cluster/test_stalls.py`, whose case of a busy core is expected to fail for the bound of 1 s.
+- **A core that loops** looks busy. On a site of one part, its node now waits four times as long as that core's slowest recent answer, and at least 0.5 s.
+  Another node then leads within 1 s. A core that has lately had long steps, or has one of several parts, still gets up to 2 s.
+- **Test.** `tests/cluster/test_stalls.py`, in virtual time.
   `tests/cluster/test_children.py`: `test_a_silent_child_is_still_unless_one_of_its_threads_is_busy`.

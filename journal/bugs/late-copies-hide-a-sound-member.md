@@ -5,4 +5,5 @@
 - **Cause.** Copies of the first records landed again after a pause. A stopped member's last values must fit its write-ahead log in one place only,
   and these also fitted at its very start, where only three or five of the 45 could be compared.
 - **Fix.** If the write-ahead log is whole from its first entry, a fit that would need earlier values is ruled out. Both kept disks then passed the check.
-- **Left.** An older log whose oldest kept puts are copied in this way is still distrusted, and its member rejoins as a learner. No test forces the case.
+- **Left.** An older log whose oldest kept puts are copied in this way is still distrusted, and its member rejoins as a learner.
+- **Test.** `test_late_copies_of_the_first_records_do_not_hide_a_sound_member_or_a_wrong_index` forces both cases, and shows that an index which has moved to the first place is still noticed.

@@ -36,3 +36,5 @@ Two ties give four numbers, and a shift, a turn and a scale take them up. Move o
 that is turned. Two ties of a mirrored site are likewise those of a plain one. The same holds of three ties for an error that the turn
 and the scale happen to absorb. The ties' file is then the same as an honest one, so only widening every such site covers it. One of two ties that is 150 m out still fails 88 sites of 200.
 Two or three ties on flat arrays were not measured again.
+
+Lines that rest on two ties, or on ties in a line, [say `unconfirmed`](../marking-what-may-be-wrong.md). `tests/site/test_unchecked_ties.py` tests that, and has the wrong place itself as an expected failure.

@@ -16,8 +16,9 @@
   [refused live reports](backlog-shuts-out-live.md), until they were given a least rate. A busy node that is starved of its core for a second or two also refuses a little: 5 requests in 40 s of 3,000
   arrays, on the same three cores.
 - **Left.** Far past the limit, a follower's locators starve its node, which then answers 503 with that cause until it has caught up.
-  So may any node just after a jump to ten times the capacity: `test_every_node_goes_on_serving_through_such_a_jump` is expected to fail.
   Running the locators at a lower priority was not tried.
+- **Fixed since.** Any node could answer 503 just after a jump to ten times the capacity. The [window for live reports](../overload.md) now
+  always applies, and starts small.
 - **Test.** `tests/cluster/test_overload.py`. It replaces a test that wanted 40,000 arrays refused by their number.
 
 Single runs, with the machine's other load varying:

@@ -9,7 +9,7 @@ The causes are read from the feeds. Those of 7423, 7437, 7446 and 7449 are fixed
 | 7437 | Two shots stay doubled, with wide bounds that hold their times. | All clocks step back by 331 s in an outage, and the arrays' backlogs are read on different sides of the step. Fixed, in three parts. The cut could date a backlog before its array's last live delivery. A backlog's last reports passed for live ones. And one queued sound, sent by many arrays at once, passed for the size of the step. |
 | 7449 | One shot stands twice, at one place and time. | Three stepped clocks made a copy. Its correction located it again from the shot's free reports, and nothing merged the two. Fixed: each corrected event is now compared with its neighbours. |
 | 7402 | One shot is lost. | It is 12 m and 0.04 s from another. |
-| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, by a later run's clock. Two guards were added. On vague clocks a sweep may move an event beyond both ellipses only with all its reports, and a refit leaves out reports that it would date after their receipt. The copy is gone, but one line still misses its bounds. |
+| 7421 | Two lines miss their bounds, and one shot stays doubled. | With 26 of 49 arrays withdrawn, a sweep twice replaced a right line by a mix of two shots, 220 to 240 m off. Those stood until the withdrawal was cancelled. The copy is dated 18 days late, within its bounds, by a later run's clock. Two guards were added. On vague clocks a sweep may move an event beyond both ellipses only with all its reports, and a refit leaves out reports that it would date after their receipt. A third guard refuses a vaguer fix at a third place that is mostly parts of two events. With it, the world has no line outside its bounds. |
 
 Seeds 7405 and 7412 each have one [line of two close shots](lines-of-two-shots.md) on the way, and 7448 has one wrong `time` within its bounds.
 
@@ -23,6 +23,19 @@ Six lines on the way miss their bounds. The last revisions' bounds are 1.0 s wid
 | 7715, 7728, 7729, 7744, 7786, 7789 | One shot is lost in each. | It is within 20 m and 30 ms of [another](lines-of-two-shots.md). Only 7715 was traced. |
 | 7724 | One shot is misdated, and six of its lines miss their bounds. | [A step back passed for drift](step-back-passes-for-drift.md). The bounds are fixed. |
 | 7756 | A right line was retracted 37 days later. | Its clocks had grown too vague about that time to locate it again. Fixed: such a line stays, unless its reports misfit it by more than those clocks' whole error. |
-| 7777 | 17 lines are misdated within their bounds, and 4 shots stay doubled. | Half the clocks step in an outage, and all step again 4 s after it. Only an array's newest step is dated in its backlog, which is the likely cause. It is open, and commit 46e0fed has it too. |
+| 7777 | 17 lines are misdated within their bounds, and 4 shots stay doubled. | Half the clocks step in an outage, and all step again 4 s after it. Only an array's newest step is dated in its backlog, which is the likely cause. The copies are now [merged](../marking-what-may-be-wrong.md). 14 lines stay misdated within their bounds. |
 
-- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7437, 7446, 7449 and 7756, and 7777, which is expected to fail. Seed 7421 has none, since it takes four minutes.
+- **Tests.** `tests/site/test_any_order_open_worlds.py` has 7437, 7446, 7449 and 7756, and 7777, whose times are expected to fail. Seed 7421 takes four minutes, so `tests/site/test_mixtures.py` has its two mixtures.
+
+## A third hundred
+
+Seeds 7800 to 7899, at commit 662ba714, have 114,359 shots and 343,673 lines. At the end 6 shots are lost, 1 is doubled, and 28 lines have a wrong `time`.
+On the way 2 lines are invented and 4 miss their bounds. The last revisions' bounds are 1.0 s wide at the median, and 37 s at the 90th percentile. The fix below came after that run.
+
+| Seed | How it shows | Cause |
+|---|---|---|
+| 7878 | One shot is 2.4 s early, and four of its lines miss their bounds. | All clocks stepped back in days of silence. A restarted core allowed for a slower link in an old backlog, but not for a step back. The bounds are fixed, and `tests/site/test_any_order_long_outages.py` has the world. |
+| 7841 | 25 shots are misdated, within their bounds. | All clocks stepped back by 2.4 s with no heartbeats, which passes for a slower link. |
+| 7805, 7817, 7838, 7881 | Three shots are lost, and one is doubled. | Each is [on top of another](lines-of-two-shots.md). |
+| 7876 | One line on the way mixes two shots. | It has two reports of each, and was corrected. |
+| 7840, 7889, 7898 | Three shots are lost, two are misdated within their bounds, and one line is invented on the way. | They were not traced. Those lost shots are not on top of others. The two of 7889 are in an outage of two months, and are an expected failure in the same file. |

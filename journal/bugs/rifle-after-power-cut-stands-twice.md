@@ -27,4 +27,5 @@
 - **One incident.** In seeds 1 to 12 of the test, 5 of 576 shots stood twice, each published about 22 s late, and one shot had no event, which was not traced. One of the five
   was a second incident, since it lay 150 m off. `site/feed/grouping.py` now joins two lone, vague shots within 2 s whose ellipses meet. No event is merged, so no real shot can be lost by it.
   Seed 8, the worst, is a test of that, and is expected to fail on the count of events.
+- **Marked.** The second event now [says `may_repeat`](../marking-what-may-be-wrong.md). The shot with no event [now gets a `delayed` line](busy-spell-hides-bursts.md).
 - **Test.** `tests/site/test_rifles_after_a_power_cut.py`.

@@ -4,18 +4,22 @@
         async for news in client.follow():
             print(news)
 
-A call goes to the node that answered last. If that node is silent for a moment the next one is asked as
-well, and the first answer counts, so a paused node costs that moment and no timeout. The moment
-grows while the nodes that do answer are slow, so that an overloaded site is not asked everything many times.
+A call goes to the node that answered last. If that node is silent for a moment another is asked as well,
+which is a *hedge*, and the first answer counts. So a paused node costs that moment and no timeout.
+The moment follows how long answers take. Hedges of reports also have a budget, so a slow site is not sent
+everything twice.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
+import random
 import ssl
+import statistics
 import time
 import uuid
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
@@ -32,12 +36,19 @@ Params = Mapping[str, str | float | None]
 _BATCH_REPORTS = 2000
 # A node that has not answered may still be receiving the body, so it is given the time for that at this rate.
 _SLOWEST_BYTES_PER_S = 16_000
-_RETRY_S = 0.1
+_USUAL_BYTES_PER_S = 1e6  # A hedge waits for the body at this rate, which a busy node still reads.
+_RETRY_S = 0.1  # This is the first wait after a failure, which may only be an election.
+_LONGEST_RETRY_S = 1.0  # That is the service's `Retry-After`.
+_BACKOFF = 1.5  # Each further retry or hedge of a call waits so many times as long.
+_HEDGES_PER_S = 0.5  # That is a few in a hundred of a busy gateway's requests.
+_HEDGE_BURST = 4  # That is enough to pass two lost nodes twice.
+_RETURN_S = 10.0  # A client that has left its first node asks about this often whether that is ready.
+_REPORTS = "/v1/reports"
 _KEEPALIVE_S = 0.2
 _READ_TIMEOUT_S = 30.0
 _MAX_EVENT_BYTES = 1 << 22
-# Patience is at least this many usual answers. The newest answer has the other weight in what is usual.
-_PATIENT_ANSWERS, _NEWEST_WEIGHT = 2.0, 0.2
+_PATIENT_ANSWERS = 3.0  # A hedge waits for so many median answers. About one answer in a hundred is slower.
+_TIMED_ANSWERS = 15  # The median is that of so many, which the few that one stall holds up do not move.
 _NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 _logger = logging.getLogger(__name__)
@@ -74,7 +85,7 @@ class ClientOptions:
     """The defaults suit a wired network. On a slow radio link, raise the first two."""
 
     patience_s: float = 0.25
-    """How long one node is waited for before the next is asked as well."""
+    """How long one node is waited for, at least, before another is asked as well."""
     silence_s: float = 0.6
     """How long a feed may be silent before it is resumed on another node."""
     give_up_s: float = 5.0
@@ -85,15 +96,24 @@ class ClientOptions:
 
 
 class Client:
-    """One token's connection to a site. Use it with `async with`."""
+    """One token's connection to a site. Use it with `async with`.
+
+    It uses the first node while that works. It tries the others in an order of its own, so that the clients
+    of a lost node spread evenly over the rest.
+    """
 
     def __init__(self, urls: Sequence[str], token: str, options: ClientOptions | None = None) -> None:
         if not urls:
             raise ValueError("a client needs at least one URL")
-        self._urls = [url.rstrip("/") for url in urls]  # the one to ask first comes first
+        self._home, *others = dict.fromkeys(url.rstrip("/") for url in urls)
+        self._urls = [self._home, *random.sample(others, len(others))]  # the one to ask first comes first
         self._options = options or ClientOptions()
-        self._usual_s: defaultdict[str, float] = defaultdict(float)
-        """By method: how long the node that answered has lately taken."""
+        self._answers_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_TIMED_ANSWERS))
+        """By method: how long the last answers took."""
+        self._hedges_paid_s = -math.inf
+        """When the budget of hedges will be whole again."""
+        self._returning: asyncio.Task[None] | None = None
+        self._num_returns = 0
         self._batch_reports = _BATCH_REPORTS
         self._stalled = False
         self._session = aiohttp.ClientSession(
@@ -106,7 +126,18 @@ class Client:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        if self._returning:
+            self._returning.cancel()
         await self._session.close()
+
+    def usual_s(self, method: str = "POST") -> float:
+        """Return how long calls have lately taken, as their median."""
+        return statistics.median(self._answers_s[method] or [0.0])
+
+    async def post(self, lines: bytes, *, is_backlog: bool = False) -> Any:
+        """Offer reports as JSON Lines, and return the receipt. A backlog lets all live reports go first."""
+        response = await self._ask("POST", _REPORTS, {}, lines, is_backlog)
+        return msgspec.json.decode(b"".join([piece async for piece in _pieces(response)]))
 
     async def send(self, reports: Sequence[Report]) -> list[Rejection]:
         """Resend until every report is durable or refused. Return the refused ones, numbered from 1."""
@@ -122,7 +153,7 @@ class Client:
         """Return the receipt, or None. Batches shrink until the link carries one, and then grow again."""
         began_s = time.monotonic()
         try:
-            receipt = await self.call("POST", "/v1/reports", body=msgspec.json.Encoder().encode_lines(batch))
+            receipt = await self.post(msgspec.json.Encoder().encode_lines(batch))
         except Unreachable as error:
             if isinstance(error, _Unanswered):
                 self._batch_reports = max(1, len(batch) // 2)
@@ -154,13 +185,16 @@ class Client:
                     yield Lost(str(error))
                 lost = True
                 continue
-            lost = False
+            lost, num_returns = False, self._num_returns
             async with response:
                 async for event in _events(response, self._options.silence_s):
                     news, after = _read_event(event, after)
                     if news is not None:
                         yield news
-            self._urls.append(self._urls.pop(0))
+                    if num_returns != self._num_returns and after is not None:
+                        break
+                else:
+                    self._urls.append(self._urls.pop(0))
 
     async def event(self, event: str) -> Location:
         """Return an event's newest revision."""
@@ -191,93 +225,164 @@ class Client:
         self, path: str, params: Params | None = None, method: str = "GET", body: bytes | None = None
     ) -> AsyncIterator[bytes]:
         """Yield an answer piece by piece. One that is cut short raises `Unreachable`."""
-        response = await self._ask(method, path, params or {}, body)
-        try:
-            async with response:
-                async for piece in response.content.iter_any():
-                    yield piece
-        except _NETWORK_ERRORS as error:
-            raise Unreachable(f"the answer was cut short: {error}") from error
+        async with contextlib.aclosing(_pieces(await self._ask(method, path, params or {}, body))) as pieces:
+            async for piece in pieces:
+                yield piece
 
     async def _ask(
-        self, method: str, path: str, params: Params, body: bytes | None = None
+        self, method: str, path: str, params: Params, body: bytes | None = None, is_backlog: bool = False
     ) -> aiohttp.ClientResponse:
         """Bring in one node after another, until any answers."""
         # Asked of two nodes at once, these would make two of a thing, or find the token already revoked.
         alone = method != "GET" and path.startswith(("/v1/tokens", "/v1/withdrawals"))
         if alone:
             (await self._ask("GET", "/readyz", {})).release()
-        race = _Race(method, path, {name: value for name, value in params.items() if value is not None}, body)
-        asking = []
-        patience_s = max(self._options.patience_s, _PATIENT_ANSWERS * self._usual_s[method])
-        limit_s = self._options.give_up_s + self._options.working_s + len(body or b"") / _SLOWEST_BYTES_PER_S
-        patience_s = min(patience_s, limit_s / 2)
+        options, num_bytes = self._options, len(body or b"")
+        query = {name: value for name, value in params.items() if value is not None}
+        race = _Race(self._session, method, path, query, body, is_backlog)
+        limit_s = options.give_up_s + options.working_s + num_bytes / _SLOWEST_BYTES_PER_S
+        patience_s = max(options.patience_s, _PATIENT_ANSWERS * self.usual_s(method))
         try:
-            async with asyncio.timeout(limit_s) as limit:
-                asking.append(asyncio.create_task(race.end_if_all_answer(limit, self._options.give_up_s)))
-                for url in self._urls[: 1 if alone else None]:
-                    race.stirred.clear()
-                    asking.append(asyncio.create_task(race.keep_asking(self._session, url)))
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(patience_s):
-                            await race.stirred.wait()
-                    if race.won.done():
-                        break
-                url, response = await race.won
-        except TimeoutError:
-            failure = _Unanswered if race.silent else Unreachable
-            raise failure("; ".join(f"{url}: {cause}" for url, cause in race.causes.items())) from None
+            await self._run(
+                race, alone, min(patience_s + num_bytes / _USUAL_BYTES_PER_S, limit_s / 2), limit_s
+            )
         finally:
-            for task in asking:
-                task.cancel()
-        self._usual_s[method] += _NEWEST_WEIGHT * (race.took_s - self._usual_s[method])
-        self._urls.sort(key=lambda other: other != url)
+            race.end()
+        if race.winner is None:
+            self._urls.sort(key=race.silent.__contains__)
+            failure = _Unanswered if race.silent else Unreachable
+            raise failure("; ".join(f"{url}: {cause}" for url, cause in race.causes.items()))
+        url, response = race.winner
+        if not is_backlog:
+            self._answers_s[method].append(race.took_s)
+            self._prefer(url)
         if response.status >= 300:
             raise Refused(response.status, race.causes[url])
         return response
+
+    async def _run(self, race: "_Race", alone: bool, patience_s: float, limit_s: float) -> None:
+        """Return once the race is won, or has lasted too long."""
+        began_s = now_s = time.monotonic()
+        race.add(self._urls[0])
+        hedge_s, give_up_s = now_s + patience_s, now_s + self._options.give_up_s
+        # Only a node that is silent may still be receiving the body, or working on the answer.
+        while race.winner is None and now_s < (end_s := began_s + limit_s if race.silent else give_up_s):
+            url = None if alone else next((url for url in self._urls if url not in race.causes), None)
+            if url and (race.has_last_failed() or (now_s >= hedge_s and self._may_hedge(race, url, now_s))):
+                race.add(url)
+                patience_s *= _BACKOFF if race.has_reports and now_s >= hedge_s else 1.0
+                hedge_s = now_s + patience_s
+            elif now_s >= hedge_s:
+                hedge_s = now_s + patience_s
+            await race.until_news(min(hedge_s if url else math.inf, end_s) - now_s)
+            now_s = time.monotonic()
+
+    def _may_hedge(self, race: "_Race", url: str, now_s: float) -> bool:
+        """Take a hedge from the budget. It costs nothing if another call has since moved to that node."""
+        if not race.has_reports or url == self._urls[0]:
+            return True
+        paid_s = max(self._hedges_paid_s, now_s) + 1 / _HEDGES_PER_S
+        if race.is_backlog or paid_s > now_s + _HEDGE_BURST / _HEDGES_PER_S:
+            return False
+        self._hedges_paid_s = paid_s
+        return True
+
+    def _prefer(self, url: str) -> None:
+        self._urls.sort(key=url.__ne__)
+        if url != self._home and (self._returning is None or self._returning.done()):
+            self._returning = asyncio.create_task(self._return_home())
+
+    async def _return_home(self) -> None:
+        """Otherwise the first node to start after a power cut would keep every client."""
+        while self._urls[0] != self._home:
+            await asyncio.sleep(_RETURN_S * random.uniform(0.5, 1.5))
+            with contextlib.suppress(*_NETWORK_ERRORS):
+                # A connection that has had this call would not serve reports by the node's cheapest way.
+                asking = self._session.get(
+                    self._home + "/readyz", headers={"Connection": "close"}, allow_redirects=False
+                )
+                async with asyncio.timeout(_RETURN_S), asking as answer:
+                    if answer.status == 200 and self._urls[0] != self._home:
+                        self._num_returns += 1
+                        self._prefer(self._home)
 
 
 class _Race:
     """One request, put to several nodes. The first final answer wins."""
 
-    def __init__(self, method: str, path: str, query: Mapping[str, str | float], body: bytes | None) -> None:
-        self._method, self._path, self._query, self._body = method, path, query, body
-        needs_key = method != "GET" and path != "/v1/reports"
-        self._headers = {"Idempotency-Key": str(uuid.uuid4())} if needs_key else {}
-        """With this, all the copies of a change act as one. Reports have identities of their own."""
-        self.won: asyncio.Future[tuple[str, aiohttp.ClientResponse]] = asyncio.Future()
-        self.stirred = asyncio.Event()
-        """Set when any node answers or fails."""
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        method: str,
+        path: str,
+        query: Mapping[str, str | float],
+        body: bytes | None,
+        is_backlog: bool,
+    ) -> None:
+        self._session, self._method, self._path, self._query, self._body = session, method, path, query, body
+        self.has_reports, self.is_backlog = method != "GET" and path == _REPORTS, is_backlog
+        self._headers = {"Priority": "u=7"} if is_backlog else {}
+        if method != "GET" and not self.has_reports:
+            # With this, all the copies of a change act as one. Reports have identities of their own.
+            self._headers["Idempotency-Key"] = str(uuid.uuid4())
+        self.winner: tuple[str, aiohttp.ClientResponse] | None = None
         self.causes: dict[str, str] = {}
+        """For each node that has been asked: why it has not served the request."""
         self.silent: set[str] = set()
         """The nodes that have been asked, and have neither answered nor refused the connection."""
         self.took_s = 0.0
         """How long the winning request took."""
+        self._failed: set[str] = set()
+        self._stirred = asyncio.Event()
+        self._asking: list[asyncio.Task[None]] = []
 
-    async def end_if_all_answer(self, limit: asyncio.Timeout, after_s: float) -> None:
-        """End the race after this long, unless the body may still be on its way."""
-        await asyncio.sleep(after_s)
-        if not self.silent and not limit.expired():
-            limit.reschedule(asyncio.get_running_loop().time())
-
-    async def keep_asking(self, session: aiohttp.ClientSession, url: str) -> None:
-        """Ask one node again and again, until the race is won."""
+    def add(self, url: str) -> None:
+        """Ask one more node."""
         self.causes[url] = "no answer"
         self.silent.add(url)
-        while not self.won.done():
+        self._asking.append(asyncio.create_task(self._keep_asking(url)))
+
+    def has_last_failed(self) -> bool:
+        """Return whether the node that was asked last cannot serve. One that is only busy has not failed."""
+        return next(reversed(self.causes)) in self._failed
+
+    async def until_news(self, longest_s: float) -> None:
+        """Return once any node answers or fails, or after so long."""
+        self._stirred.clear()
+        timer = asyncio.get_running_loop().call_later(longest_s, self._stirred.set)
+        try:
+            await self._stirred.wait()
+        finally:
+            timer.cancel()
+
+    def end(self) -> None:
+        """Hang up on the nodes that have not answered."""
+        for task in self._asking:
+            task.cancel()
+
+    async def _keep_asking(self, url: str) -> None:
+        """Ask one node again and again. The waits are drawn at random, so that clients do not keep step."""
+        backoff_s = _RETRY_S
+        while True:
+            busy_s = None
             try:
-                wait_s = await self._ask_once(session, url)
+                busy_s = await self._ask_once(url)
             except _NETWORK_ERRORS as error:
-                self.causes[url], wait_s = str(error) or "no answer", _RETRY_S
+                self.causes[url] = str(error) or "no answer"
                 if isinstance(error, aiohttp.ClientConnectorError):
                     self.silent.discard(url)
-            self.stirred.set()
-            await asyncio.sleep(wait_s)
+            self._stirred.set()
+            if self.winner:
+                return
+            if busy_s is None:
+                self._failed.add(url)
+            await asyncio.sleep((busy_s or 0.0) + backoff_s * random.uniform(0.5, 1.5))
+            backoff_s = min(_BACKOFF * backoff_s, _LONGEST_RETRY_S)
 
-    async def _ask_once(self, session: aiohttp.ClientSession, url: str) -> float:
-        """Return how long to wait before asking this node again."""
+    async def _ask_once(self, url: str) -> float | None:
+        """Return how long to wait, if the node says that it is busy."""
         asked_s = time.monotonic()
-        response = await session.request(
+        response = await self._session.request(
             self._method,
             url + self._path,
             params=self._query,
@@ -291,13 +396,21 @@ class _Race:
             self.causes[url] = await _cause(response)
         if response.status == 429:
             wait = response.headers.get("Retry-After", "")
-            return float(wait) if wait.isdecimal() else 1.0
-        if self.won.done():
+            return float(wait) if wait.isdecimal() else _LONGEST_RETRY_S
+        if self.winner:
             response.close()
         elif response.status < 500 and response.status != 408:
-            self.took_s = time.monotonic() - asked_s
-            self.won.set_result((url, response))
-        return _RETRY_S
+            self.winner, self.took_s = (url, response), time.monotonic() - asked_s
+        return None
+
+
+async def _pieces(response: aiohttp.ClientResponse) -> AsyncGenerator[bytes, None]:
+    try:
+        async with response:
+            async for piece in response.content.iter_any():
+                yield piece
+    except _NETWORK_ERRORS as error:
+        raise Unreachable(f"the answer was cut short: {error}") from error
 
 
 async def _cause(response: aiohttp.ClientResponse) -> str:

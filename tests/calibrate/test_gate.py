@@ -35,7 +35,7 @@ def test_among_busy_camps_every_array_is_inside_its_ellipse_or_near_its_place():
             calibration_lines(1, 0.0, found, world.roster),
         )
         least_m = np.array([lines[array].ellipse.semi_minor_m for array in calibrated(found)])
-        assert (off_m[~provisional] < 30).all() and (least_m[provisional] > 110).all()
+        assert (off_m[~provisional] < 30).all() and (least_m[provisional] > 290).all()
 
 
 def test_a_provisional_placement_in_the_wrong_place_is_corrected_before_it_is_confirmed():

@@ -6,6 +6,7 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.gate import is_stiff
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.calibrate.state.working_map import PLACED
+from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import ClockIndex
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
@@ -35,6 +36,28 @@ def test_a_reboot_is_mended_and_published_while_a_solve_runs_aside(monkeypatch):
     rows = np.arange(len(drive.reports) - 500, len(drive.reports))
     error_s = ClockIndex(last.clocks).read(drive.reports[rows])[1] - world.origins["time_s"][rows]
     assert np.nanquantile(np.abs(error_s - np.nanmedian(error_s)), 0.9) < 0.01
+
+
+class Starved(InProcess):
+    has_finished = False
+
+    def is_late(self):
+        return not self.has_finished
+
+
+def test_a_district_mends_a_reboot_however_long_its_solve_takes(monkeypatch):
+    monkeypatch.setattr(refine, "_DISTRICT_ASIDE_OBSERVATIONS", 0)
+    drive = Drive(world := grove(), world.reports.copy(), options=CalibratorOptions(shares_cores=True))
+    refiner = drive.until(150).calibrator._refiner
+    refiner._workers = workers = Starved()
+    array = central(world, 1)
+    drive.reports["boot"][rebooted := after(world, drive.reports, array, 300)] += 1
+    drive.reports["array_time_s"][rebooted] += 1.7
+    assert drive.until(300) and refiner.busy
+    mended = drive.until(320).last
+    assert refiner.busy and array in calibrated(mended) and array in mended.changes["array"]
+    workers.has_finished = True
+    assert np.abs(errors_m(world, drive.until(420).last)).max() < 15 and not refiner.busy
 
 
 def speed_change_in_a_solve_mps(seam_error_m):

@@ -2,6 +2,7 @@
 
 import time
 
+import numpy as np
 import pytest
 
 from soundfix.cluster.roles import placer
@@ -9,7 +10,7 @@ from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import usage
 from soundfix.districts.plan import Plan
 from soundfix.model.calibration import Calibration
-from soundfix.simulator.truth import make_world
+from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.store.district_epochs import Chain
 from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Usage, seat_kind
@@ -67,6 +68,26 @@ def test_a_site_splits_outlives_its_leader_shares_with_a_newcomer_and_merges_aga
         until_s = cluster.now_s + 8
         run.until(lambda: cluster.now_s > until_s, 10)
         check_promises(cluster, world, run.radio, run.witness)
+
+
+@pytest.mark.parametrize(("is_backlog", "splits"), [(True, False), (False, True)])
+def test_a_backlog_does_not_split_a_site_where_as_many_live_reports_do(
+    monkeypatch, tmp_path, is_backlog, splits
+):
+    """55 s of 1,000 arrays' reports come within 5.5 s, and 25 to 75 s late."""
+    world = make_world("fernmoor", 12, num_arrays=1000, duration_s=90)
+    reports, start_s = world.reports, world.header.start
+    times_s = reports["received_s"] - start_s
+    delays_s = np.where(times_s < 55, 75 - 0.9 * times_s, 0.0)
+    reports["received_s"] += delays_s
+    reports["array_time_s"] += delays_s * (not is_backlog)
+    reports[:] = reports[reports["received_s"].argsort()]
+    with Cluster(monkeypatch, tmp_path, true_calibration(world), start_s + 52) as cluster:
+        cluster.parts = PartOptions(load_hz=1000.0)
+        run = Run(cluster, world)
+        run.until(lambda: cluster.wall_s > start_s + 90 or run.ledger.setting(PARTS_PLAN_KEY).version, 60)
+        assert bool(run.ledger.setting(PARTS_PLAN_KEY).version) == splits
+        assert cluster.wall_s > start_s + 75
 
 
 def test_a_standby_that_never_gets_ready_is_replaced(monkeypatch, tmp_path):

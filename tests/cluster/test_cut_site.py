@@ -216,12 +216,12 @@ def test_a_district_outlives_a_term_that_ends_while_its_version_is_on_the_way(
     node, before, lost = cluster.leader(), hosts(cluster), set()
     commit = node.service._replica.commit
 
-    async def losing_answers(record):
+    async def losing_answers(record, **options):
         if not isinstance(record, DistrictPart) or record.seat in {CALIBRATOR, *lost}:
-            return await commit(record)
+            return await commit(record, **options)
         lost.add(record.seat)
         if lands:
-            await commit(record)
+            await commit(record, **options)
         raise Unavailable("the answer was lost")
 
     monkeypatch.setattr(node.service._replica, "commit", losing_answers)

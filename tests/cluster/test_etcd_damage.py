@@ -2,11 +2,12 @@
 
 import asyncio
 import re
+import signal
 
 import pytest
 
 from soundfix.cluster.quorum import etcd_wal
-from soundfix.cluster.quorum.etcd_db import read_database
+from soundfix.cluster.quorum.etcd_db import read_database, read_last
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.store.etcd_log import ORIGIN_REVISION
@@ -114,5 +115,38 @@ def test_an_index_that_has_moved_to_another_copy_of_the_last_entry_is_noticed(ch
         index = read_database(path, 0)[0]
         path.write_bytes(path.read_bytes().replace(*index_by(earlier - index)(index, 0)))
         assert (await member(cluster).read()).end is None
+
+    check(test)
+
+
+def test_late_copies_of_the_first_records_do_not_hide_a_sound_member_or_a_wrong_index(check, monkeypatch):
+    async def test(cluster):
+        async def end_of_member():
+            return (await EtcdMember(cluster.settings, cluster.settings.node("n1")).read()).end
+
+        [log], path = await cluster.voting("n1"), cluster.folder("n1") / "etcd/member/snap/db"
+        for record in (b"first", b"between", b"first"):
+            await append_all(log, [record])
+        # A member that is asked to stop first stores all that it has applied.
+        await cluster.backings["n1"]._home.catch_up()
+        while await cluster.leader() == "n1":
+            await cluster.backings["n1"]._hand_lead_to("n2")
+        cluster.signal("n1", signal.SIGTERM)
+        while cluster.backings["n1"]._voter._member.running:
+            await asyncio.sleep(0.05)
+        await cluster.kill(*cluster.names)
+
+        wal, (index, _, values) = path.parents[1] / "wal", read_last(path, ORIGIN_REVISION)
+        puts = etcd_wal.read_puts(wal, etcd_wal.read_end(wal).index_)
+        assert {1, len(puts)} <= etcd_wal.fits(values, list(puts.values()))
+        assert await end_of_member() == etcd_wal.read_end(wal)
+        with monkeypatch.context() as cut:
+            # Without the log's first entries, more puts may have come before the first place.
+            frames = list(etcd_wal._last_frames(wal))
+            first = next(place for place, frame in enumerate(frames) if b"first" in frame)
+            cut.setattr(etcd_wal, "_CHECKED_RECORDS", len(frames) - first)
+            assert await end_of_member() is None
+        path.write_bytes(path.read_bytes().replace(*index_by(min(puts) - index)(index, 0)))
+        assert await end_of_member() is None
 
     check(test)

@@ -252,16 +252,13 @@ def test_the_leader_outlasts_a_jump_to_ten_times_the_capacity(cluster):
     assert terms(cluster) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r57-overload-collapses-the-site.md"
-)
 def test_every_node_goes_on_serving_through_such_a_jump(cluster):
     assert set(jump(cluster)) == {Overloaded}
 
 
 def test_a_busy_node_refuses_nothing_while_its_writes_are_slow_and_the_log_keeps_up(cluster):
     node = cluster.nodes[0]
-    node.service._intake.throttle.note_stored(30 * 8000)
+    node.service.intake.congestion._usual.add(30 * 8000)
     slow_log(cluster, 0.35)
     cluster.until(node.service._presence.is_behind)
     assert play(cluster, [node], 5000) == ({}, set())
@@ -270,7 +267,7 @@ def test_a_busy_node_refuses_nothing_while_its_writes_are_slow_and_the_log_keeps
 def test_a_busy_node_refuses_nothing_through_a_stall_of_the_log(cluster):
     """Its queue then holds more reports than a quiet node's may."""
     node = cluster.nodes[0]
-    node.service._intake.throttle.note_stored(30 * 10_000)
+    node.service.intake.congestion._usual.add(30 * 10_000)
     land, until_s = cluster.land, cluster.now_s + 2.5
     cluster.land = lambda record, delay_s: land(record, max(delay_s, until_s - cluster.now_s))
     assert play(cluster, [node], 10_000) == ({}, set())

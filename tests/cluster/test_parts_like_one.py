@@ -20,7 +20,7 @@ from tests.cluster.test_simulated_faults import (
     new_cluster,
     read_everything,
 )
-from tests.site.parted import TooManyDoubled, assert_as_good, share_held_up
+from tests.site.parted import assert_as_good, share_held_up
 from tests.site.test_site import Run
 
 DURATION_S = 50
@@ -38,7 +38,6 @@ NEW_FRAME_S = 31
 REVISIONS_A_TAKEOVER = 5
 LEAD_S = 15  # The site is cut into parts before the world begins.
 SEEDS = sorted({2, *range(int(os.environ.get("SOUNDFIX_SEEDS", 1)))})
-DOUBLES = pytest.mark.xfail(strict=True, raises=TooManyDoubled, reason="journal/seats.md")
 
 
 def play(cluster, world, faults):
@@ -64,7 +63,7 @@ def play(cluster, world, faults):
     return run
 
 
-@pytest.mark.parametrize("seed", [pytest.param(each, marks=[DOUBLES] * (each == 2)) for each in SEEDS])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_no_sound_is_lost_doubled_or_held_up_by_the_loss_of_a_part_s_nodes(monkeypatch, tmp_path, seed):
     world = make_world("fernmoor", 13 + seed, num_arrays=1000, duration_s=DURATION_S)
     receive = CalibratorWorker.receive

@@ -1,6 +1,8 @@
 """Priorities reach every thread that they should. None can be undone, so each case has its own process."""
 
 import os
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +12,7 @@ import pytest
 
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.history import BackfillProcess
-from soundfix.cluster.roles.priorities import must_hold_old_debts, yield_to_node
+from soundfix.cluster.roles.priorities import must_hold_old_debts, use_spare_time, yield_to_node
 from soundfix.store.records import Usage
 
 
@@ -24,6 +26,27 @@ def nicenesses():
 def test_all_of_a_cores_threads_yield_to_its_node():
     stream = Stream(2, nicenesses)
     assert list(stream) == [max(4, os.nice(0))] * 2
+    stream.close()
+
+
+def policies_beside_a_hog():
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as hog:
+        try:
+            use_spare_time()
+            (watcher,) = (each for each in threading.enumerate() if "_keep_from_starving" in each.name)
+            policies = [os.SCHED_OTHER]
+            while watcher.is_alive() and len(policies) < 3:
+                policies += {os.sched_getscheduler(0)} - {policies[-1]}
+            return policies
+        finally:
+            hog.kill()
+
+
+def test_a_district_does_not_stay_idle_on_a_core_that_another_program_fills():
+    stream = Stream(3, policies_beside_a_hog)
+    # A process that could not leave the idle policy never takes it.
+    assert list(stream) in ([os.SCHED_OTHER, os.SCHED_IDLE, os.SCHED_BATCH], [os.SCHED_OTHER])
     stream.close()
 
 

@@ -35,6 +35,7 @@ def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():
             rest=Rest(),
         )
         presence = SimpleNamespace(name="n1", current=True, holds={}, hurry=list, round_trip_s=0.0)
+        presence.trails_others = presence.keeps_timing_out = False
         presence.peers = SimpleNamespace(beats=lambda _: [])
         role = SimpleNamespace(able=bool, ready=bool, work=work)
         keeping.append(asyncio.create_task(Seats(replica, presence, Metrics(), {CALIBRATOR: role}).run()))

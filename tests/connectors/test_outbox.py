@@ -11,7 +11,8 @@ from soundfix.connectors.earthranger_edits import Written
 from soundfix.connectors.outbox import Outbox
 from soundfix.connectors.told import Place, Records
 from soundfix.model.ids import number_of
-from soundfix.site.feed.incidents import ALERT_KINDS, summarise
+from soundfix.model.kinds import ALERT_KINDS
+from soundfix.site.feed.incidents import summarise
 from soundfix.store.queries import Line, StoredIncident
 from tests.web.scripted import Author
 

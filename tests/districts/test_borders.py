@@ -26,7 +26,8 @@ HOUR_S = 3600.0
 def assert_alike(border, inside):
     assert min(border["sounds"], inside["sounds"]) > 150
     assert border["error_m"] <= 1.1 * inside["error_m"] and border["p95_m"] <= 1.1 * inside["p95_m"]
-    assert border["twins"] <= inside["twins"] + 0.01 and border["misses"] <= inside["misses"] + 0.01
+    # One sound is the least by which two shares can differ.
+    assert all(border[name] <= inside[name] + 1 / border["sounds"] for name in ("twins", "misses"))
     assert border["recall"] >= 0.99
 
 
@@ -36,7 +37,8 @@ def test_six_districts_start_as_one_frame_on_eight_ties(tmp_path):
     outcome = replayed(world, start(world, {0: plan}, world.ties), tmp_path)
     assert outcome.failures(tied=True) == {} and not outcome.failed
     assert [frame.origin_lat_lon is not None for frame in outcome.at(180).frames] == [True]
-    assert_alike(*by_ground(world, outcome.score, plan, 90))
+    for since_s in (0, 90):
+        assert_alike(*by_ground(world, outcome.score, plan, since_s))
 
 
 def with_uneven_drift(stage):
@@ -105,6 +107,7 @@ def test_a_busy_district_and_quiet_ones_on_their_ties_are_one_frame(tmp_path):
     outcome = replayed(world, start(world, {0: plan, 160: renumbered}, ties), tmp_path, ties)
     for (frame,) in (found.frames for at_s, found in outcome.epochs if 110 < at_s < 200):
         assert frame.name == "f1" and frame.surveyed_regions
-    for ground in by_ground(world, outcome.score, plan, 110):
-        assert ground["sounds"] > 40 and ground["twins"] <= 0.01 and ground["recall"] >= 0.99
+    for since_s, fewest in (0, 50), (110, 40):
+        for ground in by_ground(world, outcome.score, plan, since_s):
+            assert ground["sounds"] > fewest and ground["twins"] <= 0.01 and ground["recall"] >= 0.99
     assert outcome.failures(tied=True) == {} and not outcome.failed

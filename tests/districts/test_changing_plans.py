@@ -18,6 +18,7 @@ from soundfix.simulator.truth import make_world
 from tests.districts.sites import (
     altered_world,
     bisected,
+    by_ground,
     calibrated,
     cut,
     phone_fixes,
@@ -124,7 +125,7 @@ def test_the_frame_keeps_its_name_and_axes_and_regions_are_named_once(replanned)
         assert np.median(np.linalg.norm((now_m - then_m)[:, :2], axis=1)) < 3
 
 
-def test_ties_that_come_and_change_later_are_judged_by_the_whole_site():
+def test_ties_that_come_and_change_later_are_judged_by_the_whole_site(tmp_path):
     world = make_world("fernmoor", 6, num_arrays=160, duration_s=200)
     plan, index = cut(world, 4), world.roster.arrays.index
     fixes = phone_fixes(world, 40)
@@ -139,7 +140,10 @@ def test_ties_that_come_and_change_later_are_judged_by_the_whole_site():
                 run.set_ties(coming.pop(0)[1])
             yield adopted
 
-    outcome = calibrated(world, rounds())
+    outcome = replayed(world, rounds(), tmp_path)
+    for ground in by_ground(world, outcome.score, plan, 110):
+        assert ground["sounds"] > 50 and ground["recall"] >= 0.99
+        assert ground["twins"] <= 0.01 and ground["misses"] <= 0.05
     untied, tied, blundered, mended, bare = stages = [outcome.at(at_s) for at_s in (110, 135, 160, 185, 210)]
     assert [each.frames[0].origin_lat_lon is not None for each in stages] == [False, True, True, True, False]
     assert [(each.ties["rejection"] == NO_ROW).sum() for each in stages] == [0, 4, 7, 8, 0]
@@ -168,6 +172,6 @@ def test_a_quiet_forest_that_is_laid_out_over_weeks_is_cut_as_it_grows(tmp_path)
     assert {frame.name for _, found in outcome.epochs for frame in found.frames} == {"s1"}
     assert (last.arrays["clock"] != NO_ROW).mean() > 0.85
     assert outcome.figures["misses.all"] <= 0.05 and outcome.figures["ghosts.ever"] == 0
-    assert outcome.figures["recall.four"] >= 0.95
+    assert outcome.figures["recall.four"] >= 0.95 and outcome.figures["twins.ever"] <= 0.01
     counts = np.array([len(found.sightings) for _, found in outcome.epochs])
     assert (counts >= 0.8 * np.maximum.accumulate(counts) - 10).all(), "a new plan made the map forget sounds"

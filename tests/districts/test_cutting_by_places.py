@@ -70,6 +70,16 @@ def assert_well_cut(plan, xy_m):
     assert sum(map(len, plan.margins.values())) < 0.82 * len(xy_m)
 
 
+def test_districts_that_touch_on_a_starting_sites_map_get_a_thin_margin():
+    xy_m, site = scattered_m(3 * OWN), Site(3 * OWN)
+    home = 1 + np.arange(3 * OWN) // OWN
+    site.plan, xy_m[-OWN // 2 :] = Plan(home, dict.fromkeys((1, 2, 3), home[:0])), np.nan
+    assert site.run(map_of(xy_m)) == 1 and (site.plan.home == home).all()
+    others_m = KDTree(xy_m[:OWN]).query(xy_m[OWN : 2 * OWN])[0]
+    is_read = np.isin(np.arange(OWN, 2 * OWN), site.plan.margins[1])
+    assert is_read[others_m < 0.5 * MARGIN_M].all() and 0 < others_m[is_read].max() < 0.6 * MARGIN_M
+
+
 def test_a_small_site_stays_whole():
     assert Site(2 * OWN, ties_at(scattered_m(2 * OWN))).run() == 0
 

@@ -99,7 +99,7 @@ def test_a_districts_own_axes_and_time_make_no_difference(site):
     )
     after = site.composed(site.maker(), version)
     (then_m, then_s), (now_m, now_s) = (
-        readings(each, timed(after), site.now_s + 600) for each in (site.whole, after)
+        readings(each, timed(after), site.now_s + 3600) for each in (site.whole, after)
     )
     assert after.frames == site.whole.frames and np.abs(now_m - then_m).max() < 0.1
     assert np.ptp(now_s - then_s) < 1e-3 and abs(np.mean(now_s - then_s)) < 0.1

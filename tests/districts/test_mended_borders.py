@@ -1,4 +1,4 @@
-"""A sound that was published twice on a faulty border should stand once when the border is mended."""
+"""A step that the stitcher knows of doubles no sound. One that it does not is made good once it is mended."""
 
 from dataclasses import replace
 from unittest.mock import patch
@@ -6,7 +6,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from soundfix.districts.stitching import network
+from soundfix.calibrate.state.sim3 import Sim3
+from soundfix.districts.stitching import assembly, network
 from soundfix.simulator.truth import make_world
 from tests.districts.sites import cut, replayed, start
 
@@ -55,9 +56,23 @@ def test_a_map_that_lay_aside_doubles_no_sound_made_after_it_is_mended(world, as
     assert len(np.unique(later)) == len(later) > 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/mended-map-leaves-twins.md")
 def test_twins_are_retracted_when_a_map_that_lay_aside_is_mended(aside):
+    assert aside.figures["twins.ever"] > MOST_TWINS_EVER
     assert aside.figures["twins.left"] <= MOST_TWINS_LEFT
+
+
+def test_a_step_that_the_stitch_leaves_doubles_no_sound_and_is_in_the_ellipses(world, tmp_path):
+    def askew(*args):
+        shift = Sim3(shift_m=np.array([ASIDE_M, 0, 0]))
+        return [
+            replace(each, motions=[each.motions[0], *map(shift.after, each.motions[1:])])
+            for each in network.join(*args)
+        ]
+
+    with patch.object(assembly, "join", askew):
+        figures = replayed(world, start(world, {0: cut(world, 2)}), tmp_path).figures
+    assert figures["twins.ever"] <= MOST_TWINS_EVER and figures["twins.left"] <= MOST_TWINS_LEFT
+    assert figures["recall.four"] >= 0.995 and figures["misses.all"] <= 0.05
 
 
 def test_twins_are_retracted_when_two_frames_are_stitched(world, tmp_path):
@@ -69,3 +84,9 @@ def test_twins_are_retracted_when_two_frames_are_stitched(world, tmp_path):
     assert [len(outcome.at(at_s).frames) for at_s in (MENDED_S, END_S)] == [2, 1]
     assert outcome.figures["twins.ever"] > MOST_TWINS_EVER
     assert outcome.figures["twins.left"] <= MOST_TWINS_LEFT and outcome.figures["recall.four"] >= 0.995
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/steps-between-districts.md")
+def test_districts_that_touch_with_no_margin_double_no_sound(world, tmp_path):
+    outcome = replayed(world, start(world, {0: cut(world, 2, margin_m=0.0)}), tmp_path)
+    assert outcome.figures["twins.ever"] <= MOST_TWINS_EVER

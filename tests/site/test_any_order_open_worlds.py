@@ -3,12 +3,22 @@
 import pytest
 
 from tests.site import troubles
-from tests.site.test_any_order import assert_is_right, faults_of
+from tests.site.test_any_order import Played, assert_is_right, faults_of
+
+
+@pytest.fixture(scope="module")
+def stepped_twice():
+    """Half the clocks step in an outage, and all step again just after it."""
+    return Played(troubles.draw(7777))
+
+
+def test_each_shot_of_a_backlog_across_two_steps_stands_once_with_bounds_that_hold_it(stepped_twice):
+    assert not stepped_twice.faults_on_the_way() and stepped_twice.faults_at_the_end().keys() <= {"misdated"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rare-faults-in-any-order.md")
-def test_a_backlog_is_read_rightly_though_its_clocks_stepped_in_the_outage_and_again_just_after():
-    assert_is_right(7777)
+def test_each_shot_of_that_backlog_has_its_right_time(stepped_twice):
+    assert not stepped_twice.faults_at_the_end()
 
 
 def test_clocks_that_have_grown_too_vague_to_locate_an_old_shot_do_not_retract_it():

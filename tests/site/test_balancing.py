@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from soundfix.cluster.roles.parts_planner import _COUNT_EVERY_S, _READ_AHEAD_S
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.report import REPORT
 from soundfix.site.balancing.blocks import Block, Blocks
@@ -80,6 +81,8 @@ def test_a_crowd_divides_only_its_own_districts_and_leaves_far_ground_alone():
     assert ground.num_moved < ground.count / 3
     ground.assert_margins_hold_just_what_is_near()
     ground.loads_hz[crowd] = PEAK_HZ
+    ground.look(may_merge=False)
+    assert divided_districts(ground) == {3}
     ground.settle()
     assert divided_districts(ground) == set()
 
@@ -162,3 +165,20 @@ def test_the_lasting_load_outlasts_a_lull():
     recent_hz, lasting_hz = loads.means_hz[0]
     assert recent_hz < 0.01
     assert lasting_hz > 0.75
+
+
+@pytest.mark.xfail(strict=True, reason="journal/shedding.md: one part still has two fifths of it")
+def test_a_sudden_crowd_in_one_corner_is_shared_out_within_ten_seconds():
+    """The corner is a sixteenth of the site, and makes twelve times its reports."""
+    ground, loads = Ground(24_000, 16), Loads(PartOptions().settle_s)
+    ground.options = PartOptions(load_hz=4500.0)
+    corner = (ground.points_m[:, :2] < np.quantile(ground.points_m[:, :2], 0.25, axis=0)).all(axis=1)
+    num_counts = int((10 - _READ_AHEAD_S) / _COUNT_EVERY_S)
+    for factors, count in ((np.ones(ground.count), 8), (12 * corner, num_counts)):
+        for _ in range(count):
+            loads.add(
+                ground.draw.poisson(factors * PEAK_HZ * _COUNT_EVERY_S), _COUNT_EVERY_S, ground.plan, {}
+            )
+        ground.loads_hz = loads.means_hz[:, 0]
+        ground.look(may_merge=False)
+    assert np.bincount(ground.plan.home[corner]).max() < 0.3 * corner.sum()

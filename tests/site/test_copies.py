@@ -157,3 +157,25 @@ def test_a_faint_second_shot_is_no_copy_of_the_first_although_clocks_are_vague()
     stage.history.calibrations = lambda *_: iter([(1, changed(GROVE, "clocks", offset_sigma_s=0.08))])
     assert stage.times_s() == [20, 21.5]
     assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(len(reports))))
+
+
+def test_copies_are_merged_although_one_is_in_a_former_frame():
+    reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=14))
+    late = reports[::3].copy()
+    late["array_time_s"] += 0.6
+    stage = Stage(np.delete(reports, np.s_[::3]), held_until(late, 100))
+    stage.until(60)
+    moved = changed(GROVE, "placements", position_m=GROVE.placements["position_m"] + [2000.0, 0.0, 0.0])
+    stage.adopt(replace(moved, frames=(replace(GROVE.frames[0], name="f9"),)))
+    stage.until(150)
+    (kept,), (copy,) = stage.standing(), stage.standing("retracted")
+    assert copy.merged_into == kept.event and copy.frame != kept.frame
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/marking-what-may-be-wrong.md")
+def test_a_step_that_is_as_long_as_a_volley_s_gaps_adds_no_shot_to_it():
+    reports = numbered(*(hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 21, 22)))
+    reports["array_time_s"][reports["array"] % 3 == 0] += 1.0
+    stage = Stage(held_until(reports, 100))
+    stage.until(150)
+    assert stage.times_s() == [20, 21, 22]

@@ -24,7 +24,6 @@ def test_a_volley_with_nearly_equal_gaps_makes_no_ghost(slow_radio):
     assert slow_radio["ghosts.ever"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/quiet-misses.md")
 def test_no_more_than_one_in_twenty_of_that_weeks_ellipses_misses(slow_radio):
     assert slow_radio["misses.all"] <= 0.05
 

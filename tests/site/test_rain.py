@@ -6,13 +6,17 @@ import pytest
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import calm_part
+from soundfix.districts.plan import WHOLE_SITE
 from soundfix.locate.batch import associate
 from soundfix.locate.proposal import Proposal
 from soundfix.model.location import RegionState
 from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.balancing.loads import Loads, PartOptions, count_reports
+from soundfix.site.balancing.planning import is_small
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.deafness import Deafness
 from tests.simulator.trial import run_trial
+from tests.site.test_site import Run
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +40,14 @@ def test_a_region_is_deafened_for_as_long_as_it_pours(trial):
     assert {
         each["delayed"] for each in lines if began["published"] < each["published"] < burst.until - 10
     } == {True}
+
+
+def test_lines_are_unconfirmed_while_rain_keeps_sounds_from_testing_the_map(trial):
+    burst = trial.world.header.spells[0]
+    lines = [each for each in trial.lines("locations") if each["status"] == "located"]
+    wet = [each for each in lines if burst.since + 15 < each["published"] < burst.until - 10]
+    dry = [each for each in lines if burst.since - 20 < each["published"] < burst.since]
+    assert [{each.get("unconfirmed") for each in some} for some in (wet, dry)] == [{True}, {None}]
 
 
 def test_rain_makes_no_array_suspect(trial):
@@ -93,3 +105,20 @@ def test_only_timely_reports_that_no_sound_explains_deafen_a_region(wet):
         region=name, state="degraded", reason="deafened", reachable=1, arrays=80, published=0
     )
     assert set(judged(wet, reports, published=[before])[:-1]) == {"deafened"}
+
+
+def test_a_downpour_does_not_cut_a_site_into_parts(wet):
+    # For 80 arrays, these parts are about half as large as the usual ones are for Fernmoor.
+    (world, calibration), options = wet, PartOptions(load_hz=500.0)
+    calibration.placements["clutter_hz"] = 0.2
+    run, loads, received_s = Run(world), Loads(options.settle_s), world.reports["received_s"]
+    run.calibration = calibration
+    run.start()
+    for time_s in range(2, round(world.header.spells[0].until - world.header.start) + 30, 2):
+        run.until(time_s)
+        count_reports(
+            counts := np.zeros(80), world.reports[(run.now_s - 2 < received_s) & (received_s <= run.now_s)]
+        )
+        loads.add(counts, 2.0, WHOLE_SITE, {})
+        assert is_small(80, loads.total_hz, options)
+    assert "degraded" in {state for _, state in run.states}

@@ -71,6 +71,11 @@ def test_no_rifle_shot_is_two_incidents_in_the_worst_of_twelve_worlds():
     assert max(len({line.incident for line in lines}) for lines in lines_by_shot(8, True)) == 1
 
 
+def test_each_second_event_of_a_rifle_shot_says_that_it_may_be_one_and_no_other_does():
+    for lines in filter(None, lines_by_shot(8, True)):
+        assert sum(not line.may_repeat for line in lines) == 1
+
+
 @pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="journal/bugs/rifle-after-power-cut-stands-twice.md"
 )

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from soundfix.site.dating.live_spans import LiveSpans
-from tests.locate.forest import START_S
+from tests.locate.forest import START_S, numbered
 from tests.site import stage as scripted
 from tests.site import troubles
 from tests.site.stage import GROVE, Stage, held_until, shots
@@ -164,9 +164,40 @@ def test_bounds_hold_behind_a_link_that_turned_slower_unseen(before_s, change_s,
     assert (latest_s - earliest_s < min(before_s + 8, 45) + CLOSE_S).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/time.md#limits")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/time.md#limits")
+
+
+@UNSEEN
 def test_bounds_hold_behind_a_link_that_turns_slower_by_a_minute_at_a_reboot():
     earliest_s, latest_s = shots_behind_a_slower_link(900, -5000.0, lag_s=60.0, boot=1).T
+    assert (earliest_s < 0).all() and (latest_s > 0).all()
+
+
+def shots_behind_a_lag_that_grows_like_drift(states_ages):
+    """Return the bounds of some shots, less their true times, after a link has lost 20 µs a second for days.
+
+    The calibration follows the receipts, as it must where crystals share such a drift.
+    """
+    end_s = 3 * scripted.DAY_S
+    times_s = end_s + np.arange(20, 80, 15)
+    reports = numbered(heartbeats(np.arange(0, end_s + 1, 1800)), shots(*times_s, count=20))
+    lags_s = 20e-6 * (reports["received_s"] - START_S)
+    reports["received_s"] += lags_s
+    reports["age_s"] = states_ages * lags_s
+    stage, clocks = Stage(reports), GROVE.clocks.copy()
+    clocks["offset_s"] -= lags_s[-1] * (not states_ages)
+    clocks["reference_array_time_s"] = START_S + end_s + clocks["offset_s"]
+    for time_s in np.arange(0, end_s + 1, 1800):
+        stage.leap(time_s)
+        stage.until(time_s + 8, step_s=2.0)
+    stage.adopt(replace(GROVE, clocks=clocks))
+    stage.until(end_s + 150)
+    return np.array(sorted(map(bounds_s, stage.standing()), key=max)) - times_s[:, None]
+
+
+@pytest.mark.parametrize("states_ages", [True, pytest.param(False, marks=UNSEEN)])
+def test_bounds_hold_behind_a_link_whose_lag_grows_as_slowly_as_clocks_drift(states_ages):
+    earliest_s, latest_s = shots_behind_a_lag_that_grows_like_drift(states_ages).T
     assert (earliest_s < 0).all() and (latest_s > 0).all()
 
 

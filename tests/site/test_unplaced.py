@@ -217,3 +217,11 @@ def test_thunder_is_not_taken_for_a_shot(calibration, from_m):
     stage = stage_of(thunder(60.0, from_m), calibration=calibration)
     stage.until(150)
     assert not stage.standing("delayed")
+
+
+def test_a_busy_spell_does_not_hide_a_later_shot():
+    stage = Stage(shots(*np.arange(1, 200, 0.6), count=20), shots(3000, count=9), calibration=Calibration())
+    stage.until(260)
+    stage.leap(2950)
+    stage.until(3030)
+    assert [line for line in stage.standing("delayed") if line.time > START_S + 2990]

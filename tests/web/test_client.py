@@ -50,7 +50,7 @@ def test_reports_pass_a_dead_and_a_paused_node_and_count_once(node, relay, dead_
 def test_reports_are_sent_again_until_acknowledged(node, monkeypatch):
     refusals, submit = [Unavailable("no majority")] * 5, node.service.submit_soon
 
-    def flaky(reports, sender):
+    def flaky(reports, sender, _):
         if refusals:
             raise refusals.pop()
         return submit(reports, sender)
@@ -192,7 +192,7 @@ def test_a_token_can_be_revoked_by_its_secret(node, soundfix, monkeypatch):
 def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
     asked, submit = [], node.service.submit_soon
 
-    async def slow(reports, sender):
+    async def slow(reports, sender, _):
         asked.append(reports[0].seq)
         await asyncio.sleep(0.1)
         return await submit(reports, sender)

@@ -137,16 +137,27 @@ def test_a_test_sound_that_is_yet_to_come_or_is_a_viewer_s_is_refused(node):
     assert sounds(node) == []
 
 
-def once_filled(page):
-    """The panel's lists fill in together, and push its forms down. A tap at that moment would miss."""
-    expect(page.locator("#nodes li")).to_have_count(1)
-    return page
+@in_a_browser
+def test_no_button_moves_as_the_panel_fills(node, visit):  # noqa: F811
+    add(node, ties_file("a1", "a2", "a3"))
+    page = visit(node.url, "token=admin", **PHONE)
+    page.route("**/v1/overlay", lambda _: None)  # The answer is held back.
+    with page.expect_request("**/v1/overlay"):
+        page.tap("#tab-operator")
+    expect(page.locator("#loading")).to_be_visible()
+    buttons = page.locator("#operator form button:visible")
+    tops = "all => Object.fromEntries(all.map((each) => [each.id, each.getBoundingClientRect().top]))"
+    before = buttons.evaluate_all(tops)
+    page.unroute_all()
+    expect(page.locator("#ties li")).to_have_count(3)
+    after = buttons.evaluate_all(tops)
+    assert "sound-here" in after and before.items() <= after.items()
 
 
 @in_a_browser
 def test_a_phone_enters_a_test_sound_and_a_tie_at_its_own_position(node, visit):  # noqa: F811
     place = {"latitude": 54.31, "longitude": -2.47, "accuracy": 6.2}
-    page = once_filled(visit(node.url, OPERATOR, geolocation=place, permissions=["geolocation"], **PHONE))
+    page = visit(node.url, OPERATOR, geolocation=place, permissions=["geolocation"], **PHONE)
     page.tap("#sound-here")
     expect(page.locator("#sounds li")).to_contain_text(["54.31000, -2.47000 ±7 m"])
     assert abs(sounds(node)[0]["time"] - time.time()) < 600
@@ -162,7 +173,7 @@ def test_a_phone_enters_a_test_sound_and_a_tie_at_its_own_position(node, visit):
 
 @in_a_browser
 def test_a_phone_that_gives_no_position_says_so_and_keeps_the_time_of_the_tap(node, visit):  # noqa: F811
-    page = once_filled(visit(node.url, OPERATOR, permissions=[], **PHONE))
+    page = visit(node.url, OPERATOR, permissions=[], **PHONE)
     page.tap("#sound-here")
     expect(page.locator("#sound-error")).to_contain_text("no position")
     assert page.input_value("#sound-time") and sounds(node) == []
@@ -171,7 +182,7 @@ def test_a_phone_that_gives_no_position_says_so_and_keeps_the_time_of_the_tap(no
 @in_a_browser
 def test_the_page_takes_a_right_tie_after_swapped_ones(node, visit):  # noqa: F811
     add(node, HEADER + "a1,-2,54.01,8\na2,-2,54.02,8\na3,-2,54.03,8")
-    page = once_filled(visit(node.url, OPERATOR, **PHONE))
+    page = visit(node.url, OPERATOR, **PHONE)
     for field, value in ("array", "a1"), ("lat", "54.01"), ("lon", "-2"):
         page.fill(f"#tie-{field}", value)
     page.tap("#tie-add")
@@ -182,7 +193,7 @@ def test_the_page_takes_a_right_tie_after_swapped_ones(node, visit):  # noqa: F8
 @in_a_browser
 def test_the_page_removes_one_of_two_like_rows(node, visit):  # noqa: F811
     node.ask("PUT", "/v1/ties", ties_file("a1", "a1", "a2"))
-    page = once_filled(visit(node.url, OPERATOR, **PHONE))
+    page = visit(node.url, OPERATOR, **PHONE)
     page.locator("#ties button").first.tap()
     expect(page.locator("#tie-done")).to_have_text("Saved: removed a1.")
     expect(page.locator("#ties li b")).to_have_text(["a1", "a2"])
@@ -191,7 +202,7 @@ def test_the_page_removes_one_of_two_like_rows(node, visit):  # noqa: F811
 
 @in_a_browser
 def test_neither_an_upload_nor_an_undo_loses_a_tie_that_another_page_added(node, visit):  # noqa: F811
-    page = once_filled(visit(node.url, OPERATOR, **PHONE))
+    page = visit(node.url, OPERATOR, **PHONE)
     add(node, ties_file("b1"))
     file = {"name": "t.csv", "mimeType": "text/csv", "buffer": ties_file("a2", "a3").encode()}
     page.set_input_files("#tie-file", file)
@@ -205,7 +216,7 @@ def test_neither_an_upload_nor_an_undo_loses_a_tie_that_another_page_added(node,
 
 @in_a_browser
 def test_the_page_says_that_the_arrays_were_moved(node, visit):  # noqa: F811
-    page = once_filled(visit(node.url, OPERATOR, **PHONE))
+    page = visit(node.url, OPERATOR, **PHONE)
     expect(page.locator("#tie-moved")).to_have_css("opacity", "1")
     page.check("#tie-moved")
     page.set_input_files(

@@ -64,6 +64,7 @@ def answered(monkeypatch):
     [
         ("/v1/reports", line(1) + b"\n" + line(2), 200),
         ("/v1/reports", b"", 200),
+        ("/v1/reports", b"\n" * 1501 + line(1), 200),
         ("/v1/reports", b"\n" * 10_001 + line(1), 413),
         ("/v1/reports", b"{'array': 7}\r\n\r\n" + line(3) + b"\r\n\xff", 200),
         ("/v1/reports", b"[" + line(4) + b"," + line(5) + b"]", 200),
@@ -72,7 +73,7 @@ def answered(monkeypatch):
         ("/v1/uplinks/chirpstack", chirpstack(frame(1)[:-1]).encode(), 400),
         ("/v1/uplinks/things-stack", b"protobuf", 400),
     ],
-    ids=range(9),
+    ids=range(10),
 )
 def test_both_ways_give_the_same_answer(shared_node, answered, monkeypatch, target, body, status):
     monkeypatch.setattr("soundfix.web.radios._PATIENCE_S", DEADLINE_S)
@@ -99,11 +100,10 @@ def test_a_node_that_is_not_ready_refuses_alike_both_ways(node, answered, monkey
         (request(line(1)).replace(b"Length: ", b"Length: +"), 400),
         (request(b"").replace(b"Content-Length: 0\r\n", b""), 411),
         (request(gzip.compress(line(1)), headers="Content-Encoding: gzip\r\n"), 200),
-        (request(b"\n" * 501 + line(1)), 200),
         (request(line(1).ljust(4000) * 20), 200),
         (b"GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n", 200),
     ],
-    ids=range(11),
+    ids=range(10),
 )
 def test_an_unusual_request_goes_to_aiohttp_also_behind_a_usual_one(shared_node, answered, data, status):
     with Link(shared_node) as link:

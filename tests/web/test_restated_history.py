@@ -27,7 +27,7 @@ TRUE_M = 400 + 600j
 UNTIED = Axes("f1", None, -700 + 90j, 2.0, sigma_m=1.0)
 WRONG = Axes("f2", shift_m=1054j, turn_rad=0.1, sigma_m=40.0)
 RIGHT = Axes("f3")
-PLACE = ("frame", "region", "x", "y", "z", "lat", "lon", "ellipse")
+PLACE = ("frame", "region", "x", "y", "z", "z_unsure", "unconfirmed", "lat", "lon", "ellipse")
 
 
 def get(node, path):
@@ -42,6 +42,18 @@ def box_round(lat, lon, half_deg=1e-4):
 
 def place_of(line):
     return {name: value for name, value in msgspec.to_builtins(line).items() if name in PLACE}
+
+
+def test_a_restated_line_keeps_the_doubts_that_the_feed_gave(node):
+    beat(node)
+    adopt(node, WRONG)
+    doubted = shot(
+        node, WRONG, reports=[("a7", 1, 1), ("a8", 1, 1), ("a12", 1, 1)], z_unsure=True, unconfirmed=True
+    )
+    (line,) = node.publish(doubted)
+    adopt(node, RIGHT)
+    assert line.z_unsure and line.unconfirmed
+    assert get(node, f"events/{line.event}")["as_published"] == place_of(line)
 
 
 @pytest.mark.parametrize(

@@ -30,8 +30,8 @@ class CalibratorOptions:
     """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""
     frame_floor: int = 0
     """New frames are numbered above this, since a history that a restore lost may have used those below."""
-    solves_aside: bool = True
-    """Long solves are handed to the workers. One of several districts has none, and would only wait."""
+    shares_cores: bool = False
+    """It is one of several districts, and may have so little of a core that any solve would hold it up."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

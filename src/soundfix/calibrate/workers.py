@@ -28,6 +28,12 @@ class Workers(Protocol):
     def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
         """Begin a long job, apart from what is hosted. Return a function that waits for its result."""
 
+    def is_late(self) -> bool:
+        """Return whether that job is still running, and the caller should go on without it.
+
+        Workers whose callers must give the same answers every time never say so.
+        """
+
 
 class InProcess:
     """Runs everything in the caller."""
@@ -43,6 +49,9 @@ class InProcess:
 
     def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
         return functools.partial(work, argument)
+
+    def is_late(self) -> bool:
+        return False
 
 
 def processes_for(num_arrays: int) -> int:

@@ -5,6 +5,7 @@ its parent, even one that is killed outright.
 """
 
 import contextlib
+import faulthandler
 import math
 import multiprocessing
 import os
@@ -94,6 +95,7 @@ class Stream(Helper, Generic[_Item]):
 
 
 def _live(serve: Callable[..., None], *arguments: object) -> None:
+    faulthandler.enable()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     multiprocessing.current_process().daemon = False  # so that it may have helpers of its own
     Thread(target=_end_with_parent, daemon=True).start()

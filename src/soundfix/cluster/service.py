@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
+from soundfix.cluster.files.replica_set import ReplicaStatus
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
@@ -111,10 +112,11 @@ class ServiceOptions:
     start_worker: StartWorker = start_process
     vote_fault: Callable[[], str | None] = lambda: None
     """Why this node does not count toward the majority, while it should."""
-    unlisted_voters: Callable[[], list[str]] = list
+    replicas: Callable[[], ReplicaStatus] = ReplicaStatus
+    confirm_history: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
-    keeps_all: bool = True
+    keeps_all: Callable[[], bool] = lambda: True
     """Whether this node is to have every segment, as a replica is."""
     num_lacking: Callable[[], int] = int
     """How many segments it has no sound file of."""
@@ -128,7 +130,7 @@ class Service(SendersDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
-        self.rest = options.rest
+        self.rest, self.replicas = options.rest, options.replicas
         metrics = Metrics()
         self.registry = metrics.registry
         """This node's metrics; others may add theirs."""
@@ -162,7 +164,7 @@ class Service(SendersDesk):
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
         self.epochs = EpochsDesk(replica, self.barrier)
         self.retention = Retention(replica, metrics)
-        self._intake = Intake(replica, presence, census, metrics)
+        self.intake = Intake(replica, presence, census, metrics)
         prepare = Prepare(
             str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
         )
@@ -173,6 +175,7 @@ class Service(SendersDesk):
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)
         presence.faults, presence.core_lag = self.faults, self._core.site_lag
+        presence.core_lag_s = self._core.held_lag_s
         planner = PartsPlanner(replica, presence, census, usages, options.parts)
         self._balancing = [planner.work, Placer(replica, presence, usages, planner).work]
         self._leader_work += self._balancing
@@ -182,7 +185,7 @@ class Service(SendersDesk):
 
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
-        parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self._intake.run]
+        parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self.intake.run]
         parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.run]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
@@ -216,9 +219,9 @@ class Service(SendersDesk):
         """Return what on this node does not work."""
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
         damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
-        count = self._options.num_lacking() * self._options.keeps_all
+        count = self._options.num_lacking() * self._options.keeps_all()
         lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
-        filling = self.retention.fault() if self._options.keeps_all else None
+        filling = self.retention.fault() if self._options.keeps_all() else None
         parts = (
             damage,
             lacking,
@@ -227,12 +230,8 @@ class Service(SendersDesk):
             self._core.fault(),
             self._calibrator.fault(),
         )
-        unlisted = [
-            f"{name} has a vote, but is not in its settings" for name in self._options.unlisted_voters()
-        ]
-        return list(
-            filter(None, (self.vote_fault, namesake, *unlisted, *parts, self._intake.throttle.fault()))
-        )
+        votes = self.vote_fault, namesake, *self.replicas().faults()
+        return list(filter(None, (*votes, *parts, self.intake.throttle.fault())))
 
     @property
     def seats(self) -> list[SeatName]:
@@ -286,10 +285,10 @@ class Service(SendersDesk):
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
         self._leader_tasks.append(task)
 
-    def expecting(self, num_lines: int) -> Room:
+    def expecting(self, num_lines: int, is_backlog: bool = False) -> Room:
         """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
         self._require_ready()
-        return self._intake.expecting(num_lines)
+        return self.intake.expecting(num_lines, is_backlog)
 
     async def submit(self, reports: Sequence[Report], sender: Sender = _ANYBODY) -> dict[int, str]:
         """Return once the reports are durable, with the index and cause of any that were refused.
@@ -298,10 +297,12 @@ class Service(SendersDesk):
         """
         return await self.submit_soon(reports, sender)
 
-    def submit_soon(self, reports: Sequence[Report], sender: Sender) -> asyncio.Future[dict[int, str]]:
-        """Like `submit`, for a caller that has no task."""
+    def submit_soon(
+        self, reports: Sequence[Report], sender: Sender, is_backlog: bool = False
+    ) -> asyncio.Future[dict[int, str]]:
+        """Like `submit`, for a caller that has no task. A sender may say that its reports can wait."""
         self._require_ready()
-        return self._intake.submit(reports, sender)
+        return self.intake.submit(reports, sender, is_backlog)
 
     def _require_ready(self) -> None:
         if not self.ready:
@@ -443,6 +444,7 @@ class Service(SendersDesk):
             ready = self._presence.current and self._core.has_run and not self._archiver.failure
             if ready and not self.ready:
                 try:
+                    await self._options.confirm_history()
                     await self._add_first_tokens(self._options.first_tokens)
                     # It is made now, so that every backup has it.
                     await self.evidence_secret()

@@ -80,7 +80,9 @@ class Alert:
         """One line for a ranger."""
         incident = self.incident
         words = (incident.kind or "sound").capitalize()
-        if incident.events > 1:
+        if incident.possible_repeats:
+            words += f", heard {incident.events - incident.possible_repeats} to {incident.events} times"
+        elif incident.events > 1:
             words += f", heard {incident.events} times"
         if incident.ellipse:
             words += f", within {math.ceil(incident.ellipse.semi_major_m)} m"

@@ -16,6 +16,7 @@ from soundfix.districts.plan import Plan
 from soundfix.districts.stitching.heights import rises_m
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import reprojection
+from soundfix.districts.stitching.steps import felt_m
 from soundfix.districts.stitching.stitch import Alignment, Stitch, between_grid_m2
 from soundfix.districts.stitching.times import TimeShift
 from soundfix.districts.version import Version
@@ -246,6 +247,12 @@ def _aligned(
             shared_m2[~is_tighter] = own_m2[~is_tighter]
         elif alignment.verdicts.count("") >= _AMPLE_TIES:
             shared_m2[is_tighter] = own_m2[is_tighter]
+    if alignment.steps_m is not None:
+        # Each side answers for half of a step, and either may be the one that is wrong.
+        level_m, height_m = felt_m(alignment.steps_m, placements["position_m"]).T / 2
+        moved["position_sigma_m"] = np.hypot(moved["position_sigma_m"], level_m)
+        moved["height_sigma_m"] = np.hypot(moved["height_sigma_m"], height_m)
+        shared_m2 += level_m[:, None, None] ** 2 * np.eye(2)
     moved["shared_covariance_m2"] = shared_m2
     return moved
 

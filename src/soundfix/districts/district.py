@@ -39,7 +39,7 @@ class District:
 
         Unless it `lists_all`, an array must earn its place on the `Shortlist`, as on a node.
         """
-        options = replace(options, solves_aside=assignment.is_whole_site)
+        options = replace(options, shares_cores=not assignment.is_whole_site)
         self._site, self.assignment, self._options, self._workers = site, assignment, options, workers
         self._lists_all = lists_all
         self.shortlist = Shortlist(site, version.in_site_numbers(), version.arrays if lists_all else None)

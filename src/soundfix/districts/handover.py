@@ -76,7 +76,9 @@ def seed_for(
     if is_fit and not len(gained):
         return None
     versions = before.versions(np.setdiff1d(homes, NO_DISTRICT).tolist())
-    seeder = Seeder(compose(before.plan, before.stitch, versions), num_arrays)
+    # A seed keeps its sigmas for good, so they must not have the steps of one epoch in them.
+    stepless = {key: replace(each, steps_m=None) for key, each in before.stitch.alignments.items()}
+    seeder = Seeder(compose(before.plan, replace(before.stitch, alignments=stepless), versions), num_arrays)
     if is_fit and seeder.has_pasts(version, gained):
         return None
     seed = seeder.seed(assignment, version)

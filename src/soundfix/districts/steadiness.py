@@ -80,7 +80,7 @@ def _errors_m(alignment: Alignment, frame: Frame) -> Floats:
 
 
 def _axes(frame: Frame) -> Sequence[object]:
-    return frame.name, frame.origin_lat_lon, frame.unconfirmed, frame.z_unsure
+    return frame.name, frame.origin_lat_lon, frame.unconfirmed, frame.z_unsure, frame.ties_unchecked
 
 
 def _sizes_m(covariances_m2: Table | Floats) -> Floats:

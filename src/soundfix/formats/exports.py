@@ -39,6 +39,7 @@ EVENT_COLUMNS = (
     *_BOUNDS,
     "z_unsure",
     "unconfirmed",
+    "may_repeat",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -55,6 +56,7 @@ INCIDENT_COLUMNS = (
     *_BOUNDS,
     "z_unsure",
     "unconfirmed",
+    "possible_repeats",
 )
 ARRAY_COLUMNS = (
     "array",

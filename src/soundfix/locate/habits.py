@@ -12,7 +12,7 @@ _NUM_BINS = 5  # So many of an array's bins of bearings are kept. A crag often l
 CRAG_BYTES = 1 + 2 * _NUM_BINS
 """For one array: its number of strays, the bins that most come from, and their shares."""
 _LEAST_SHARE = 0.08  # A bin with this share of an array's strays has five times the average.
-_LEAST_STRAYS = 2.0  # Fewer from one bearing are chance.
+_LEAST_STRAYS = 0.5  # Even one stray makes the next from its bearing suspect.
 _WEIGHT_STEPS = 255  # A bearing's share of the strays is stored in one byte.
 
 
@@ -39,6 +39,11 @@ def crags(memory: Memory, arrays: Ints) -> tuple[Mask, Ints]:
     bins = np.argpartition(-strays, _NUM_BINS)[:, :_NUM_BINS]
     shares = _WEIGHT_STEPS * np.take_along_axis(strays, bins, 1).T / np.maximum(totals, 1)
     return has_any, np.asarray(np.vstack([totals, bins.T, shares]).T.round().clip(0, _WEIGHT_STEPS), np.int64)
+
+
+def most_echoed(memory: Memory, arrays: Ints, count: int) -> Ints:
+    """Return the rising places of so many among some arrays: those with the most strays from one bearing."""
+    return np.sort(np.argsort(-memory.listeners["strays"][arrays].max(axis=1), kind="stable")[:count])
 
 
 def learn_crags(memory: Memory, arrays: Ints, codes: Ints) -> None:

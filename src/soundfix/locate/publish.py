@@ -24,7 +24,7 @@ from soundfix.locate.associate.fringe import is_fringe
 from soundfix.locate.associate.receipt_clocks import may_be_displaced
 from soundfix.locate.associate.rivals import is_contested
 from soundfix.locate.associate.threshold import odds_to_publish
-from soundfix.locate.associate.volleys import is_on_quiet_site, may_mix_shots
+from soundfix.locate.associate.volleys import VAGUE_SIGMA_M, allow_for_mixing, is_on_quiet_site, may_mix_shots
 from soundfix.locate.fit.beyond import allow_for_distance
 from soundfix.locate.fit.compared import compare_members
 from soundfix.locate.fit.ellipse import honest_covariance
@@ -44,8 +44,6 @@ PAIR_WAIT_S = 0.9
 GATHER_S = 1.5
 """Where clocks rest on receipts, a wide first line waits this long for more reports, as alerts carry it."""
 _SHARP_SIGMA_M = 6.0  # It need not wait once its ellipse is within this sigma, which is a semi-major of 15 m.
-# Sound travels about this far between two quick shots. A fix with a greater sigma cannot tell them apart.
-_VAGUE_SIGMA_M = 110.0
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
@@ -123,6 +121,8 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return
+    if memory.scratch["following"]:
+        return
     # No step comes near filling the outbox, but nothing checks an index here.
     if memory.scratch["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
         return
@@ -196,7 +196,7 @@ def _is_ready(scene: Scene, memory: Memory, track: Record) -> bool:
     if not can_be_located(memory, track) or may_be_mixture(scene, memory, track):
         return False
     may_mix = may_mix_shots(memory, track)
-    if may_mix and _major_sigma_m(published_covariance(scene, memory, track)) > _VAGUE_SIGMA_M:
+    if may_mix and _major_sigma_m(_unmixed_covariance(scene, memory, track)) > VAGUE_SIGMA_M:
         return False
     return not (is_contested(scene, memory, track) or is_fringe(scene, memory, track))
 
@@ -289,10 +289,13 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
 
 @kernel
 def published_covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
-    """Return a fitted line's xx, xy and yy with every allowance, for the stream and for a batch alike.
+    """Return a fitted line's xx, xy and yy with every allowance, for the stream and for a batch alike."""
+    return allow_for_mixing(memory, line, _unmixed_covariance(scene, memory, line))
 
-    The allowance for distance multiplies what it is given, so the spread of a bullet's cracks comes after it.
-    """
+
+@kernel
+def _unmixed_covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
+    """The allowance for distance multiplies what it is given, so the spread of cracks comes after it."""
     covariance = allow_for_run(scene, memory, line, honest_covariance(scene, memory, line))
     covariance = allow_for_cracks(line, allow_for_distance(scene, memory, line, covariance))
     return allow_for_misplacement(scene, memory, line, allow_for_mirror(scene, memory, line, covariance))

@@ -251,9 +251,9 @@ LAPSED_LOAN = np.dtype(
 NO_ROW = -1
 EVERY_BOOT = 2**63 - 1
 """The boot of an array whose clock runs on from boot to boot. A clock with this boot reads any."""
-# About one provisional placement in 3,000 is 50 to 110 m out, and its own ellipse allows for that. A fix does
-# not inherit it: such an array's reports misfit, and count for little.
-_PROVISIONAL_SIGMA_M = 50.0
+PROVISIONAL_SIGMA_M = 122.0
+"""`Frame.provisional_sigma_m` for a map from sounds, which gives an ellipse of 300 m. A few sounds can fit a
+wrong place anywhere among an array's neighbours, and about one array in 65,000 is first placed 175 m out."""
 MIRROR = np.array([1.0, -1.0, 1.0])
 """Factors on x, y and z that turn left-handed axes into right-handed ones."""
 UNKNOWN_HEADING_RAD = math.pi
@@ -296,6 +296,8 @@ class Frame:
     elsewhere and nobody has said why, or it has too few of the site's ties to show a wrong one."""
     z_unsure: bool = False
     """Its arrays are flat, so its hills may really be hollows."""
+    ties_unchecked: bool = False
+    """Its ties are two, or stand in a line. They would fit as well if one were far out, or all mirrored."""
     by_receipts: bool = False
     """Its clocks rest on receipts. Their stated errors outweigh a report's own, and need no margin."""
     reflected_origin_lat_lon: tuple[float, float] | None = None
@@ -305,6 +307,9 @@ class Frame:
     surveyed_regions: tuple[int, ...] = ()
     """Of a stitched frame from sounds: the numbers of the regions whose districts have maps from ties.
     `air_lasts_s` and `by_receipts` then speak of those regions alone."""
+    provisional_sigma_m: float = 50.0
+    """What a provisional placement adds to its own ellipse. A fix does not inherit it, since the reports of
+    an array that is far out misfit, and count for little."""
 
     def in_region(self, number: int) -> "Frame":
         """Return the frame as it holds in one of its regions."""
@@ -382,7 +387,8 @@ def position_covariance_m2(calibration: Calibration, placements: Table) -> Float
     sigma = np.array([each.stretch_sigma for each in calibration.frames])[frame]
     middle_m = np.reshape([each.middle_m for each in calibration.frames], (-1, 2))[frame]
     stretch_m = sigma[:, None] * (placements["position_m"][:, :2] - middle_m)
-    doubt_m = _PROVISIONAL_SIGMA_M * placements["provisional"]
+    doubt_m = np.array([each.provisional_sigma_m for each in calibration.frames])[frame]
+    doubt_m *= placements["provisional"]
     own_m2 = np.hypot(placements["position_sigma_m"], doubt_m)[:, None, None] ** 2 * np.eye(2)
     return np.asarray(
         placements["shared_covariance_m2"] + own_m2 + stretch_m[:, :, None] * stretch_m[:, None]

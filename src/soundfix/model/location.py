@@ -47,6 +47,8 @@ class Position(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     x: float
     y: float
     z: float
+    z_unsure: bool | None = None
+    unconfirmed: bool | None = None
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse
@@ -54,7 +56,8 @@ class Position(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     @classmethod
     def of(cls, located: msgspec.Struct) -> "Position":
         """Return that of an event or an incident."""
-        return cls(**{name: getattr(located, name) for name in cls.__struct_fields__})
+        names = (name for name in cls.__struct_fields__ if hasattr(located, name))
+        return cls(**{name: getattr(located, name) for name in names})
 
 
 class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=False):
@@ -84,7 +87,10 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     z_unsure: bool | None = None
     """True if the frame's arrays are flat, so that `z` may be upside down. Nothing else depends on it."""
     unconfirmed: bool | None = None
-    """True if it rests on ties that sounds have not borne out. Its ellipse holds if most are right."""
+    """True if its ellipse holds only as long as something untested is right. That is a survey which sounds
+    have yet to bear out, ties that cannot check each other, or the map of a deafened region."""
+    may_repeat: bool | None = None
+    """True if it may be a second event of a sound that its incident has already, and not a new sound."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None

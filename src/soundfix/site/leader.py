@@ -44,6 +44,7 @@ from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
 from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.ground import Ground
+from soundfix.site.parts.shedding import Shedding
 from soundfix.site.parts.tracks import Track, Tracks
 from soundfix.site.storage.history import Batch
 from soundfix.site.storage.labels import Labels
@@ -59,6 +60,7 @@ _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
 _BACKFILL_GAP_S = 0.015
 _MOVING_S = 30.0  # Ground that a plan lets another part read may become that part's within this.
 _FORGETFUL_HZ = 0.1  # With more reports than this from each array, a new locator learns its crags in minutes.
+_MOST_ECHOED = 500  # So many arrays' crags add 6 kB to a checkpoint, and spare a new core the worst echoes.
 _MOST_BACKFILL_STEPS = 3  # Those that fall due while a verdict is awaited are made up for, but only so many.
 
 
@@ -87,8 +89,7 @@ class Leader:
         self._plan_number = self._checkpoint.plan_number
         feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
         self._dealer = feed_writer.dealer
-        regions = (state for states in head.regions.values() for state in states)
-        feed_writer.degraded = {state.region for state in regions if state.state == "degraded"}
+        feed_writer.note_regions(state for states in head.regions.values() for state in states)
         arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
         corrections = Corrections(published, arbiter, self._refit, jobs, self._owe_reports)
         # Any progress is true of no arrays, and a new part must not read back for every old withdrawal.
@@ -100,7 +101,7 @@ class Leader:
         self.backfill = Backfill(jobs, arbiter, copies, labels, self._misreadings, tracks.whole_from_s)
         self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
         self.narrowing = Narrowing(published, feed_writer, spans)
-        self._lone_pairs = LonePairs()
+        self._lone_pairs, self.shedding = LonePairs(), Shedding(tracks)
         self._unsettled = Unsettled(history, published, feed_writer)
         self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
         self._inherited: dict[int, Track] = {}
@@ -126,7 +127,7 @@ class Leader:
             and self.backfill.settled
             and self.narrowing.settled
             and not self._invalidations.is_reading
-            and not self._lone_pairs.pending
+            and not (self._lone_pairs.pending or self._feed_writer.repeats.pending)
             and not self._unsettled.pending
         )
 
@@ -231,6 +232,11 @@ class Leader:
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter = self._new_arbiter()
 
+    def owe_shed(self, next_report_id: int) -> None:
+        """Say that the live locator has given up more ground. What that reports from now on is owed too."""
+        arrays = np.flatnonzero(self._tracks.given_up)
+        self.backfill.owe(arrays[self._owns(arrays)], self._progress[0][1], next_report_id)
+
     def hand_over(self) -> None:
         """Have the next chores make a checkpoint that leaves the open tracks to the next owners' locators."""
         self._checkpoint_s, self._is_handing_over = -math.inf, True
@@ -253,6 +259,7 @@ class Leader:
         for ids in self.withdrawals.newly_spared(next_report_id):
             self.backfill.owe(self._own_arrays(), ids.start, ids.stop)
         self._owe_reports(self._lone_pairs.take(heard_s))
+        self.backfill.seek_copies(self._feed_writer.repeats.take_copies(heard_s))
         self.backfill.plan(
             heard_s,
             next_report_id,
@@ -262,14 +269,14 @@ class Leader:
         epoch, self._chores_s = self._epoch, heard_s
         self._published.age(heard_s)
         self._live_arbiter.age()
-        self._feed_writer.degraded = {state.region for state in in_force if state.state == "degraded"}
+        self._feed_writer.note_regions(in_force)
         self._feed_writer.outages = Outages(epoch, verdicts.unreachable)
         if _conditions(states) != _conditions(self._regions):
             self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
         self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
-        self._progress.append((heard_s, next_report_id))
+        self._progress.append((heard_s, self._tracks.reached_id(next_report_id)))
         while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S:
@@ -300,7 +307,7 @@ class Leader:
 
     def _work_on_the_past(self, heard_s: float) -> None:
         self._invalidations.work(heard_s)
-        if not self._invalidations.is_reading:
+        if not (self._invalidations.is_reading or len(self._tracks.waiting)):
             self.backfill.work(heard_s)
         self._unsettled.work()
         # A correction gives up on an event that is revised meanwhile.
@@ -376,13 +383,13 @@ class Leader:
         return checkpoint.succeeding(self._checkpoint, stored, self._ground.num_site_arrays)
 
     def _worth_telling(self) -> Ints:
-        """Return the arrays whose crags are stored: all if they are quiet, or else any that may leave."""
+        """Return the arrays whose crags are stored: all if quiet, or else a few and any that may leave."""
         (since_s, since_id), (now_s, next_id), ground = self._progress[0], self._progress[-1], self._ground
-        if since_s == -math.inf:
-            return np.zeros(0, np.int64)
-        if (next_id - since_id) * ground.share < _FORGETFUL_HZ * (now_s - since_s) * len(self._roster.arrays):
+        most = _FORGETFUL_HZ * (now_s - since_s) * len(self._roster.arrays)
+        if (next_id - since_id) * ground.share < most < math.inf:
             return self._own_arrays()
-        return ground.local(ground.assignment.compared[: None if now_s < self._moving_until_s else 0])
+        leaving = ground.local(ground.assignment.compared[: None if now_s < self._moving_until_s else 0])
+        return np.union1d(leaving, self._tracks.locator.most_echoed(self._own_arrays(), _MOST_ECHOED))
 
     def _new_arbiter(self) -> Arbiter:
         return ScreenedArbiter(self._published, self._feed_writer, self._refit, self._screen)
@@ -405,7 +412,10 @@ class Leader:
             self._dealer.deal(partial(self._live_arbiter.disown, self._disowned.pop()))
 
     def _inherit(self, track: Track) -> None:
-        if track.withdrawn:
+        if track.decided_s <= self._tracks.followed_s:
+            if not track.withdrawn:
+                self._dealer.deal(partial(self._live_arbiter.attach, track.proposal))
+        elif track.withdrawn:
             self._disowned.append(track.proposal)
         else:
             self._dealer.deal(partial(self._follow, track.proposal, track.solved), track.proposal.track)

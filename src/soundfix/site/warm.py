@@ -8,6 +8,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
+from soundfix.model.location import Location
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT, Names, Roster
 from soundfix.site.dating import time_bounds
 from soundfix.site.dating.live_spans import LiveSpans
@@ -51,6 +52,9 @@ def warm_up() -> None:
     warm_up_reading()
     incidents = grouping.Incidents()
     incidents.awaits_engine("", 0.0, 0.0, 0.0)
+    incidents.beside(
+        Location(event="e2", incident="i1", revision=1, epoch=0, status="located", published=0.0, cursor="2")
+    )
     incidents.settle(0, [0])
     incidents.sweep()
     spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)

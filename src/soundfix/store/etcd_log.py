@@ -97,6 +97,10 @@ class EtcdLog:
         self._quorum.replaced.add_done_callback(lambda _: self._wake_followers())
         self._tasks = [asyncio.create_task(chore()) for chore in chores]
 
+    def time_by(self, election_timeout_s: Callable[[], float]) -> None:
+        """From now on, follows an election timeout that may change."""
+        self._quorum.election_timeout_s = election_timeout_s
+
     async def append(self, record: bytes) -> int:
         check_size(record)
         value = _checksum(record) + record

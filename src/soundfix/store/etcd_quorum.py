@@ -11,7 +11,9 @@ slow, it is etcd's leader, so that no follower's failure or slow disk holds this
 
 import asyncio
 import contextlib
+import statistics
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,6 +35,9 @@ _EMPTY_WRITE = rpc.DeleteRangeRequest(key=b"absent")
 
 # In election timeouts. An election takes one to two of them, so a healthy majority is not called cut off.
 _TICK = 0.25
+# Over a slow link, or to a slow disk or a busy member, a tick lasts as long as the median of so many reads.
+_READS_TIMED = 3
+_LONGEST_TICK_S = 2.0
 _TICKS_BETWEEN_READS = 2
 # The member in use is chosen afresh, and read from, this often however lively the log is.
 _TICKS_BETWEEN_CHOICES = 12
@@ -43,7 +48,8 @@ _TICKS_TO_HEDGE = 2
 # Members that are electing still say how they are, so a node that hears no majority of them need not wait.
 _TICKS_TO_ALONE = 7
 _TICKS_TO_CUT_OFF = 14
-_READ_TIMEOUT = 2.5
+# A second read of a member would only queue behind the first, so that is not given up early.
+_READ_TIMEOUT_S = 10.0
 # The event loop rounds a shorter wait down to none.
 _SHORTEST_WAIT_S = 0.001
 
@@ -57,7 +63,8 @@ _CHANNEL_OPTIONS = {
     # A member that has come back must be usable at once, however long it was away.
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.max_reconnect_backoff_ms": 250,
-    "grpc.min_reconnect_backoff_ms": 2000,
+    # This is the time allowed for connecting, which takes three round trips.
+    "grpc.min_reconnect_backoff_ms": 5000,
     # After a partition TCP can back off for minutes; a fresh connection does not.
     "grpc.keepalive_time_ms": 2000,
     "grpc.http2.ping_timeout_ms": 3000,
@@ -135,7 +142,7 @@ Home = Callable[[], Member | None]
 
 
 class Quorum:
-    """Tracks the cluster with this `stamp`. The first of `members` is tried first."""
+    """Tracks the cluster with this `stamp`. The first of `members` is tried first. They may change."""
 
     def __init__(
         self,
@@ -153,15 +160,21 @@ class Quorum:
         self.replaced: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         # Resolved and replaced whenever `member`, the Raft term or `connected` changes.
         self._changed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self.tick_s = _TICK * election_timeout_s
+        self.election_timeout_s: Callable[[], float] = lambda: election_timeout_s
+        self._usual_read_s = 0.0
         self._members = members
         self._stamp = stamp
         self._shown: dict[Member, bytes | None] = {}
-        self._read_timeout_s = _READ_TIMEOUT * election_timeout_s
+        self._reads_s = deque([0.0], maxlen=_READS_TIMED)
         self._term = 0
         self._leader_term: int | None = None
         self._home = home
         self._choose_at_s = self._lively_s = 0.0
+
+    @property
+    def tick_s(self) -> float:
+        """The unit of all waits for the log."""
+        return max(_TICK * self.election_timeout_s(), self._usual_read_s)
 
     def require(self) -> None:
         if not self.connected:
@@ -233,27 +246,33 @@ class Quorum:
 
     async def _find_leader(self) -> Member | None:
         timeout_s = _TICKS_BETWEEN_READS * self.tick_s
-        terms = await asyncio.gather(*(member.led_term(timeout_s) for member in self._members))
+        members = list(self._members)
+        terms = await asyncio.gather(*(member.led_term(timeout_s) for member in members))
         # A deposed leader that was paused still claims its old term.
-        claims = zip(self._members, terms, strict=True)
+        claims = zip(members, terms, strict=True)
         return next((member for member, term in claims if term and term >= self._term), None)
 
     async def _first_answer(self, first: Member) -> tuple[Member, Any]:
         # Waits are counted and not timed, so that a stall of this process is not taken for a partition.
         asking = [asyncio.create_task(self._keep_asking(first))]
         greeting: list[asyncio.Task[None]] = []
-        ticks = 0
+        ticks, lively_s = 0, self._lively_s
         try:
             while True:
                 done, _ = await asyncio.wait(asking, timeout=self.tick_s, return_when=asyncio.FIRST_COMPLETED)
                 if done:
                     return next(task for task in asking if task in done).result()
                 ticks += 1
-                if ticks == _TICKS_TO_HEDGE:
+                if (
+                    greeting and self._lively_s > lively_s
+                ):  # Commits still come, so the majority is only slow.
+                    ticks = _TICKS_TO_HEDGE
+                elif ticks == _TICKS_TO_HEDGE:
                     self.rest.wake()
                     others = (member for member in self._members if member is not first)
                     asking += [asyncio.create_task(self._keep_asking(member)) for member in others]
                     greeting = [asyncio.create_task(self._until_heard(member)) for member in self._members]
+                lively_s = self._lively_s
                 alone = 2 * sum(task.done() for task in greeting) <= len(self._members)
                 if ticks == _TICKS_TO_CUT_OFF or (ticks == _TICKS_TO_ALONE and alone):
                     self.disconnect()
@@ -262,16 +281,22 @@ class Quorum:
                 task.cancel()
 
     async def _until_heard(self, member: Member) -> None:
-        while await member.led_term(self._read_timeout_s) is None:
+        while await member.led_term(_READ_TIMEOUT_S) is None:
             await asyncio.sleep(self.tick_s)
 
     async def _keep_asking(self, member: Member) -> tuple[Member, Any]:
         while True:
             with contextlib.suppress(rpc.AioRpcError):
-                stamp, header = await member.read_origin(self._read_timeout_s)
+                asked_s = time.monotonic()
+                stamp, header = await member.read_origin(_READ_TIMEOUT_S)
                 if self.recognizes(member, stamp):
+                    self._note_read(time.monotonic() - asked_s)
                     return member, header
             await asyncio.sleep(self.tick_s / 2)
+
+    def _note_read(self, took_s: float) -> None:
+        self._reads_s.append(took_s)
+        self._usual_read_s = min(statistics.median_low(self._reads_s), _LONGEST_TICK_S)
 
     def _announce(self) -> None:
         self.rest.wake()

@@ -21,6 +21,8 @@ LEADER: SeatName = "leader"
 """The seat of part 0, which also has the site's duties. The other parts' seats are of its kind."""
 CALIBRATOR: SeatName = "calibrator"
 """The seat that plans and stitches the districts. Their seats are of its kind."""
+PAGE_PREFIX = "value/told/"
+"""Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 PARTS_PLAN_KEY = "parts-plan"
 """The setting that holds the last `PartsPlan`. Its version is the plan's number."""
 
@@ -100,6 +102,10 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """The seats that it does not hold, and could take over with no stall."""
     usage: Usage | None = None
     """Only some beats have it."""
+    round_trip_s: float = 0.0
+    """How long the node's beats have lately taken to come back."""
+    core_lag_s: float = 0.0
+    """How far behind the slowest core is, of the parts that it holds."""
 
 
 class _ReportsFields(_Record):

@@ -37,6 +37,7 @@ from soundfix.web import (
     summary,
     ties,
 )
+from soundfix.web.admission import REFUSAL_PACE, RefusalPace, pacing_refusals
 from soundfix.web.calls import SERVICE, USUAL_HEADERS, refusals, reply
 from soundfix.web.lean import LeanPath
 from soundfix.web.openapi import openapi
@@ -75,8 +76,10 @@ def bare_app(receivers: Radios, *outer: Middleware) -> web.Application:
     logging.getLogger("aiohttp.server").addFilter(_is_not_bad_http)
     # aiohttp's own unzipping takes a body that is cut short for a whole one.
     app = web.Application(
-        middlewares=[*outer, refusals, devices.noting_refusals], handler_args={"auto_decompress": False}
+        middlewares=[*outer, pacing_refusals, refusals, devices.noting_refusals],
+        handler_args={"auto_decompress": False},
     )
+    app[REFUSAL_PACE] = RefusalPace()
     app[radios.UPLINKS], app[devices.FAULTS] = receivers.uplinks, receivers.uplinks.faults
     return app
 
@@ -93,7 +96,7 @@ def create_app(
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
     app = bare_app(receivers)
     app[SERVICE] = service
-    app[ingest.BODIES] = ingest.Bodies(service.registry)
+    ingest.add_queues(app)
     app[admin.SHELF] = admin.Shelf()
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)

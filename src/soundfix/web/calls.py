@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import gzip
 import io
+import re
 import zlib
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
@@ -50,6 +51,7 @@ _REPEATABLE = (
     "kind",
     "section",
 )
+_LOW_PRIORITY = re.compile(r"\bu=[4-7]\b")  # In RFC 9218 the usual urgency is 3, and the lowest 7.
 _CUT_SHORT = "the body is cut short or wrongly encoded"
 
 USUAL_HEADERS = {"X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
@@ -57,8 +59,22 @@ USUAL_HEADERS = {"X-Content-Type-Options": "nosniff", "Cache-Control": "no-store
 
 Respond = Callable[[object, int], None]
 """Takes a request's answer, once: a value to send as JSON and its status, or the error that refuses it."""
-Taker = Callable[[Sender, bytes, Respond], bool]
-"""Begins on a device's request with no task, or returns False if its body is too much work for that."""
+
+
+class Upload(msgspec.Struct):
+    """A device's request, once all of it has come."""
+
+    sender: Sender
+    body: bytes
+    respond: Respond
+    is_abandoned: Callable[[], bool]
+    """Whether its sender has hung up."""
+    is_backlog: bool = False
+    """Whether its sender has said that it can wait."""
+
+
+Taker = Callable[[Upload], None]
+"""Begins on a device's request, with no task."""
 
 _Body = TypeVar("_Body")
 
@@ -152,6 +168,31 @@ def secret_in(authorization: str) -> str | None:
     """Return the secret in the value of an `Authorization` header, if that has the right form."""
     scheme, _, secret = authorization.partition(" ")
     return secret.strip() if scheme.lower() == "bearer" and secret.isascii() else None
+
+
+def can_wait(priority: str) -> bool:
+    """Return whether the value of a `Priority` header says that its request is not urgent."""
+    return bool(_LOW_PRIORITY.search(priority))
+
+
+async def answer_by(
+    taker: Taker, sender: Sender, body: bytes, is_backlog: bool = False
+) -> tuple[object, int]:
+    """Give a request to a taker, and return the value and the status of its answer, or raise its refusal."""
+    answer = asyncio.Future[tuple[object, int]]()
+
+    def respond(value: object, status: int) -> None:
+        if not answer.done():
+            answer.set_result((value, status))
+
+    taker(upload := Upload(sender, body, respond, answer.cancelled, is_backlog))
+    try:
+        value, status = await answer
+    finally:
+        upload.body = b""  # An abandoned request may stay in a queue for a while.
+    if isinstance(value, Exception):
+        raise value
+    return value, status
 
 
 async def authorise(request: web.Request, role: Role) -> None:
@@ -277,6 +318,7 @@ async def refusals(
     except Exception as error:
         if (refusal := refusal_of(error)) is None:
             raise
+        error.__traceback__ = None  # Its frames may hold a large body, in a cycle with the error.
         status, headers, failure = refusal
         return reply(failure, status, headers)
 

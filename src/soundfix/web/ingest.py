@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 
 import msgspec
 from aiohttp import web
@@ -13,7 +13,8 @@ from soundfix.formats.text import as_utf8
 from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import OnFault, Rejection, Report, parse_reports
 from soundfix.store.senders import Sender
-from soundfix.web.calls import SERVICE, TOKEN, Calls, Respond, read_body, reply, too_large
+from soundfix.web.admission import Admission
+from soundfix.web.calls import SERVICE, TOKEN, Calls, Upload, answer_by, can_wait, read_body, reply, too_large
 from soundfix.web.devices import FAULTS
 
 MAX_BODY_BYTES = 8 << 20
@@ -58,7 +59,14 @@ class Bodies:
 
 
 BODIES = web.AppKey("bodies", Bodies)
+ADMISSION = web.AppKey("admission", Admission)
 calls = Calls()
+
+
+def add_queues(app: web.Application) -> None:
+    """Give an application what its requests of reports share."""
+    app[BODIES] = Bodies(app[SERVICE].registry)
+    app[ADMISSION] = Admission(app[SERVICE].intake, _Reader(app).steps)
 
 
 class _Reader:
@@ -67,34 +75,25 @@ class _Reader:
     def __init__(self, app: web.Application) -> None:
         self._service, self._faults, self._rejected = app[SERVICE], app[FAULTS], app[BODIES].rejected
 
-    async def take(self, sender: Sender, body: bytes) -> Receipt:
-        """Store a body's reports."""
-        body, num_lines = _as_lines(body)
-        with self._service.expecting(num_lines) as admit:
-            reports, numbers, rejected = await _parse(body.splitlines(), self._noting(sender))
-            if len(reports) > MAX_BODY_LINES:
-                raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
-            admit(reports)
-            refused = await self._service.submit(reports, sender) if reports else {}
-        return self._receipt(sender, reports, numbers, rejected, refused)
-
-    def take_few(self, sender: Sender, body: bytes, respond: Respond) -> bool:
-        """The same as a `Taker`, for a body that can be parsed in one turn."""
-        body, num_lines = _as_lines(body)
-        if num_lines > _SLICE_LINES:
-            return False
-        room = self._service.expecting(num_lines)
-        reports, numbers, rejected = parse_reports(body.splitlines(), 1, self._noting(sender))
+    def steps(self, upload: Upload) -> Iterator[bool]:
+        """Read a body and submit its reports. It yields True between slices of a long one."""
+        sender, (body, num_lines) = upload.sender, _as_lines(upload.body)
+        room = self._service.expecting(num_lines, upload.is_backlog)
+        try:
+            reports, numbers, rejected = yield from _parse(body.splitlines(), self._noting(sender))
+            room.admit(reports)
+            storing = self._service.submit_soon(reports, sender, upload.is_backlog)
+        except Exception:
+            room.release()
+            raise
 
         def answer(stored: "asyncio.Future[dict[int, str]]") -> None:
             room.release()
-            respond(
+            upload.respond(
                 stored.exception() or self._receipt(sender, reports, numbers, rejected, stored.result()), 200
             )
 
-        room.admit(reports)
-        self._service.submit_soon(reports, sender).add_done_callback(answer)
-        return True
+        storing.add_done_callback(answer)
 
     def _noting(self, sender: Sender) -> OnFault:
         return lambda array, cause, lost: self._faults.note(sender.name, array, cause, lost=lost)
@@ -121,30 +120,35 @@ class _Reader:
     "device",
     takes="application/x-ndjson",
     gives=Receipt,
-    taker=lambda app: _Reader(app).take_few,
+    taker=lambda app: app[ADMISSION].take,
 )
 async def post_reports(request: web.Request) -> web.Response:
     """Store reports, one JSON object a line. A bad line is refused alone."""
     with request.app[BODIES].holding() as hold:
         body = await read_body(request, MAX_BODY_BYTES, hold)
-        return reply(await _Reader(request.app).take(request[TOKEN].sender, body))
+        take, is_backlog = request.app[ADMISSION].take, can_wait(request.headers.get("Priority", ""))
+        return reply(*await answer_by(take, request[TOKEN].sender, body, is_backlog))
 
 
 def _as_lines(body: bytes) -> tuple[bytes, int]:
     """Return a body as JSON Lines in UTF-8, and about how many there are."""
     body = as_json_lines(as_utf8(body))
-    num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2))
+    num_lines = 1 + max(body.count(b"\n", 0, -1), body.count(b"\r", 0, -2) if b"\r" in body else 0)
     if num_lines > MAX_BODY_LINES:
         raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
     return body, num_lines
 
 
-async def _parse(lines: list[bytes], on_fault: OnFault) -> tuple[list[Report], list[int], list[Rejection]]:
+def _parse(
+    lines: list[bytes], on_fault: OnFault
+) -> Generator[bool, None, tuple[list[Report], list[int], list[Rejection]]]:
     reports, numbers, rejected = parse_reports(lines[:_SLICE_LINES], 1, on_fault)
     for start in range(_SLICE_LINES, len(lines), _SLICE_LINES):
-        await asyncio.sleep(0)
+        yield True
         more = parse_reports(lines[start : start + _SLICE_LINES], start + 1, on_fault)
         reports += more[0]
         numbers += more[1]
         rejected += more[2]
+    if len(reports) > MAX_BODY_LINES:
+        raise too_large(f"the body has more than {MAX_BODY_LINES} lines")
     return reports, numbers, rejected

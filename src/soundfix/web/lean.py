@@ -20,14 +20,15 @@ from typing import NamedTuple, cast
 
 import httptools
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from soundfix.cluster.connections import FIRST_PROTOCOL
 from soundfix.cluster.errors import Revoked
 from soundfix.store.senders import Sender
 from soundfix.store.settings import Token, hash_token
-from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, refusal_of, secret_in
+from soundfix.web.admission import REFUSAL_PACE
+from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, Upload, can_wait, refusal_of, secret_in
 from soundfix.web.devices import FAULTS, note_refusal
 
 MAX_BODY_BYTES = 64 << 10
@@ -39,7 +40,7 @@ _LENGTH = re.compile(rb"\r\ncontent-length: ([0-9]{1,6})\r\n", re.IGNORECASE)
 # A request that has not all come after this long goes to aiohttp, which has the limits for slow ones.
 _PATIENCE_S = 1.0
 # aiohttp cannot give a connection back, so it closes one after so many requests that belong here.
-_REQUESTS_UNTIL_CLOSED = 500
+_REQUESTS_UNTIL_CLOSED = 50
 _SHUTDOWN_S = 0.5
 
 _encode = msgspec.json.Encoder().encode
@@ -56,6 +57,7 @@ class _Head(NamedTuple):
     digest: str
     """Of its token's secret."""
     keeps_alive: bool
+    is_backlog: bool
 
 
 class _Fields:
@@ -85,7 +87,7 @@ class LeanPath:
     """Joins an application, which must be served by a `Port`."""
 
     def __init__(self, app: web.Application, calls: Iterable[Call]) -> None:
-        self.service, self.faults = app[SERVICE], app[FAULTS]
+        self.service, self.faults, self.refusal_pace = app[SERVICE], app[FAULTS], app[REFUSAL_PACE]
         self.connections: set[_Connection] = set()
         self._routes = [(_targets_of(call), call, call.taker(app)) for call in calls if call.taker]
         self._num_missed = weakref.WeakKeyDictionary[object, int]()
@@ -107,7 +109,8 @@ class LeanPath:
         if secret is None or (route := self._route(fields.target, headers)) is None:
             return None
         before, after = head[: length.start(1)], head[length.end(1) :]
-        return _Head(before, after, *route, hash_token(secret), fields.keeps_alive)
+        is_backlog = can_wait(headers.get(b"priority", b"").decode("latin-1"))
+        return _Head(before, after, *route, hash_token(secret), fields.keeps_alive, is_backlog)
 
     def _route(self, target: bytes, headers: Mapping[bytes, bytes]) -> tuple[Call, Taker] | None:
         if b"host" in headers and _OTHER_HEADERS.isdisjoint(headers):
@@ -157,6 +160,7 @@ class _Connection(asyncio.Protocol):
         self._head: _Head | None = None
         self._token: Token | None = None
         self._sender = Sender()
+        self._body_bytes = 0
         self._is_busy = self._is_blocked = self._is_last = False
         self._timer: asyncio.TimerHandle | None = None
         self._ended = self._loop.create_future()
@@ -238,30 +242,34 @@ class _Connection(asyncio.Protocol):
         self._stop_timer()
         if token is not self._token:
             self._token, self._sender = token, token.sender
-        data, self._unread = self._unread, self._unread[stop:]
+        body, self._unread, self._body_bytes = self._unread[start:stop], self._unread[stop:], stop - start
         self._is_busy, self._is_last = True, self._is_last or not head.keeps_alive
         self._tell_busy(True)
         try:
-            is_taken = head.taker(self._sender, data[start:stop], self._respond)
+            head.taker(Upload(self._sender, body, self._respond, self.transport.is_closing, head.is_backlog))
         except Exception as error:
             self._respond(error, 0)
-        else:
-            if not is_taken:
-                self._unread = data
-                self._hand_over()
 
     def _respond(self, value: object, status: int) -> None:
-        extra = b"Connection: close\r\n" if self._is_last else b""
         if (
             not isinstance(value, Exception)
             and self._head
             and not self._path.service.token_with(self._head.digest)
         ):
             value = Revoked()  # The token was revoked while the request was on its way.
-        if isinstance(value, Exception):
-            status, headers, value = self._refusal(value)
-            extra += _header_lines(headers)
-        body = _encode(value)
+        if not isinstance(value, Exception):
+            self._answer(status, b"", _encode(value))
+            return
+        status, headers, failure = self._refusal(value)
+        answer = status, _header_lines(headers), _encode(failure)
+        if hdrs.RETRY_AFTER in headers and (delay_s := self._path.refusal_pace.delay_s(self._body_bytes)):
+            self._loop.call_later(delay_s, self._answer, *answer)
+        else:
+            self._answer(*answer)
+
+    def _answer(self, status: int, extra: bytes, body: bytes) -> None:
+        if self._is_last:
+            extra += b"Connection: close\r\n"
         if not self.transport.is_closing():
             start = _start_of_answer(status, int(time.time()))
             self.transport.write(b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body))

@@ -1,12 +1,14 @@
 """What the calibration is waiting for: as a call for admins, and in the leader's log."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 from typing import NoReturn
 
 from aiohttp import web
 
+from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.site.health.needs import Needs, find_needs
 from soundfix.web.arrays import newest_ties
@@ -34,9 +36,10 @@ async def _keep_logging(service: Service) -> NoReturn:
     logged = Needs(0, [], [], [])
     while True:
         await asyncio.sleep(_LOOK_EVERY_S)
-        if is_news(needs := await _look(service), logged):
-            _logger.info("calibration: %s", " ".join(needs.summary) or "It is waiting for nothing.")
-            logged = needs
+        with contextlib.suppress(Unavailable):
+            if is_news(needs := await _look(service), logged):
+                _logger.info("calibration: %s", " ".join(needs.summary) or "It is waiting for nothing.")
+                logged = needs
 
 
 def is_news(needs: Needs, logged: Needs) -> bool:

@@ -12,8 +12,7 @@ from soundfix.connectors.envelopes import MAX_UPLINK_BYTES
 from soundfix.connectors.hold import Held, Hold
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.model.errors import DeviceError
-from soundfix.store.senders import Sender
-from soundfix.web.calls import TOKEN, Calls, Respond, Taker, read_body, reply
+from soundfix.web.calls import TOKEN, Calls, Respond, Taker, Upload, answer_by, read_body, reply
 
 # ChirpStack posts to its list of nodes in turn, so a node that cannot store must not keep it long.
 _PATIENCE_S = 0.5
@@ -55,24 +54,19 @@ async def post_things_stack(request: web.Request) -> web.Response:
 
 
 async def _take(request: web.Request, server: RadioServer) -> web.Response:
-    body, answers = await read_body(request, MAX_UPLINK_BYTES), asyncio.Queue[tuple[object, int]]()
-    _taker(server, request.app)(request[TOKEN].sender, body, lambda *answer: answers.put_nowait(answer))
-    value, status = await answers.get()
-    if isinstance(value, Exception):
-        raise value
-    return reply(value, status)
+    body = await read_body(request, MAX_UPLINK_BYTES)
+    return reply(*await answer_by(_taker(server, request.app), request[TOKEN].sender, body))
 
 
-def _begin(uplinks: Uplinks, server: RadioServer, sender: Sender, body: bytes, respond: Respond) -> bool:
-    if (arrival := uplinks.read(server, body, sender)) is None:
-        respond(UplinkReceipt(0, False), 200)
-        return True
+def _begin(uplinks: Uplinks, server: RadioServer, upload: Upload) -> None:
+    if (arrival := uplinks.read(server, upload.body, upload.sender)) is None:
+        upload.respond(UplinkReceipt(0, False), 200)
+        return
     try:
-        _Waiter(uplinks.hold, uplinks.take(arrival, sender), respond)
+        _Waiter(uplinks.hold, uplinks.take(arrival, upload.sender), upload.respond)
     except Overloaded:
         uplinks.outcomes.labels("dropped").inc()
         raise
-    return True
 
 
 class _Waiter:

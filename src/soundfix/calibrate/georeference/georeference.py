@@ -88,6 +88,8 @@ class Georeference:
     """If the ties are too few to check each other: for each, the fit that allows for its being a blunder."""
     bias_variance_m2: float = 0.0
     """Of the shift that all the ties share. `MARGIN` has room for it only while they are few."""
+    is_unchecked: bool = False
+    """Whether the ties would also agree with the frame's mirror image, as any two do."""
     rejected: tuple[tuple[int, str], ...] = ()
     """The index and the cause of each tie that was set aside."""
 
@@ -368,6 +370,12 @@ class _Fits:
         apart = (fit.scale - 1) ** 2 / (self.scale_sigma**2 + fit.scale_variance)
         return fit if apart > _OVERRULING_SIGMAS**2 else None
 
+    def _mirrored_misfit(self, used: Mask) -> float:
+        """Return the squared sigmas by which the ties move if they are reflected in their nearest line."""
+        weights, places_m = self.weights[used], self.positions_m[used, :2]
+        arms_m = places_m - weights @ places_m / weights.sum()
+        return float(4 * np.linalg.eigvalsh(weights * arms_m.T @ arms_m)[0])
+
     def conclude(self, used: Mask) -> Georeference | None:
         """Widen the fit by how much worse the ties agree than they claim, with those narrowly set aside."""
         fit = self.fit(used)
@@ -389,6 +397,7 @@ class _Fits:
             other_slope=self._other_slope(fit, used, excess),
             if_wrong=self._if_wrong(fit, used),
             doubting=tuple(self._doubting(fit, used)),
+            is_unchecked=bool(self._mirrored_misfit(used) < excess * _DISAGREES),
             rejected=tuple((int(tie), _cause(misses_m[tie])) for tie in np.flatnonzero(~used)),
         )
 

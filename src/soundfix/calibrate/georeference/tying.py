@@ -24,7 +24,7 @@ from soundfix.calibrate.mapping.scale import on_the_earth
 from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import FRAME_LETTER, NO_ROW, Frame
+from soundfix.model.calibration import FRAME_LETTER, NO_ROW, PROVISIONAL_SIGMA_M, Frame
 from soundfix.model.ground import measure_ground
 from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
@@ -216,7 +216,7 @@ class Tying:
             stated = Frame("", stretch_sigma=stretch_sigma, middle_m=_middle_m(own))
             return _Axes(Sim3(), stated, distortion.untied_m2, shift_share, bending_share, verdicts)
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
-        stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag))
+        stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), ties_unchecked=fit.is_unchecked)
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
         used = np.delete(np.arange(len(ties)), [index for index, _ in fit.rejected])
         in_use = [ties[index] for index in used]
@@ -237,6 +237,7 @@ class Tying:
         moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
         old, self._motions[frame] = frame_state.published, motion
         stated = replace(stated, scale_sigma=frame_state.scale_sigma, founded_s=frame_state.founded_s)
+        stated = replace(stated, provisional_sigma_m=PROVISIONAL_SIGMA_M)
         if not (old and old.name) or old.origin_lat_lon != stated.origin_lat_lon or moved_m > SAME_AXES_M:
             self.last_number += 1
             stated = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
@@ -278,6 +279,8 @@ def frames_differ(old: Frame, new: Frame) -> bool:
         scale > max(_RESTATED * old.scale_sigma, _RESTATED_SCALE)
         or abs(new.stretch_sigma - old.stretch_sigma) > _RESTATED * old.stretch_sigma
         or (old.mirrored, old.unconfirmed, old.z_unsure) != (new.mirrored, new.unconfirmed, new.z_unsure)
+        or old.ties_unchecked != new.ties_unchecked
+        or old.provisional_sigma_m != new.provisional_sigma_m
         or math.dist(old.tie_tilt, new.tie_tilt) > _RESTATED_TILT
         or math.dist(old.middle_m, new.middle_m) > _RESTATED_M
     )

@@ -22,7 +22,6 @@ from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import admit, confirm, count_spots, is_usual
-from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -49,13 +48,14 @@ _REFUTING_SIGMAS = 4.0  # thermometers that are this far from a frame's scale ov
 _BENT_SIGMAS = 2.0
 _SLOW_CLOCK_SHARE = 0.2  # of a report's sigma; a busy site's clocks are sharper, and bend no map
 _WELL_OBSERVED = 30  # a joint solve on this many does better than a resection would
-# A new frame of at least so many arrays is still moving if this quantile of them has moved so far. A second
-# pass usually moves them by 5 to 10 m, and by over 100 m where a false link had bent the map.
+# A new frame of at least so many arrays is still moving if either quantile of them has moved so far. A sound
+# map's second pass moves them half as far. One that a false link has bent may creep back by only 30 m a pass.
 _BENDING_ARRAYS = 100
-_MOVING_QUANTILE = 0.95
-_MOVING_M = 30.0
+_MOVING_QUANTILES = 0.95, 0.99
+_MOVING_M = 20.0, 35.0
 _MOST_FURTHER_PASSES = 3  # A map that moves even then has a loose hinge, which its sigmas do show.
 _ASIDE_OBSERVATIONS = 300_000  # a larger solve would hold up clocks and epochs for over ten seconds
+_DISTRICT_ASIDE_OBSERVATIONS = 30_000  # So would this one, on an eighth of a core.
 _USUAL_ITERATIONS = 6  # of a published frame's solve
 _SLOWNESS_ALLOWED = 2.5  # a machine this much slower than `Task` says has still finished when it is asked
 
@@ -69,6 +69,8 @@ class _Order:
     assessed: bool
     slow: bool
     """Its clocks were tracked from few sounds."""
+    inherited: Table | None
+    """The placements as they stand, if their priors from before a restart are to be tested."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -83,7 +85,7 @@ class _Answer:
 @dataclass(frozen=True, slots=True, eq=False)
 class _Aside:
     job: Job
-    answer: Callable[[], _Answer]
+    answer: Callable[[], _Answer | None]
     due_s: float
 
 
@@ -96,10 +98,9 @@ class Refiner:
         evidence: SoundReservoir,
         workers: Workers,
         humidity_percent: float,
-        may_go_aside: bool = True,
+        shares_cores: bool = False,
     ) -> None:
-        """A long solve `may_go_aside` only if the workers can run it meanwhile."""
-        self._may_go_aside = may_go_aside
+        self._most_inline = _DISTRICT_ASIDE_OBSERVATIONS if shares_cores else _ASIDE_OBSERVATIONS
         self._working_map, self._evidence, self._workers = working_map, evidence, workers
         self._humidity_percent = humidity_percent
         self._aside: _Aside | None = None
@@ -122,33 +123,40 @@ class Refiner:
         if (job := pose_frame(frame, working_map, self._evidence)) is None:
             return None
         clock_share = np.median(job.reports["clock_sigma_s"] / job.problem.observations["time_sigma_s"])
-        order = _Order(job.problem, rough, assessed, slow=bool(clock_share > _SLOW_CLOCK_SHARE))
-        is_long = len(job.reports) > _ASIDE_OBSERVATIONS and self._may_go_aside
-        if is_long and working_map.frame_states[frame].published is not None:
+        old = working_map.placements[job.placements]
+        is_tested = assessed and old["inherited"].any() and len(job.reports) >= _WELL_OBSERVED * len(old)
+        is_slow = bool(clock_share > _SLOW_CLOCK_SHARE)
+        order = _Order(job.problem, rough, assessed, is_slow, old if is_tested else None)
+        if len(job.reports) > self._most_inline and working_map.frame_states[frame].published is not None:
             _charge(alone := Effort(), order, _USUAL_ITERATIONS)
             due_s = now_s + _SLOWNESS_ALLOWED * alone.spent_s
-            self._aside = _Aside(job, self._workers.start(_solve, order), due_s)
+            self._aside = _Aside(job, self._workers.start(_solve_if_borne_out, order), due_s)
             return []
-        if assessed and self._refutes_inheritance(job, order, effort):
-            working_map.disinherit(working_map.frame_of_placements() == frame)
-            return self.refine(frame, now_s, effort)
-        answer = _solve(order, self._workers)
+        if (answer := _solve_if_borne_out(order, self._workers, effort)) is None:
+            return self._refine_freely(frame, now_s, effort)
         _charge(effort, order, answer.num_iterations)
-        if assessed and is_large(working_map) and self._is_still_moving(job, answer):
+        if assessed and working_map.is_large and self._is_still_moving(job, answer):
             answer = replace(answer, uncertainty=None)
             working_map.call_for_passes(frame, 1, job.placements)
         self._adopt(job, answer)
         arrays = working_map.placements["array"][job.placements].astype(np.int64)
         return [(name, arrays, positions_m) for name, positions_m in answer.positions_m.items()]
 
-    def collect(self, now_s: float) -> int | None:
+    def collect(self, now_s: float, effort: Effort) -> int | None:
         """Adopt the answer of the solve that ran aside, if it is due, and return its frame."""
-        if (aside := self._aside) is None or now_s < aside.due_s:
+        if (aside := self._aside) is None or now_s < aside.due_s or self._workers.is_late():
             return None
         self._aside = None
         self._evidence.prune(self._working_map)
-        self._adopt(aside.job, aside.answer())
-        return aside.job.frame
+        if (answer := aside.answer()) is None:
+            self._refine_freely(aside.job.frame, now_s, effort)
+        else:
+            self._adopt(aside.job, answer)
+        return None if self.busy else aside.job.frame
+
+    def _refine_freely(self, frame: int, now_s: float, effort: Effort) -> list[Step] | None:
+        self._working_map.disinherit(self._working_map.frame_of_placements() == frame)
+        return self.refine(frame, now_s, effort)
 
     def _is_still_moving(self, job: Job, answer: _Answer) -> bool:
         """Return whether a new frame needs another pass, since this solve has changed its shape much.
@@ -164,24 +172,7 @@ class Refiner:
         moved_m = np.abs(np.polyval(np.polyfit(before, after, 1), before) - after)
         self._num_last_passes[job.frame] += 1
         is_patient = self._num_last_passes[job.frame] <= _MOST_FURTHER_PASSES
-        return is_patient and bool(np.quantile(moved_m, _MOVING_QUANTILE) > _MOVING_M)
-
-    def _refutes_inheritance(self, job: Job, order: _Order, effort: Effort) -> bool:
-        """Solve without the priors from before a restart. A smooth bend in them shows in no other way."""
-        problem, old = job.problem, self._working_map.placements[job.placements]
-        if not old["inherited"].any() or len(problem.observations) < _WELL_OBSERVED * len(old):
-            return False
-        poses = problem.poses.copy()
-        for name in SIGMAS:
-            poses[name] = np.inf
-        answer = _solve(replace(order, problem=replace(problem, poses=poses)), self._workers)
-        _charge(effort, order, answer.num_iterations)
-        found = answer.uncertainty
-        assert found is not None
-        moved_m = (answer.fitted.poses["position_m"] - poses["position_m"])[:, :2]
-        allowed_m2 = np.trace(found.bending_covariance_m2 + old["bending_covariance_m2"], axis1=1, axis2=2)
-        allowed_m2 += 2 * (found.position_sigma_m**2 + old["position_sigma_m"] ** 2)
-        return bool(np.median(np.vecdot(moved_m, moved_m) / allowed_m2) > _BENT_SIGMAS**2)
+        return is_patient and bool((np.quantile(moved_m, _MOVING_QUANTILES) > _MOVING_M).any())
 
     def _adopt(self, job: Job, answer: _Answer) -> None:
         fitted, placements = answer.fitted, self._working_map.placements
@@ -340,6 +331,26 @@ class Refiner:
         new_from_old = Sim3(found.factor, shift_m=(1 - found.factor) * centre_m)
         working_map.rescale(frame, new_from_old, sigma)
         self._evidence.transform(frame, new_from_old)
+
+
+def _solve_if_borne_out(
+    order: _Order, workers: Workers | None = None, effort: Effort | None = None
+) -> _Answer | None:
+    """Return None if a solve without the inherited priors refutes them. Nothing else shows a smooth bend."""
+    if (old := order.inherited) is not None:
+        poses = order.problem.poses.copy()
+        for name in SIGMAS:
+            poses[name] = np.inf
+        answer = _solve(replace(order, problem=replace(order.problem, poses=poses)), workers)
+        _charge(effort or Effort(), order, answer.num_iterations)
+        found = answer.uncertainty
+        assert found is not None
+        moved_m = (answer.fitted.poses["position_m"] - poses["position_m"])[:, :2]
+        allowed_m2 = np.trace(found.bending_covariance_m2 + old["bending_covariance_m2"], axis1=1, axis2=2)
+        allowed_m2 += 2 * (found.position_sigma_m**2 + old["position_sigma_m"] ** 2)
+        if np.median(np.vecdot(moved_m, moved_m) / allowed_m2) > _BENT_SIGMAS**2:
+            return None
+    return _solve(order, workers)
 
 
 def _solve(order: _Order, workers: Workers | None = None) -> _Answer:

@@ -14,7 +14,7 @@ from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import without_last_sounds
+from soundfix.calibrate.state.sampling import with_square_ends
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.follow import follow
@@ -22,7 +22,6 @@ from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.calibrate.tracking.turns import Turns
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.tracking.weather import calm_part, without_chorus
-from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Ints, Mask, Table
@@ -41,13 +40,10 @@ _MAX_LESSON_REPORTS = 400_000
 class Tracker:
     """Reads the intake from where it left off."""
 
-    def __init__(
-        self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir, workers: Workers
-    ) -> None:
+    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
         self._working_map = working_map
         self._intake = intake
         self._evidence = evidence
-        self._workers = workers
         self._filter_bank, self._joint_filter = FilterBank(working_map), JointClockFilter(working_map)
         self._turns = Turns(working_map, intake)
         self._next_id = 0
@@ -74,7 +70,7 @@ class Tracker:
         self._next_id = self._intake.last_id + 1
         if (first := self._turns.catch_up(reports["received_s"])) > 0:
             reports, self._unsettled, self._lesson = reports[first:], self._unsettled[:0], []
-        settled = []
+        settled = list[Association]()
         while True:
             received_s = reports["received_s"]
             self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert)
@@ -82,6 +78,9 @@ class Tracker:
             until_s = float(received_s[count]) if count < len(reports) else now_s
             if self._turns.is_resting:
                 self._rest(reports[:count], until_s, effort)
+            elif self._turns.may_wait(now_s, is_alert):
+                self._next_id, self.newest = int(reports["id"].min(initial=self._next_id)), self.newest[:0]
+                return settled
             else:
                 settled.append(self._stride(reports[:count], until_s, effort))
                 self._learn(settled[-1], effort)
@@ -108,7 +107,7 @@ class Tracker:
     def _rest(self, reports: Table, now_s: float, effort: Effort) -> None:
         """Hear only the ground round the needy arrays. Rates of noise need an unbroken stretch."""
         if self._lesson:
-            self._lesson = [without_last_sounds(Association.joining(self._lesson))]
+            self._lesson = [with_square_ends(Association.joining(self._lesson))]
             self._conclude_lesson(effort)
         needy, heard = self._turns.needy(now_s)
         self._unsettled, self.newest = (
@@ -124,9 +123,7 @@ class Tracker:
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
         timely, late = read_receipts(reports, working_map, 2 * self.wait_s, live)
-        association = Association.of(
-            joined(self._unsettled, timely), working_map, effort, self._workers, self._sounding
-        )
+        association = Association.of(joined(self._unsettled, timely), working_map, effort, self._sounding)
         self._sounding = association.sounding
         done = association.settled(now_s - self.wait_s)
         self._unsettled = association.reports[~done]

@@ -16,8 +16,8 @@ from msgspec import Meta, field
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
+from soundfix.model.kinds import ALERT_KINDS
 from soundfix.site.balancing.loads import PartOptions
-from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
@@ -43,6 +43,7 @@ class NodeSettings(Section, frozen=True, kw_only=True):
     dir: Path
     host: Host = LOOPBACK
     replica: bool = True
+    zone: str = ""
     port: Port = 8401
     peer_port: Port = 8501
     etcd_port: Port = 8601
@@ -92,6 +93,7 @@ class LogSettings(Section, frozen=True):
     election_timeout_ms: Annotated[int, Meta(ge=100, le=10_000)] = 200
     keep_s: Annotated[float, Meta(gt=0, le=86_400)] = 60.0
     hold_s: Annotated[float, Meta(gt=0, le=86_400)] = 600.0
+    replace_after_s: Annotated[float, Meta(ge=1)] = 600.0
 
     @property
     def election_timeout_s(self) -> float:
@@ -313,13 +315,15 @@ listen = {_toml(http.listen)}
 [log]
 # The etcd program: a name on PATH, or an absolute path. A site of one node needs none.
 # etcd = "{log.etcd}"
-# How long a silent leader is waited for. The feed stalls for up to twice this when the leader fails.
-# It should be at least ten times the round trip between replicas, and ten times an fsync.
+# How long a silent leader is waited for, at least. The feed stalls for up to twice this when it fails.
+# The nodes lengthen it by themselves while links or disks are slow.
 # election_timeout_ms = {log.election_timeout_ms}
 # How much archived history etcd keeps. A node that was away for longer copies another's archive.
 # keep_s = {log.keep_s}
 # How much it keeps for a node that is alive but behind, on top of the time that copying an archive takes.
 # hold_s = {log.hold_s}
+# How long a replica may be away before it loses its vote to another node. A reboot must take less.
+# replace_after_s = {log.replace_after_s}
 
 [calibration]
 # Processes among which the calibrating node shares its regions. By default, 1 to 4 by the site's size.
@@ -363,11 +367,14 @@ listen = {_toml(http.listen)}
 
 # One node, or three or five replicas with any number of further nodes that only work and serve.
 # `host` is where the other nodes reach it, and `dir` holds its data. Clients use `port`.
-# The other three ports carry only mutual TLS between nodes.
+# The other three ports carry only mutual TLS between nodes. Nodes that can fail together, as in one
+# data centre, should have the same `zone`.
 """
     tables = (
         "[[nodes]]\n"
-        + "".join(f"{key} = {_toml(value)}\n" for key, value in msgspec.structs.asdict(n).items())
+        + "".join(
+            f"{key} = {_toml(value)}\n" for key, value in msgspec.structs.asdict(n).items() if value != ""
+        )
         for n in nodes
     )
     return head + "\n".join(tables)

@@ -5,25 +5,32 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
-from typing import Protocol
 
 import aiohttp
 from aetcd import rpc
 
 from soundfix.cluster.files.folder import REFILL_PATIENCE_S, NodeFolder
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
+from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, ETCD_FOLDER
+from soundfix.cluster.files.replica_set import ReplicaSet, ReplicaStatus
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
+from soundfix.cluster.quorum.election_timer import ElectionTimer
 from soundfix.cluster.quorum.fetching import Fetcher
+from soundfix.cluster.quorum.interface import Backing, Embedded, Seats
+from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
+from soundfix.cluster.quorum.replacer import Replacer
+from soundfix.cluster.quorum.replica_tracker import NewGeneration, ReplicaTracker
+from soundfix.cluster.quorum.succession import Room
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
 from soundfix.cluster.serving.relay import Relay
@@ -37,7 +44,6 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Log, Trimmed, Unavailable
-from soundfix.store.records import SeatName
 from soundfix.store.rest import Rest
 from soundfix.store.segments.files import NAME, folder_of, make_folder
 from soundfix.store.sqlite_log import SqliteLog
@@ -54,49 +60,7 @@ _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 _PLACE_REST_S = 5.0
 _STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
-# Gives the seats that the node's service holds, or None while it is not ready.
-Seats = Callable[[], list[SeatName] | None]
-
 _logger = logging.getLogger(__name__)
-
-
-class Backing(Protocol):
-    seats: Seats
-    """Set by the node, for each service that it runs."""
-    rest: Rest
-
-    @property
-    def relay(self) -> Relay | None:
-        """The way to pass records to other nodes, if there are any."""
-
-    @property
-    def searches(self) -> SearchPort | None:
-        """The same for the planner's searches."""
-
-    @property
-    def waiting_for(self) -> str:
-        """What holds the node up, while it does."""
-
-    def vote_fault(self) -> str | None:
-        """Returns why this node does not count toward the majority, if it is meant to."""
-
-    def unlisted_voters(self) -> list[str]:
-        """Returns the replicas that count toward the majority, though the settings lack them."""
-
-    async def ask_clocks(self) -> dict[str, float]:
-        """See `AskClocks`."""
-
-    async def log(self) -> Log:
-        """Returns the log once a majority is in reach. From then on the folder's generation is fixed."""
-
-    async def refill(self, cause: str) -> bool:
-        """Tries to replace an archive that is damaged, or too far behind the log. It must not be open."""
-
-    async def until_replaceable(self) -> None:
-        """Returns once the archive is known to be damaged, and a sound copy is at hand for `refill`."""
-
-    async def step_back(self) -> None:
-        """Sees to it that the log's writes no longer pass through this node, which is about to stop."""
 
 
 def open_backing(
@@ -107,39 +71,6 @@ def open_backing(
         if settings.embedded
         else _replicated(settings, node, folder, histories)
     )
-
-
-class Embedded:
-    relay = searches = None
-    waiting_for = "starting"
-
-    def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
-        self.seats: Seats = lambda: None
-        self.rest = Rest()
-        self._log = log
-        self._folder = folder
-
-    def vote_fault(self) -> str | None:
-        return None
-
-    def unlisted_voters(self) -> list[str]:
-        return []
-
-    async def ask_clocks(self) -> dict[str, float]:
-        return {}
-
-    async def log(self) -> Log:
-        return self._log
-
-    async def refill(self, cause: str) -> bool:
-        """There is nowhere to copy from."""
-        return False
-
-    async def until_replaceable(self) -> None:
-        await asyncio.Event().wait()
-
-    async def step_back(self) -> None:
-        """There is no other node."""
 
 
 @contextlib.asynccontextmanager
@@ -185,18 +116,19 @@ class Replicated:
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
-        self._voter = (
-            Voter(settings, node, folder, members, peers, histories, self.rest) if node.replica else None
+        self._replicas = replicas = ReplicaTracker(settings, node, folder, members, peers)
+        self._replacer = Replacer(settings, node.name, folder, replicas, peers)
+        self._new_voter = functools.partial(
+            Voter, settings, node, folder, replicas, peers, histories, self.rest
         )
-        self._home = members.get(node.name)
-        # A replica starts with its own member, and the other nodes share the members out.
-        first = (
-            list(members).index(node.name)
-            if node.replica
-            else settings.nodes.index(settings.node(node.name)) % len(members)
-        )
-        self._members = [*members.values()][first:] + [*members.values()][:first]
-        self._log: asyncio.Future[Log] = asyncio.get_running_loop().create_future()
+        # A node that stopped just as it ceased to be a replica has still to retire its member.
+        was_replica = node.name in folder.replica_set.changes and (node.dir / ETCD_FOLDER).exists()
+        self._voter = self._new_voter() if replicas.is_replica or was_replica else None
+        self._must_stop, self._has_stopped = asyncio.Event(), asyncio.Event()
+        self._is_listed = node.replica
+        self._home = replicas.own_member
+        self._members = replicas.members
+        self._log: asyncio.Future[EtcdLog] = asyncio.get_running_loop().create_future()
         # Where the archive being fetched ends, at the least.
         self._fetching: int | None = None
         self._copy: Path | None = None
@@ -216,15 +148,26 @@ class Replicated:
         return "starting" if self._log.done() else "looking for a majority of the replicas"
 
     def vote_fault(self) -> str | None:
-        return None if self._voter is None else self._voter.waiting_for
+        if self._voter is not None:
+            return self._voter.waiting_for
+        is_vacant = len(self._replicas.names) < len(self._settings.replicas)
+        is_wanted = self._replicas.is_replica or (self._is_listed and is_vacant)
+        return "waiting to be made a replica again, which needs room on its disk" if is_wanted else None
+
+    def replica_status(self) -> ReplicaStatus:
+        return self._replicas.status(self.unlisted_voters())
+
+    async def confirm_history(self) -> None:
+        await self._replicas.confirm()
 
     def unlisted_voters(self) -> list[str]:
         return [] if self._voter is None else self._voter.unlisted
 
     async def ask_clocks(self) -> dict[str, float]:
         async def ask(node: NodeSettings) -> float | None:
-            peer = (await self._peers.progress([node]))[node.name]
-            return None if peer is None or peer.wall_s is None else peer.wall_s - time.monotonic()
+            asked_s, peer = time.monotonic(), (await self._peers.progress([node]))[node.name]
+            age_s = self._peers.links.way_back_s(node.name, time.monotonic() - asked_s)
+            return None if peer is None or peer.wall_s is None else peer.wall_s + age_s - time.monotonic()
 
         offsets_s = zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True)
         return {node.name: offset_s for node, offset_s in offsets_s if offset_s is not None}
@@ -300,9 +243,17 @@ class Replicated:
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
-        known = self._folder.taken_up, list(self._named_members), served, *self._lacks()
+        known = self._folder.taken_up, [node.name for node in self._settings.replicas], served, *self._lacks()
         return Progress(
-            self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known
+            *(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known),
+            is_complete=archived > 0 and not self._folder.lacking,
+            voting=self._voter is not None and self._voter.waiting_for is None,
+            following=self._log.done() and self._log.result().connected,
+            replica_set=self._folder.replica_set,
+            nodes=[node.name for node in self._settings.nodes],
+            is_giving_way=self._replicas.successor.done(),
+            recovery_failure=self._folder.recovery_failure,
+            sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,
         )
 
     def _lacks(self) -> tuple[bool, bool]:
@@ -314,7 +265,8 @@ class Replicated:
 
     async def holding(self) -> Holding:
         if self._voter is None:
-            return Holding(self._folder.origin, self._folder.archived)
+            folder = self._folder
+            return Holding(folder.origin, folder.archived, site=folder.site, replica_set=folder.replica_set)
         return await self._voter.holding()
 
     async def histories(self) -> bytes:
@@ -333,23 +285,78 @@ class Replicated:
     def go_on_without(self, names: Sequence[str]) -> None:
         if self._voter is not None:
             self._voter.go_on_without(names)
+            self._replacer.given_up.update(names)
+            self.rest.wake()
+
+    async def room(self) -> Room:
+        return await self._replacer.room()
+
+    async def stop_member(self) -> None:
+        """It starts again only as it would after a restart of the node."""
+        if self._voter is not None:
+            self._must_stop.set()
+            await self._has_stopped.wait()
+
+    def begin_generation(self, replicas: ReplicaSet) -> None:
+        self._folder.recovery_failure = None
+        self._replicas.give_way_to(replicas)
 
     async def read_log_end(self) -> None:
         if self._voter is not None:
             await self._voter.read_log_end()
 
     async def keep_member(self) -> None:
-        if self._voter is not None:
-            await self._voter.run()
+        """Runs an etcd member for as long as this node is a replica."""
+        replicas = self._replicas
+
+        async def stop_once_removed() -> None:
+            await replicas.until(lambda: not replicas.is_replica)
+            self._must_stop.set()
+
+        while True:
+            if self._voter is not None and not replicas.is_replica:
+                with contextlib.suppress(OSError):  # What is left of its log is below the set's floor.
+                    await self._voter.retire()
+                self._voter = None
+            self._must_stop.clear()
+            self._has_stopped.set()
+            self._has_stopped.clear()
+            await replicas.until(lambda: replicas.is_replica)
+            if self._voter is None:
+                self._voter = self._new_voter()
+                if replicas.is_just_added:
+                    await self._voter.note_no_place()
+            async with running(self._voter.run(), self._do_chores(self._voter), stop_once_removed()):
+                await self._must_stop.wait()
+
+    async def keep_replicas(self) -> None:
+        """Raises `NewGeneration` once the operator has given up this one."""
+        timing = self._peers.links.run(lambda: self._replicas.others, self.rest)
+        async with running(timing, self._replacer.run(self.progress, self._leads, self.rest)):
+            replicas = await asyncio.shield(self._replicas.successor)
+        raise NewGeneration(replicas)
+
+    def _leads(self) -> bool:
+        return self.relay.gatherer() == self._name
+
+    async def _do_chores(self, voter: Voter) -> None:
+        timer = ElectionTimer(self._name, voter.member, self._replicas, self._peers.links, self._pass_lead)
+        async with running(timer.run(self._disk, self.rest)):
+            log = await asyncio.shield(self._log)
+            async with running(self._keep_trimming(log)):
+                await self._keep_placing(log)
 
     async def keep_log(self) -> None:
-        timeout_s = self._settings.log.election_timeout_s
-        while (live := await find_majority(self._members, timeout_s)) is None or live.origin is None:
+        links, timeout_s = self._peers.links, self._settings.log.election_timeout_s
+        while not (live := await find_majority(self._members, links.patience_s)) or live.origin is None:
             await asyncio.sleep(_RETRY_S)
+        if live.origin != self._folder.origin:
+            await self._replicas.ask()  # The generation is taken up with its set of replicas.
         while self._voter and await self._voter.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
         log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
+        log.time_by(lambda: links.patience_s)
         self.relay.gatherer = lambda: self._names.get(log.leader)
         self._logged_bytes = lambda: log.watched_bytes
         try:
@@ -357,13 +364,7 @@ class Replicated:
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
             await self._check_last_entry(log)
             self._log.set_result(log)
-            chores = (
-                (self._keep_trimming(log), self._keep_placing(log), self._disk.run(self.rest))
-                if self._voter
-                else ()
-            )
-            async with running(*chores):
-                await asyncio.Event().wait()
+            await asyncio.Event().wait()
         finally:
             await log.close()
 
@@ -391,14 +392,15 @@ class Replicated:
         base, live = self._folder.origin.base, peers | {self._name: own}
         copies = sum(
             live[node.name].archived >= base and not live[node.name].lacks_base
-            for node in self._settings.replicas
+            for node in self._replicas.nodes
             if node.name in live
         )
-        self._lacks_copies = base > 0 and copies < majority(len(self._settings.replicas))
-        return not self._lacks_copies
+        self._lacks_copies = base > 0 and copies < majority(len(self._replicas.names))
+        return not (self._lacks_copies or self._replicas.successor.done())
 
     def _fit_home(self) -> Member | None:
-        return self._home if self._disk.is_quick else None
+        stays = self._voter and not self._peers.links.is_too_long(self._voter.member.election_timeout_s)
+        return self._home if stays and self._disk.is_quick else None
 
     async def _keep_trimming(self, log: EtcdLog) -> None:
         trimmer = Trimmer(self._settings.log)
@@ -413,10 +415,8 @@ class Replicated:
                 for node in self._settings.nodes
             )
             archived = [
-                max(live[node.name].archived, everywhere)
-                if node.name in live and not live[node.name].lacks_logged
-                else 0
-                for node in self._settings.replicas
+                max(live[name].archived, everywhere) if name in live and not live[name].lacks_logged else 0
+                for name in self._replicas.names
             ]
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())
@@ -431,7 +431,8 @@ class Replicated:
             await self.rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
             if self._names.get(log.leader) == self._name and (own := self.progress().burden):
                 name = better_place(own, await self._burdens())
-                if name:
+                # Where the others are slow to answer, a handover holds writes up for seconds.
+                if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):
                     await self._hand_lead_to(name)
                     await asyncio.sleep(_PLACE_REST_S)
 
@@ -439,28 +440,30 @@ class Replicated:
         self.seats = lambda: None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_STEP_BACK_S):
-                leads = self.relay.gatherer() == self._name
-                if leads and (name := better_place(LEAVING, await self._burdens())):
-                    await self._hand_lead_to(name)
-                    # The other nodes relay their records through this one until they have learned of it.
-                    await asyncio.sleep(2 * self._settings.log.election_timeout_s)
+                await self._pass_lead()
+
+    async def _pass_lead(self) -> None:
+        if self._leads() and (name := better_place(LEAVING, await self._burdens())):
+            await self._hand_lead_to(name)
+            # The other nodes relay their records through this one until they have learned of it.
+            await asyncio.sleep(2 * self._settings.log.election_timeout_s)
 
     async def _burdens(self) -> dict[str, Burden]:
         return {name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden}
 
     async def _hand_lead_to(self, name: str) -> None:
-        timeout_s = self._settings.log.election_timeout_s
+        timeout_s = self._peers.links.election_timeout_s
         # A refusal means that the lead or the members have changed, and the next look will show how.
         with contextlib.suppress(rpc.AioRpcError):
             # etcd takes no write while it waits for a member that is behind, as a ready node's may be.
             await self._named_members[name].catch_up(timeout_s)
-            live = await find_majority(self._members[:1], timeout_s)
+            live = await find_majority([self._home], timeout_s)
             if live is not None and await live.hand_lead_to(name):
                 _logger.info("handed etcd's lead to %s", name)
 
     async def _live_peers(self) -> dict[str, Progress]:
-        answers = await self._peers.progress(self._others)
-        return {name: peer for name, peer in answers.items() if peer and peer.origin == self._folder.origin}
+        answers = await self._replicas.ask()
+        return {name: peer for name, peer in answers.items() if peer.origin == self._folder.origin}
 
 
 @contextlib.asynccontextmanager
@@ -468,11 +471,15 @@ async def _replicated(
     settings: Settings, node: NodeSettings, folder: NodeFolder, histories: Histories | None
 ) -> AsyncIterator[Backing]:
     identity = identity_of(settings.keys, node.name)
-    async with contextlib.aclosing(Peers(identity)) as peers, connect(settings, identity) as members:
+    peers = Peers(identity, Links(identity, settings.log))
+    async with contextlib.aclosing(peers), connect(settings, identity) as members:
         backing = Replicated(settings, node, folder, members, peers, histories)
         await backing.read_log_end()
         with Fetcher(settings, node, folder).running():
-            async with answering(node, identity, backing), running(backing.keep_member(), backing.keep_log()):
+            async with (
+                answering(node, identity, backing),
+                running(backing.keep_member(), backing.keep_log(), backing.keep_replicas()),
+            ):
                 yield backing
 
 

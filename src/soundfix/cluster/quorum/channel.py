@@ -18,10 +18,13 @@ from aiohttp import web
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin, Untried
-from soundfix.cluster.files.settings import NodeSettings
+from soundfix.cluster.files.replica_set import ReplicaSet
+from soundfix.cluster.files.settings import LogSettings, NodeSettings
+from soundfix.cluster.quorum.links import SATELLITE_S, Links
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.raft_port import RaftPorts
 from soundfix.cluster.quorum.rejoin import Holding
+from soundfix.cluster.quorum.succession import Room
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.serving.search_port import SEARCH_PATH, SearchPort
 from soundfix.cluster.tasks import running
@@ -64,7 +67,7 @@ class Progress(msgspec.Struct, frozen=True):
     wall_s: float | None = None
     # As `NodeFolder.taken_up`.
     taken_up: list[Origin] = []
-    # The names that its settings list.
+    # The names that its settings list as replicas.
     replicas: list[str] = []
     # As `archived`, though an old block be damaged. 0 unless the node is ready.
     served: int = 0
@@ -72,6 +75,25 @@ class Progress(msgspec.Struct, frozen=True):
     lacks_logged: bool = False
     # Whether it lacks a segment from before the log began.
     lacks_base: bool = False
+    # Whether it has a sound archive and every segment.
+    is_complete: bool = False
+    # Whether its etcd member is a voter in a majority.
+    voting: bool = False
+    # Whether it is in touch with a majority, through any member.
+    following: bool = False
+    # The set that is on its disk.
+    replica_set: ReplicaSet = ReplicaSet()
+    # The names of all nodes in its settings.
+    nodes: list[str] = []
+    # Whether it is about to leave its generation for another.
+    is_giving_way: bool = False
+    # As `NodeFolder.recovery_failure`.
+    recovery_failure: str | None = None
+    # How long its disk takes to make a write durable. None unless it has an etcd member.
+    sync_s: float | None = None
+
+    def has_set(self, replicas: ReplicaSet) -> bool:
+        return (self.origin, self.replica_set.number) == (replicas.origin, replicas.number)
 
 
 class Histories(Protocol):
@@ -98,7 +120,13 @@ class Answers(Protocol):
 
     def segment_file(self, name: str) -> Path | None: ...
 
+    async def room(self) -> Room: ...
+
     def go_on_without(self, names: Sequence[str]) -> None: ...
+
+    async def stop_member(self) -> None: ...
+
+    def begin_generation(self, replicas: ReplicaSet) -> None: ...
 
 
 @contextlib.asynccontextmanager
@@ -134,6 +162,21 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         answers.go_on_without(msgspec.json.decode(await request.read(), type=list[str]))
         return web.Response()
 
+    async def room(_: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(await answers.room()))
+
+    async def stopped(_: web.Request) -> web.Response:
+        await answers.stop_member()
+        return web.Response()
+
+    async def generation(request: web.Request) -> web.StreamResponse:
+        replicas, response = msgspec.json.decode(await request.read(), type=ReplicaSet), web.Response()
+        # The answer goes first, because the node closes this port at once.
+        await response.prepare(request)
+        await response.write_eof()
+        answers.begin_generation(replicas)
+        return response
+
     app = web.Application()
     app.add_routes(
         [
@@ -142,7 +185,10 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/histories", histories),
             web.get("/v1/archive", archive),
             web.get(SEGMENTS_PATH + "/{name}", segment),
+            web.get("/v1/room", room),
             web.put("/v1/without", without),
+            web.put("/v1/stopped", stopped),
+            web.put("/v1/generation", generation),
             web.get(RELAY_PATH, answers.relay.answer),
             web.post(SEARCH_PATH, answers.searches.answer),
         ]
@@ -176,10 +222,11 @@ async def _send_archive(response: web.StreamResponse, answers: Answers) -> None:
 class Peers:
     """Asks other nodes. One that does not answer in time gives None."""
 
-    def __init__(self, identity: Identity) -> None:
+    def __init__(self, identity: Identity, links: Links | None = None) -> None:
+        self.links = links or Links(identity, LogSettings(), SATELLITE_S)
         connector = aiohttp.TCPConnector(ssl=tls_context(identity, ssl.Purpose.SERVER_AUTH))
         self._session = aiohttp.ClientSession(connector=connector, raise_for_status=True)
-        self.etcd = RaftPorts(self._session)
+        self.etcd = RaftPorts(self._session, self.links)
 
     async def progress(self, nodes: Sequence[NodeSettings]) -> dict[str, Progress | None]:
         return await self._ask_all(nodes, "progress", Progress, _PROGRESS_TIMEOUT_S)
@@ -194,9 +241,14 @@ class Peers:
     async def histories(self, nodes: Sequence[NodeSettings]) -> dict[str, bytes | None]:
         return await self._ask_all(nodes, "histories", bytes, _HISTORIES_TIMEOUT_S)
 
+    async def rooms(self, nodes: Sequence[NodeSettings]) -> dict[str, Room | None]:
+        return await self._ask_all(nodes, "room", Room, _HOLDING_TIMEOUT_S)
+
     async def fetch_archive(self, node: NodeSettings, path: Path) -> None:
         """Raises aiohttp.ClientError or OSError."""
-        timeout = aiohttp.ClientTimeout(connect=_CONNECT_TIMEOUT_S, sock_read=_ARCHIVE_SILENCE_S)
+        timeout = aiohttp.ClientTimeout(
+            connect=self.links.allow_s(_CONNECT_TIMEOUT_S), sock_read=_ARCHIVE_SILENCE_S
+        )
         async with self._session.get(_url(node, "archive"), timeout=timeout) as response:
             while await response.content.read(1) == _COPYING:
                 pass
@@ -207,10 +259,14 @@ class Peers:
                 await asyncio.to_thread(os.fsync, file.fileno())
 
     async def tell_to_go_on(self, node: NodeSettings, without: Sequence[str]) -> None:
-        """Raises aiohttp.ClientError or OSError."""
-        timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
-        async with self._session.put(_url(node, "without"), json=list(without), timeout=timeout):
-            pass
+        """Raises aiohttp.ClientError or OSError, as the next two do."""
+        await self._put(_url(node, "without"), list(without))
+
+    async def tell_to_stop_member(self, node: NodeSettings) -> None:
+        await self._put(_url(node, "stopped"), None)
+
+    async def tell_to_begin(self, node: NodeSettings, replicas: ReplicaSet) -> None:
+        await self._put(_url(node, "generation"), replicas)
 
     async def aclose(self) -> None:
         await self._session.close()
@@ -221,8 +277,14 @@ class Peers:
         answers = await asyncio.gather(*(self._get(_url(node, question), kind, timeout_s) for node in nodes))
         return {node.name: answer for node, answer in zip(nodes, answers, strict=True)}
 
+    async def _put(self, url: str, body: object) -> None:
+        timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
+        async with self._session.put(url, data=msgspec.json.encode(body), timeout=timeout):
+            pass
+
     async def _get(self, url: str, kind: type[_T], timeout_s: float) -> _T | None:
-        timeout = aiohttp.ClientTimeout(total=timeout_s, connect=_CONNECT_TIMEOUT_S)
+        allow_s = self.links.allow_s
+        timeout = aiohttp.ClientTimeout(total=allow_s(timeout_s), connect=allow_s(_CONNECT_TIMEOUT_S))
         try:
             async with self._session.get(url, timeout=timeout) as response:
                 return msgspec.json.decode(await response.read(), type=kind)

@@ -61,6 +61,13 @@ def read_cluster(path: Path) -> tuple[int, list[str], str]:
         return _applied(read), members, dict(read(b"cluster")).get(b"clusterVersion", b"").decode()
 
 
+def read_voters(path: Path) -> tuple[int, set[int]]:
+    """Returns the last Raft index applied, and the ids of the members that vote."""
+    with _opened(path) as read:
+        members = [json.loads(member) for _, member in read(b"members")]
+        return _applied(read), {member["id"] for member in members if not member.get("isLearner")}
+
+
 @contextlib.contextmanager
 def _opened(path: Path) -> Iterator[_ReadBucket]:
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:

@@ -20,7 +20,7 @@ from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_cluster, read_database, read_last
+from soundfix.cluster.quorum.etcd_db import read_cluster, read_database, read_last, read_voters
 from soundfix.cluster.quorum.etcd_wal import (
     FOUNDING_TERM,
     PUT,
@@ -30,7 +30,9 @@ from soundfix.cluster.quorum.etcd_wal import (
     read_end,
     read_puts,
     read_requests,
+    voters_after,
 )
+from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.tasks import running
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
@@ -95,6 +97,7 @@ class Stored(NamedTuple):
     """Of the last write in its log."""
     version: str = ""
     """Of etcd, as its cluster had agreed on it."""
+    num_voters: int = 0
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -135,7 +138,10 @@ def _relay(stderr: IO[bytes]) -> None:
 
 
 class EtcdMember:
-    def __init__(self, settings: Settings, node: NodeSettings) -> None:
+    def __init__(self, settings: Settings, node: NodeSettings, links: Links | None = None) -> None:
+        self.election_timeout_s = settings.log.election_timeout_s
+        """The one that it was last started with."""
+        self._timing = links or settings.log
         self._program = find_etcd(settings.log)
         self._minor_version = _minor_version(_version_line(self._program))
         self._settings = settings
@@ -149,6 +155,11 @@ class EtcdMember:
     @property
     def running(self) -> bool:
         return self._process is not None and self._process.poll() is None
+
+    @property
+    def is_lengthened(self) -> bool:
+        """Whether its election timeout is longer than the setting."""
+        return self.election_timeout_s > self._settings.log.election_timeout_s
 
     @property
     def has_data(self) -> bool:
@@ -203,7 +214,8 @@ class EtcdMember:
             if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
                 # The origin comes before any put, and may not have reached the database either.
                 revision = max(revision, ORIGIN_REVISION) + num_puts
-            return Stored(end, None if None in requests else members, revision, version)
+            voters = voters_after(self._wal_dir, *read_voters(self._database))
+            return Stored(end, None if None in requests else members, revision, version, len(voters))
         return Stored(end)
 
     def _is_verified(self, end: RaftEnd) -> bool:
@@ -255,6 +267,12 @@ class EtcdMember:
         sync_path(self._folder)
         shutil.rmtree(self._folder / "member", ignore_errors=True)
 
+    def discard(self) -> None:
+        """Deletes the folder of a member that has been removed."""
+        if self.has_folder:
+            self.wipe(Mark.LEARNER)
+            shutil.rmtree(self._folder)
+
     @contextlib.contextmanager
     def held_still(self) -> Iterator[None]:
         """Keeps the running member from acknowledging anything."""
@@ -264,6 +282,16 @@ class EtcdMember:
             yield
         finally:
             self._process.send_signal(signal.SIGCONT)
+
+    async def interrupt(self) -> bool:
+        """Kills the member, but only in a state from which it may start again. Returns whether it did."""
+        if self._process is None or not self.running or self.mark is not None:
+            return False
+        with self.held_still():
+            end = await asyncio.to_thread(read_end, self._wal_dir)
+            if may_start := end is not None and await asyncio.to_thread(self._is_verified, end):
+                self._process.kill()
+        return may_start
 
     def sync_folders(self) -> None:
         """etcd syncs its files, but not all the folders that name them."""
@@ -279,7 +307,7 @@ class EtcdMember:
     def start(self, origin: Origin, state: Literal["new", "existing"], urls: Mapping[str, str]) -> None:
         """`urls` has every member's Raft address by name. etcd ignores the arguments if it has data."""
         assert not self.running
-        self._reading = None
+        self._reading, self.election_timeout_s = None, self._timing.election_timeout_s
         flags = {
             **self._network_flags(),
             **self._raft_flags(),
@@ -347,10 +375,10 @@ class EtcdMember:
         }
 
     def _raft_flags(self) -> dict[str, object]:
-        election_timeout_ms = self._settings.log.election_timeout_ms
+        least_timeout_ms = self._settings.log.election_timeout_ms
         return {
-            "election-timeout": election_timeout_ms,
-            "heartbeat-interval": election_timeout_ms // _HEARTBEATS_PER_ELECTION_TIMEOUT,
+            "election-timeout": round(1000 * self.election_timeout_s),
+            "heartbeat-interval": least_timeout_ms // _HEARTBEATS_PER_ELECTION_TIMEOUT,
             # With these two, a member that comes back does not unseat a healthy leader.
             "pre-vote": "true",
             "initial-election-tick-advance": "false",

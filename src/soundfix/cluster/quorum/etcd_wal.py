@@ -26,6 +26,8 @@ _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
 _ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _STATE_COMMIT = 3
+_CHANGE_TYPE, _CHANGE_MEMBER = 2, 3
+_ADD_VOTER, _REMOVE_MEMBER = 0, 1
 _REQUEST_HEADER = 100
 PUT, PUT_VALUE = 4, 2
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
@@ -66,19 +68,26 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
 
     A change of members is None. Raises OSError, or ValueError if some are missing.
     """
-    requests: dict[int, bytes | None] = {}
-    commit, end = 0, after
-    with contextlib.suppress(DecodeError, KeyError, TypeError):
-        for kind, data in _intact_records(_last_frames(wal_dir)):
-            if kind == _ENTRY:
-                entry = fields_of(data)
-                end = entry[_ENTRY_INDEX]
-                requests[end] = None if entry.get(_ENTRY_TYPE) else entry.get(_ENTRY_DATA, b"")
-            elif kind == _STATE:
-                commit = fields_of(data)[_STATE_COMMIT]
-    if not all(index in requests for index in range(after + 1, end + 1)):
+    entries, commit = _last_entries(wal_dir)
+    indexes = range(after + 1, next(reversed(entries), after) + 1)
+    if not all(index in entries for index in indexes):
         raise ValueError(f"entries after {after} are missing")
-    return [(requests[index], index <= commit) for index in range(after + 1, end + 1)]
+    return [
+        (None if entries[index].get(_ENTRY_TYPE) else entries[index].get(_ENTRY_DATA, b""), index <= commit)
+        for index in indexes
+    ]
+
+
+def voters_after(wal_dir: Path, index: int, voters: set[int]) -> set[int]:
+    """Returns the ids of the voters, given those at an index, after each later committed change."""
+    entries, commit = _last_entries(wal_dir)
+    # An id is never used again, so the order of the changes does not matter.
+    named = collections.defaultdict[int, set[int]](set)
+    for each, entry in entries.items():
+        if index < each <= commit and entry.get(_ENTRY_TYPE):
+            change = fields_of(entry[_ENTRY_DATA])
+            named[change[_CHANGE_TYPE]].add(change[_CHANGE_MEMBER])
+    return (voters | named[_ADD_VOTER]) - named[_REMOVE_MEMBER]
 
 
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:
@@ -113,6 +122,21 @@ def kinds_of(request: bytes) -> dict[int, Any]:
     """Returns a request's fields. A member announces itself in an older form, which is passed over."""
     fields = fields_of(request)
     return fields if _REQUEST_HEADER in fields else {}
+
+
+def _last_entries(wal_dir: Path) -> tuple[dict[int, dict[int, Any]], int]:
+    """Returns the entries' fields by index, in the order of their writing, and the last committed index."""
+    entries: dict[int, dict[int, Any]] = {}
+    commit = 0
+    with contextlib.suppress(DecodeError, KeyError, TypeError):
+        for kind, data in _intact_records(_last_frames(wal_dir)):
+            if kind == _ENTRY:
+                entry = fields_of(data)
+                entries.pop(entry[_ENTRY_INDEX], None)
+                entries[entry[_ENTRY_INDEX]] = entry
+            elif kind == _STATE:
+                commit = fields_of(data)[_STATE_COMMIT]
+    return entries, commit
 
 
 def _last_frames(wal_dir: Path) -> collections.deque[bytes]:

@@ -66,6 +66,11 @@ class DiskTimer:
         return statistics.median(self._times_s)
 
     @property
+    def working_sync_s(self) -> float:
+        """The same, or 0 for a disk that refuses writes, which no patience would help."""
+        return self.sync_s if self.sync_s < _LONGEST_S / 2 else 0.0
+
+    @property
     def is_quick(self) -> bool:
         return self.sync_s <= _SLOW_S
 

@@ -7,11 +7,12 @@ from collections.abc import Iterable
 import aiohttp
 import msgspec
 
+from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import Majority, Place
 
-_ANSWER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+_ANSWER_TIMEOUT_S = 1.0
 # A member gives up a write to a dead connection after 5 s, and its closing after 5 s more.
-_STREAM_TIMEOUT = aiohttp.ClientTimeout(total=12.0, connect=1.0)
+_STREAM_TIMEOUT_S = 12.0
 _STREAMS = ("message", "msgapp")
 """What each member holds open toward each other one."""
 
@@ -28,7 +29,8 @@ class _Versions(msgspec.Struct):
 class RaftPorts:
     """`session` shows the site's certificate, and raises for a refusal."""
 
-    def __init__(self, session: aiohttp.ClientSession) -> None:
+    def __init__(self, session: aiohttp.ClientSession, links: Links) -> None:
+        self._allow_s = links.allow_s
         self._session = session
 
     async def members(self, urls: Iterable[str]) -> list[str]:
@@ -66,10 +68,11 @@ class RaftPorts:
 
     async def _end_stream(self, url: str, headers: dict[str, str]) -> None:
         """A member keeps only the newest stream of a kind. Once one of two has ended, none older is left."""
+        timeout = aiohttp.ClientTimeout(self._allow_s(_STREAM_TIMEOUT_S), self._allow_s(_ANSWER_TIMEOUT_S))
 
         async def read_to_end() -> None:
             with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with self._session.get(url, headers=headers, timeout=_STREAM_TIMEOUT) as response:
+                async with self._session.get(url, headers=headers, timeout=timeout) as response:
                     await response.read()
 
         readers = [asyncio.create_task(read_to_end()) for _ in range(2)]
@@ -85,8 +88,9 @@ class RaftPorts:
         return msgspec.json.decode(answer, type=_Versions) if answer else None
 
     async def _ask(self, urls: Iterable[str], path: str) -> bytes | None:
+        timeout = aiohttp.ClientTimeout(self._allow_s(_ANSWER_TIMEOUT_S))
         for url in urls:
             with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with self._session.get(f"{url}/{path}", timeout=_ANSWER_TIMEOUT) as response:
+                async with self._session.get(f"{url}/{path}", timeout=timeout) as response:
                     return await response.read()
         return None

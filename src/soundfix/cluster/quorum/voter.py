@@ -13,22 +13,32 @@ import logging
 import shutil
 import signal
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from aetcd import rpc
+from msgspec.structs import replace
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.quorum.advice import (
+    beside_spares,
+    beside_workers,
+    explain_isolation,
+    explain_move,
+    with_workers,
+)
 from soundfix.cluster.quorum.channel import Histories, Peers
 from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.etcd_remains import read_remains
+from soundfix.cluster.quorum.heeding import heed
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
 from soundfix.cluster.quorum.rejoin import (
     Holding,
     Start,
     Wait,
+    can_be_spared,
     choose_origin,
     decide,
     is_twin,
@@ -36,7 +46,9 @@ from soundfix.cluster.quorum.rejoin import (
     proved_outside,
     served_since,
     strangers,
+    wait_for_former,
 )
+from soundfix.cluster.quorum.replica_tracker import ReplicaTracker
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.blocks import ArchiveDamaged
@@ -58,6 +70,8 @@ _QUIET_WAIT_S = 5.0
 _CHECK_EVERY_S = 1.0
 _RESTING_CHECK_EVERY_S = 30.0  # A member in use that fails wakes the node.
 _CATCHING_UP = "catching up with the other replicas"
+_STILL_CATCHING_UP = f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"
+_CHANGED = "the replicas have changed"
 
 _logger = logging.getLogger(__name__)
 
@@ -68,13 +82,13 @@ class Voter:
         settings: Settings,
         node: NodeSettings,
         folder: NodeFolder,
-        members: Mapping[str, Member],
+        replicas: ReplicaTracker,
         peers: Peers,
         histories: Histories | None,
         rest: Rest,
     ) -> None:
         self.joining = False
-        # The voters that the settings do not list as replicas, as last seen.
+        # The voters that it does not know as replicas, as last seen.
         self.unlisted: list[str] = []
         # None while it votes.
         self.waiting_for: str | None = "starting"
@@ -86,16 +100,17 @@ class Voter:
         self._peers = peers
         self._histories = histories
         self._rest = rest
-        self._member = EtcdMember(settings, node)
-        self._other_nodes = [other for other in settings.replicas if other.name != node.name]
-        self._workers = [other for other in settings.nodes if not other.replica]
-        self._urls = {each.name: raft_url(each) for each in settings.replicas}
-        self._own = members[node.name]
-        self._others = [member for member in members.values() if member is not self._own]
+        self.member = self._member = EtcdMember(settings, node, peers.links)
+        self._replicas = replicas
+        self._own = replicas.own_member
         # The member was killed under this process, so its disk cannot have been swapped for another.
         self._interrupted = False
         self._failed_until_s = 0.0
         self._given_up: set[str] = set()
+
+    @property
+    def _others(self) -> list[Member]:
+        return [member for member in self._replicas.members if member is not self._own]
 
     async def run(self) -> None:
         try:
@@ -105,7 +120,20 @@ class Voter:
                     code = await self._member.until_exit(self._rest)
                 await self._after_exit(code)
         finally:
+            self.waiting_for, self._waiting_since_s = "its etcd member has stopped", time.monotonic()
+            self.joining = self._interrupted = False
             await self._member.stop()
+
+    async def retire(self) -> None:
+        """Deletes the stopped member of a node that has ceased to be a replica. Raises OSError."""
+        self._folder.keep_log_end()
+        await asyncio.to_thread(self._member.discard)
+
+    async def note_no_place(self) -> None:
+        """Marks the disk of a replica that is known to have no vote, so that it does not count as lost."""
+        with contextlib.suppress(OSError):
+            self._folder.keep_log_end()
+            await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
 
     async def read_log_end(self) -> None:
         """Tells the folder what the stopped member's log has past the archive, if that can be relied on."""
@@ -136,7 +164,9 @@ class Voter:
             wall_s=now_s,
             logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
             copied=is_copy(folder.path / ETCD_FOLDER),
-        )
+            replica_set=folder.replica_set,
+            num_voters=stored.num_voters,
+        ).under(folder.replica_set)
 
     def go_on_without(self, names: Sequence[str]) -> None:
         """Takes the operator's word that these nodes' disks are lost, until there is a majority again."""
@@ -157,6 +187,11 @@ class Voter:
         if -code in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             await asyncio.sleep(_GROUP_STOP_S)
         _logger.warning("etcd exited with status %d", code)
+        if code == 0:
+            # etcd exits cleanly when another member says that it was removed.
+            listed = await self._peers.etcd.members(map(raft_url, self._replicas.others))
+            if listed and raft_url(self._node) not in listed:
+                await self.note_no_place()
         if not self._interrupted:
             self._failed_until_s = time.monotonic() + _FAILED_S
             await asyncio.sleep(_RESTART_S)
@@ -174,24 +209,31 @@ class Voter:
             self._interrupted = self._interrupted and (await self._member.read()).end is not None
             if self._interrupted:
                 return await self._start_from_disk(Start.RESUME)
-            live = await find_majority(self._others, self._settings.log.election_timeout_s)
+            live = await find_majority(self._others, self._peers.links.patience_s)
             if live is None or live.origin is None:
                 return await self._start_from_disk(await self._compare_disks())
             self._given_up.clear()
             if wait := await self.join(live.origin):
                 return wait
+            leaving = await self._replicas.settle(live)
             places = await live.places()
+            voters = [place for place in places if not place.learner]
             others = [place.url for place in places if not self._is_mine(place)]
             if wait := self._wait_for_version(await self._peers.etcd.cluster_version(others)):
                 return wait
-            dismissed = await live.dismissed(self._urls.values())
+            dismissed = await live.dismissed(self._replicas.urls.values())
             await self._check_right_to_join(live, places, dismissed)
-            voters = [place for place in places if not place.learner]
-            if self._can_be_spared(voters, dismissed):
+            if not await self._replicas.is_widely_known(voters) or not self._may_vote(leaving):
+                return Wait("the other replicas have yet to confirm that it is one of them")
+            own = await self.holding()
+            has_log = own.end is not None and own.needs_votes(majority(len(voters)))
+            if self._gives_up_place(voters, dismissed, leaving, has_log):
                 return await self._start_as_learner(live, places)
             # Listing the places was a write that all the other voters took, so only this one can be behind.
-            if (await self.holding()).end is not None:
-                peers = (await self._peers.progress(self._other_nodes)).values()
+            if has_log and (wait := await self._wait_for_removed(voters, own)):
+                return wait
+            if has_log:
+                peers = (await self._peers.progress(self._replicas.others)).values()
                 self._folder.check_site([peer.site for peer in peers if peer and peer.origin == live.origin])
                 return await self._start_from_disk(Start.RESUME)
             return Wait("too few replicas vote for this one to be replaced: start those that are missing")
@@ -203,11 +245,14 @@ class Voter:
     async def join(self, origin: Origin) -> Wait | None:
         """Takes up a generation. A new log has no record of removals, so the others are asked."""
         folder = self._folder
+        peers = (await self._replicas.ask(self._replicas.others)).values() if origin > folder.origin else ()
+        if self._replicas.successor.done():
+            return Wait(_CHANGED)
         if origin > folder.origin and (folder.untried or self._member.has_folder):
-            peers = [each for each in (await self._peers.progress(self._other_nodes)).values() if each]
             if not (lists := [each.replicas for each in peers if each.origin == origin]):
                 return Wait("no replica of the restored site answers")
-            if self._member.has_folder and not any(self._node.name in each for each in lists):
+            is_listed = any(self._node.name in each for each in lists)
+            if self._member.has_folder and self._node.replica and not is_listed:
                 raise self._removed()
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
@@ -225,6 +270,9 @@ class Voter:
             f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
         )
 
+    def _may_vote(self, leaving: set[str]) -> bool:
+        return self._replicas.is_replica and self._node.name not in leaving
+
     def _is_mine(self, place: Place) -> bool:
         return place.name == self._node.name or place.url == raft_url(self._node)
 
@@ -233,7 +281,8 @@ class Voter:
         is_dismissed = own_url in dismissed and not any(place.url == own_url for place in places)
         # A disk that joined at the node's later address is that node's own, which has moved back.
         later = {place.url for place in places if place.name == name}
-        if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
+        was_member = self._node.replica and self._member.has_folder
+        if is_dismissed and was_member and self._member.joined_at not in later:
             raise self._removed()
         for url in [place.url for place in places if place.name == name and place.url != own_url]:
             if await self._peers.etcd.members([url]):
@@ -242,11 +291,13 @@ class Voter:
         if own_url in dismissed:
             await live.readmit(own_url)
 
-    def _can_be_spared(self, voters: list[Place], dismissed: set[str]) -> bool:
-        """Whether enough voters remain without this one, however many others are being replaced."""
+    def _gives_up_place(
+        self, voters: list[Place], dismissed: set[str], leaving: set[str], has_log: bool
+    ) -> bool:
+        others = [place.name for place in voters if not self._is_mine(place)]
         gone = dismissed - {raft_url(self._node), *(place.url for place in voters)}
-        mine = [self._is_mine(place) for place in voters]
-        return not any(mine) or mine.count(False) >= majority(len(self._urls) - len(gone))
+        num_replicas, num_leaving = len(self._replicas.urls) - len(gone), len(leaving.intersection(others))
+        return len(others) == len(voters) or can_be_spared(len(others), num_replicas, num_leaving, has_log)
 
     async def _start_as_learner(self, live: Majority, places: list[Place]) -> Wait | None:
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
@@ -277,7 +328,7 @@ class Voter:
         return None
 
     async def _is_joining(self, place: Place) -> bool:
-        owners = [node for node in self._settings.replicas if raft_url(node) == place.url]
+        owners = [node for node in self._settings.nodes if raft_url(node) == place.url]
         return any(
             progress and progress.joining for progress in (await self._peers.progress(owners)).values()
         )
@@ -286,12 +337,14 @@ class Voter:
         if isinstance(step, Wait):
             return step
         version = (await self._member.read()).version
-        version = version or await self._peers.etcd.cluster_version(map(raft_url, self._other_nodes))
+        version = version or await self._peers.etcd.cluster_version(map(raft_url, self._replicas.others))
         if wait := self._wait_for_version(version):
             return wait
-        urls = self._urls
+        urls, replicas = self._replicas.urls, self._folder.replica_set
         if step is Start.STAND_IN:
-            listed = await self._peers.etcd.members(map(raft_url, self._other_nodes))
+            if wait := await self._wait_for_former():
+                return wait
+            listed = await self._peers.etcd.members(map(raft_url, self._replicas.others))
             if raft_url(self._node) not in listed:
                 return Wait("replicas with newer logs go first")
             urls = {name: url for name, url in urls.items() if url in listed}
@@ -300,16 +353,27 @@ class Voter:
             self._member.wipe(Mark.STAND_IN)
         elif not self._member.has_data:
             assert step is Start.FOUND
+            if any(replicas.floor):  # It is a place in a log that is gone.
+                self._folder.learn(replace(replicas, number=replicas.number + 1, floor=(0, 0)))
             self._member.wipe(None)
         self._member.start(self._folder.origin, "new" if step is Start.FOUND else "existing", urls)
         _logger.info("starting etcd to %s", step.value)
         return None
 
     async def _compare_disks(self) -> Start | Wait:
-        holdings = await self._peers.holdings(self._other_nodes)
+        replicas, others = self._folder.replica_set, self._replicas.others
+        holdings: dict[str, Holding | None] = dict.fromkeys(self._replicas.names)
+        holdings |= await self._peers.holdings(others)
         holdings[self._node.name] = await self.holding()
-        heard = [node for node in self._other_nodes if holdings[node.name] is not None]
-        for name in proved_outside(holdings, self._urls):
+        if wait := await self._ask_beyond_minority(holdings):
+            return wait
+        # A disk that knows of a change is the only sign that other replicas may have gone on without these.
+        self._replicas.hear(filter(None, holdings.values()))
+        if self._folder.replica_set != replicas or self._replicas.successor.done():
+            return Wait(_CHANGED)
+        holdings = {name: each and each.under(replicas) for name, each in holdings.items()}
+        heard = [node for node in others if holdings[node.name] is not None]
+        for name in proved_outside(holdings, self._replicas.urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
             holdings[name] = holdings[name] or Holding(Origin(), archived=0)
@@ -328,7 +392,9 @@ class Voter:
         if any(
             each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
         ):
-            return await self._heed(origin, heard)
+            return await heed(
+                self._folder, origin, self._histories, self._peers, heard, self._replicas.workers
+            )
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
@@ -336,6 +402,8 @@ class Voter:
             return Wait("the other replicas have a history that this node's does not replace")
         if wait := await self.join(origin):
             return wait
+        if set(self._replicas.names) != answers.keys():
+            return Wait(_CHANGED)
         if own.origin != origin:
             answers[self._node.name] = await self.holding()
         if any(is_twin(each, answers, origin) for each in answers.values()):
@@ -345,60 +413,35 @@ class Voter:
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
-        if step is Start.FOUND and (wait := await self._beside_workers()):
+        if isinstance(step, Start):
+            step = await beside_spares(self._replicas, answers.values(), self._given_up) or step
+        if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
             return wait
-        if len(heard) < len(self._other_nodes) and isinstance(step, Start):
+        if len(heard) < len(others) and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
-        return await self._with_workers(step) if isinstance(step, Wait) else step
+        return await with_workers(step, self._replicas, origin) if isinstance(step, Wait) else step
 
-    async def _with_workers(self, wait: Wait) -> Wait:
-        """A node that is no replica may have a better archive than the one that the operator is sent to."""
-        if wait.reach is None or (best := await self._worker_past(wait.reach)) is None:
-            return wait
-        return Wait(
-            f"{wait.reason}. But {best}, which is no replica, has a later archive. To keep that, run "
-            f"`soundfix backup FILE --name {best} --incomplete` there instead, and restore that file here"
-        )
-
-    async def _beside_workers(self) -> Wait | None:
-        """A worker that has stayed up would take a new log for the rest of its own."""
-        if (best := await self._worker_past(self._folder.origin.base)) is None:
+    async def _ask_beyond_minority(self, holdings: dict[str, Holding | None]) -> Wait | None:
+        """So few replicas may all have old disks, from before others were added."""
+        if len(holdings) >= majority(len(self._settings.replicas)):
             return None
-        return Wait(
-            f"the replicas have no log, but {best}, which is no replica, has a history. To keep that, run "
-            f"`soundfix backup FILE --name {best} --incomplete` there, and restore that file here. "
-            f"To begin afresh, stop {best} and move its data folder away"
+        answers = await self._replicas.ask()
+        is_in_doubt = not answers and any(each and each.copied for each in holdings.values())
+        return await self._wait_for_former() if is_in_doubt else None
+
+    async def _wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
+        """A replica whose member runs on without a place could be elected by this one's old log."""
+        outside = [
+            node for node in self._replicas.others if node.name not in {place.name for place in voters}
+        ]
+        answers = (await self._peers.holdings(outside)).items()
+        return wait_for_former({n: each for n, each in answers if (not each.learner if each else own.copied)})
+
+    async def _wait_for_former(self) -> Wait | None:
+        former = self._folder.replica_set.former(self._settings)
+        return wait_for_former(
+            await self._peers.holdings([n for n in former if n.name not in self._given_up])
         )
-
-    async def _worker_past(self, position: int) -> str | None:
-        """Returns the running worker whose archive is furthest, if that is past a position of this log."""
-        ends = {
-            name: (each.origin, each.archived)
-            for name, each in (await self._peers.progress(self._workers)).items()
-            if each and each.archived and (each.origin, each.archived) > (self._folder.origin, position)
-        }
-        return max(ends, key=ends.__getitem__, default=None)
-
-    async def _heed(self, origin: Origin, replicas: Sequence[NodeSettings]) -> Wait:
-        """The restored node learns from the others' histories, which stay in place until it has.
-
-        `replicas` are those that the site has not gone on without.
-        """
-        if self._folder.origin == origin and (untried := self._folder.untried):
-            told = await self._peers.histories(replicas)
-            if silent := [name for name, each in told.items() if each is None]:
-                return Wait(
-                    f"{', '.join(silent)} cannot read its history, which may hold revocations: "
-                    "make room on its disk, or stop it and move its data folder away"
-                )
-            # A worker's history counts too, but none is waited for: it may be gone for good.
-            alive = await self._peers.progress(self._workers)
-            told |= await self._peers.histories([each for each in self._workers if alive[each.name]])
-            if self._histories:
-                answers = [each for each in told.values() if each]
-                await asyncio.to_thread(self._histories.heed, untried, answers)
-            self._folder.note_heeded()
-        return Wait("the restored node has yet to read the other replicas' histories")
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""
@@ -407,15 +450,16 @@ class Voter:
             await asyncio.to_thread(note_current, self._folder.path / ETCD_FOLDER)
         while True:
             self._note_wait(None)
+            self._given_up.clear()
             await self._rest.sleep(_CHECK_EVERY_S, _RESTING_CHECK_EVERY_S)
             voted_s = time.monotonic() - _CHECK_EVERY_S
-            while (live := await find_majority([self._own], self._settings.log.election_timeout_s)) is None:
+            while (live := await find_majority([self._own], self._peers.links.patience_s)) is None:
                 if time.monotonic() - voted_s > _QUIET_WAIT_S:
-                    self._note_wait("its etcd member is paused, or cut off from a majority")
+                    self._note_wait(await explain_isolation(self._node, self._replicas))
                 await asyncio.sleep(_CHECK_EVERY_S)
             with contextlib.suppress(rpc.AioRpcError):
                 voters = {place.name for place in await live.places() if place.name and not place.learner}
-                self.unlisted = sorted(voters - self._urls.keys())
+                self.unlisted = sorted(voters - self._replicas.urls.keys())
 
     async def _until_voting(self) -> None:
         explained_s = time.monotonic()
@@ -428,26 +472,13 @@ class Voter:
                     self._given_up.clear()
                     return
             if time.monotonic() - explained_s > _QUIET_WAIT_S:
-                self._note_wait(await self._explain_delay())
+                moved = None if self.joining else await explain_move(self._node, self._replicas, self._peers)
+                self._note_wait(moved or _STILL_CATCHING_UP)
                 explained_s = time.monotonic()
             await asyncio.sleep(_RETRY_S)
 
-    async def _explain_delay(self) -> str:
-        """etcd calls the addresses that it has stored, and only a majority can change them."""
-        members = await self._peers.etcd.members([raft_url(self._node)])
-        moved = [url for url in members if url not in self._urls.values()]
-        if self.joining or len(members) - len(moved) >= majority(len(members)) or not moved:
-            return f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"
-        holdings = await self._peers.holdings(self._other_nodes) | {self._node.name: await self.holding()}
-        ends = [(each.end, name) for name, each in holdings.items() if each and each.end]
-        newest = max(ends)[1] if ends else self._node.name
-        return (
-            f"the replicas' addresses have changed from {', '.join(sorted(moved))}. "
-            f"Stop every node, run `soundfix recover --from-archive {newest}`, and start them again"
-        )
-
     async def _try_promotion(self) -> bool:
-        live = await find_majority(self._others, self._settings.log.election_timeout_s)
+        live = await find_majority(self._others, self._peers.links.patience_s)
         if live is None:
             return False
         place = next(filter(self._is_mine, await live.places()), None)
@@ -455,6 +486,9 @@ class Voter:
             await self._member.stop()
             return False
         if place.learner:
+            # A removal that is decided after this look finds the place, and takes it away.
+            if not self._may_vote(await self._replicas.settle(live)):
+                return False
             # etcd's own test is nine tenths of the leader's index, which can pass with minutes missing.
             if not await self._member.reaches(await live.committed()):
                 return False
@@ -466,7 +500,7 @@ class Voter:
         return True
 
     async def _try_majority(self) -> bool:
-        live = await find_majority([self._own], self._settings.log.election_timeout_s)
+        live = await find_majority([self._own], self._peers.links.patience_s)
         if live is not None and live.origin is None:
             await write_origin(self._own, self._folder.origin.encode())
         return live is not None and live.origin is not None

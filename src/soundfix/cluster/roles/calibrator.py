@@ -77,7 +77,7 @@ class CalibratorRole:
         # After a power cut, the first nodes to start must not take all the others' districts.
         presence, listed = self._node.presence, self._state.placing.get(seat)
         is_kept = seat != SEAT and listed and presence.peers.is_awaited(listed[0], time.monotonic())
-        return presence.ready and not is_yielding and not is_kept
+        return (presence.ready or self._is_own(seat)) and not is_yielding and not is_kept
 
     def ready(self, seat: SeatName) -> bool:
         """Return the same, since nothing stands by."""
@@ -106,6 +106,10 @@ class CalibratorRole:
                 if not self._state.districts.plan:
                     await self._calibrate_until(proposal.made, tenure, outgrown)
                 await self._stitcher.until_done(lambda: self._stitch(tenure, proposal))
+
+    def _is_own(self, seat: SeatName) -> bool:
+        """A node whose writes are late is not ready, but its calibrators work on."""
+        return seat in self._state.seats and self._state.seats[seat].origin == self._node.replica.origin
 
     def _district_seat(self, seat: SeatName) -> DistrictSeat:
         if seat not in self._district_seats:

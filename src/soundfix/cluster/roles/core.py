@@ -14,6 +14,7 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
+from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.messages import (
     Begin,
     Decided,
@@ -49,6 +50,11 @@ from soundfix.store.tail import Tail
 _SLOW_S = 2.0
 _VERY_SLOW_S = 8.0
 _STUCK_S = 60.0
+# On a site of one part a takeover costs little. A holder there gives way sooner: once it has owed a pulse for
+# so many times as long as it lately has, and at least for so long.
+_SLOWEST_PULSES = 4
+_LEAST_OWED_S = 0.5
+_SLOWEST_HALF_LIFE_S = 1800.0
 # A core that has begun has this long to load its ground. Any other node's would have to do the same.
 _STARTING_S = 10.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
@@ -63,6 +69,8 @@ _SHED_S = 30.0
 _LATE_S = 2.0
 _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
+# A core that does a smaller share of its work than this mostly does chores, which say nothing of the rest.
+_LEAST_KEPT_SHARE = 0.1
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
 # Records on their way at once, so that a sole writer's line does not wait for the commit of the one before.
@@ -116,9 +124,16 @@ class Core:
         self._is_closed = False
         self._begun_s = time.monotonic()
         self._pulsed_s = self._sent_s = self._yielded_s = -math.inf
+        self._asked_s = math.inf
+        """When it was sent the first status since it last spoke, other than at rest."""
+        self._slowest_s = 0.0
+        """The longest that it has lately taken to speak after that."""
+        self._led_s = math.inf
         self._unread: deque[_Sent] = deque()
         self._cpu_share = 1.0
         """The share of a processor that it has had while it was behind, lately."""
+        self.needed_cpu_s = 0.0
+        """The CPU time that it would have taken so far, had it shed nothing."""
         self._counted_s = self._begun_s
         self._term: int | None = None
         self._steps: deque[tuple[float, bytes]] = deque()
@@ -162,7 +177,14 @@ class Core:
         silent_s = time.monotonic() - self._pulsed_s
         if self._worker.is_still or silent_s >= _VERY_SLOW_S:
             return False
-        return silent_s < _SLOW_S or (self._term is not None and not self._has_ready_standby())
+        is_slow = silent_s >= _SLOW_S or self._is_unusually_silent()
+        return not is_slow or (self._term is not None and not self._has_ready_standby())
+
+    def _is_unusually_silent(self) -> bool:
+        """The first steps of a term have more to do than others."""
+        is_settled = self._term is not None and self._pulsed_s > self._led_s + _LEAST_OWED_S
+        usual_s = max(_LEAST_OWED_S, _SLOWEST_PULSES * self._slowest_s)
+        return self.reads_all and is_settled and time.monotonic() - self._asked_s > usual_s
 
     @property
     def is_starting(self) -> bool:
@@ -190,6 +212,12 @@ class Core:
         """Wait for the core's next message, or raise `WorkerEnded`."""
         message = await self._worker.receive(_STUCK_S)
         silent_s, self._pulsed_s = time.monotonic() - self._pulsed_s, time.monotonic()
+        kept_s = self._slowest_s * math.exp2(-silent_s / _SLOWEST_HALF_LIFE_S)
+        # The first message comes only once it has loaded its ground.
+        self._slowest_s = (
+            max(kept_s, min(self._pulsed_s - self._asked_s, _SLOW_S)) if silent_s < math.inf else 0.0
+        )
+        self._asked_s = math.inf
         if _SLOW_S <= silent_s < math.inf:
             _logger.warning("the core of %s was silent for %.1f s", self.seat, silent_s)
         if isinstance(message, Pulse):
@@ -208,7 +236,7 @@ class Core:
         """Commit the core's batches for one term."""
         if not self._is_archived():
             await self._replica.archiver.flush()
-        self._term = tenure.term
+        self._term, self._led_s = tenure.term, time.monotonic()
         self._send_news(waits=False)
         self.send_status()
         self._worker.send(Lead(tenure.term))
@@ -260,7 +288,9 @@ class Core:
     def send_status(self) -> None:
         """Send where the node stands."""
         self._send_news()
-        self._worker.send(self._status())
+        self._worker.send(status := self._status())
+        if not status.resting:
+            self._asked_s = min(self._asked_s, time.monotonic())
         if self._term is not None and self.lag_s > _LATE_S:
             self._changed.set()
 
@@ -286,6 +316,7 @@ class Core:
 
     def _count_cpu(self, used_s: float) -> None:
         span_s, self._counted_s = self._pulsed_s - self._counted_s, self._pulsed_s
+        self.needed_cpu_s += used_s / max(self.pulse.kept_share, _LEAST_KEPT_SHARE)
         mean = (self._cpu_share * _READY_LAG_S + used_s) / (_READY_LAG_S + span_s)
         self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
         if self._term is not None and self.lag_s > _STRAINED_S and self._cpu_share < _STRAINED_SHARE:
@@ -302,7 +333,7 @@ class Core:
     async def _commit_waiting(self, tenure: Tenure) -> None:
         decided_s = self._steps[0][0]
         if time.monotonic() - decided_s > _LONGEST_COMMIT_S:
-            raise SeatLost("the log is too slow")
+            raise Unavailable("the log is too slow")
         steps, size = [], 0
         while self._steps and size < PART_BYTES:
             steps.append(self._steps.popleft()[1])

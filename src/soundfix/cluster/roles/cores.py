@@ -123,9 +123,14 @@ class CoreRole:
         """Return the `lag` for which to refuse reports. One of several parts must not hold the others up."""
         return self.lag() if LEADER in self.cores and self.cores[LEADER].reads_all else 0
 
+    def held_lag_s(self) -> float:
+        """Return how far behind the slowest core is, of the parts that this node holds."""
+        holds = self._node.presence.holds
+        return max((core.lag_s for seat, core in self.cores.items() if seat in holds), default=0.0)
+
     def cpu_s(self) -> dict[SeatName, float]:
-        """Return the CPU time that each core has taken so far."""
-        return {seat: core.pulse.cpu_s for seat, core in self.cores.items()}
+        """Return the CPU time that each core has needed so far."""
+        return {seat: core.needed_cpu_s for seat, core in self.cores.items()}
 
     async def run(self) -> None:
         """Keep the cores running until cancelled."""

@@ -47,6 +47,9 @@ class ProcessPool:
         aside._send(work, [()])
         return _Started(aside, work, argument)
 
+    def is_late(self) -> bool:
+        return False
+
     def close(self) -> None:
         """End the processes."""
         if self._aside is not None:
@@ -115,6 +118,9 @@ class SiteWorkers:
     def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
         self.host([])
         return self._workers.start(work, argument)
+
+    def is_late(self) -> bool:
+        return False
 
     def close(self) -> None:
         """End the processes."""

@@ -2,13 +2,14 @@
 
 The node and etcd come first, since every report and line waits for them. The cores come next. Backfills and
 districts share what is left, but on a full machine the backfill of the distant past waits. A small site's
-processes keep milder priorities, since its machine may have other work too. None can be raised again.
+processes keep milder priorities, since its machine may have other work too.
 """
 
 import contextlib
 import os
 import threading
 import time
+from pathlib import Path
 
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
@@ -16,6 +17,11 @@ from soundfix.cluster.serving.usage import Usages
 from soundfix.store.records import CALIBRATOR, seat_kind, seat_number
 
 _CORE_NICENESS = 4  # A node then gets two and a half times a core's share of a processor.
+_DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
+_LEAST_CORES = 0.05  # A district needs about this much to follow its clocks.
+_LOOKS = 6  # A process is judged by so many looks, so far apart.
+_LOOK_S = 0.5
+_RAISED_S = 30.0  # A starved process leaves the idle policy for this long.
 _FULL_IDLE_CORES = 0.2  # A machine is full while fewer of its cores than this are idle.
 _MAPPED_SHARE = 0.9  # A cold start lasts until this share of the arrays have places.
 # A full machine still gives old debts a turn now and then, which begins about one job in each of its parts.
@@ -40,6 +46,38 @@ def yield_to_node() -> None:
             os.setpriority(os.PRIO_PROCESS, thread.native_id or 0, _CORE_NICENESS)
 
 
-def use_only_idle_time() -> None:
-    """Let any other work that wakes take the processor at once from this thread, and those that it starts."""
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+def use_spare_time() -> None:
+    """Have this process give way at once to any other work, unless that leaves it almost no time.
+
+    The idle policy would stop it for as long as other programs fill its cores, while the clocks drift. So it
+    is used only if the process may leave it again, which takes a privilege or a `LimitNICE`.
+    """
+    os.setpriority(os.PRIO_PROCESS, 0, max(_DISTRICT_NICENESS, os.nice(0)))
+    threading.Thread(target=_keep_from_starving, daemon=True).start()
+
+
+def _keep_from_starving() -> None:
+    try:
+        for policy in (os.SCHED_IDLE, os.SCHED_OTHER):
+            os.sched_setscheduler(0, policy, os.sched_param(0))
+    except PermissionError:
+        return
+    is_starved = False
+    while True:
+        for thread in set(threading.enumerate()) - {threading.current_thread()}:
+            with contextlib.suppress(ProcessLookupError):
+                policy = os.SCHED_BATCH if is_starved else os.SCHED_IDLE
+                os.sched_setscheduler(thread.native_id or 0, policy, os.sched_param(0))
+        time.sleep(_RAISED_S if is_starved else 0.0)
+        is_starved = not is_starved and _starves()
+
+
+def _starves() -> bool:
+    """Watch this process for a while. Return whether it mostly waited for a processor, and hardly ran."""
+    began_s, num_waiting, own = time.process_time(), 0, str(threading.get_native_id())
+    for _ in range(_LOOKS):
+        time.sleep(_LOOK_S)
+        with contextlib.suppress(OSError):  # A thread has ended.
+            stats = (task / "stat" for task in Path("/proc/self/task").iterdir() if task.name != own)
+            num_waiting += any(stat.read_bytes().rpartition(b")")[2].split()[0] == b"R" for stat in stats)
+    return 2 * num_waiting > _LOOKS and time.process_time() - began_s < _LEAST_CORES * _LOOKS * _LOOK_S

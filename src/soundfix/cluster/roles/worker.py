@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import gc
 import itertools
 import logging
@@ -208,6 +209,7 @@ class Parent:
 
 def run_child(serve: Callable[[Parent], None]) -> None:
     """The whole life of a child process."""
+    faulthandler.enable()  # A fatal signal then leaves each thread's stack in the node's log.
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the node decides when to stop
     logging.basicConfig(level=logging.WARNING, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     try:

@@ -4,8 +4,8 @@ A request that finds its lane idle goes at once. Those that come meanwhile share
 made once the log has had another entry. So a quiet site waits for nothing, and a busy node makes one record
 for each entry. A request itself costs a few checks and a place in a queue, and has no task of its own.
 
-Live reports never wait for a backlog. Every live report of a clock that was set back must be looked up in the
-archive, so those have a lane of their own.
+Live reports never wait for a backlog, which gets the time that they leave. Every live report of a clock that
+was set back must be looked up in the archive, so those have a lane of their own.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ import numpy as np
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import Census
+from soundfix.cluster.serving.congestion import Congestion
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
 from soundfix.cluster.serving.lanes import RECORD_REPORTS, Lane, Pace, Piece, Request, without
 from soundfix.cluster.serving.metrics import Metrics
@@ -40,11 +41,12 @@ _LONGEST_GAP_S = 0.04  # The next record waits no longer for an entry.
 _LAG_LASTS_S = 0.02  # How far the cores are behind is asked at most this often.
 _RATE_OVER_S = 30.0  # The site's rate of reports is averaged over about this long.
 _WAITING_S = 3.0  # A busy node's queues hold so long's worth, which outlasts an election in etcd.
+_READ_AHEAD = 2 * RECORD_REPORTS  # With so many waiting, a lane can fill its records without reading more.
 _STOPPING = "this node is stopping"
 
 LIVE_PACE = Pace(gap_s=0.005, in_flight=6, max_waiting=20_000, max_core_lag_s=3.0, least_core_lag=100_000)
 _LOOK_UP_PACE = Pace(gap_s=0.05, in_flight=2, max_waiting=20_000, max_core_lag_s=3.0, least_core_lag=100_000)
-_BACKLOG_PACE = Pace(gap_s=0.05, in_flight=1, max_waiting=30_000, max_core_lag_s=0.5, least_core_lag=20_000)
+_BACKLOG_PACE = Pace(gap_s=0.01, in_flight=4, max_waiting=30_000, max_core_lag_s=0.5, least_core_lag=20_000)
 
 
 class Room:
@@ -63,7 +65,7 @@ class Room:
             intake.throttle.hold(self._num_lines, size)
             self._size = size
         if self._size is Size.LARGE:
-            intake.throttle.large_are_recent = intake.has_recent(reports)
+            intake.throttle.large_are_recent = len(reports) > RECORD_REPORTS and intake.has_recent(reports)
 
     def release(self) -> None:
         """Give the room up."""
@@ -86,7 +88,8 @@ class Intake:
         self._metrics = metrics
         self._clock, self._presence = presence.now_s, presence
         self._recorder = Recorder(replica, census, presence.now_s, metrics)
-        self.throttle = Throttle(presence, metrics)
+        self.congestion = Congestion(replica, presence)
+        self.throttle = Throttle(presence, self.congestion, metrics)
         self._live, self._backlog = Lane("live", LIVE_PACE), Lane("backlog", _BACKLOG_PACE)
         self._look_up = Lane("look_up", _LOOK_UP_PACE)
         self._lanes = (self._live, self._look_up, self._backlog)
@@ -111,9 +114,18 @@ class Intake:
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
 
-    def expecting(self, num_lines: int) -> Room:
+    def has_room(self, size: Size) -> bool:
+        """Return whether a request of this size should be read now. If not, it had better wait unread."""
+        lane = self._backlog if size is Size.LARGE else self._live
+        most_reports = _FEW_REPORTS if size is Size.SMALL else RECORD_REPORTS
+        # A node that is not ready refuses at once, so that the sender tries another.
+        return not self._presence.ready or (
+            lane.num_waiting < _READ_AHEAD and self.throttle.has_room(most_reports, size)
+        )
+
+    def expecting(self, num_lines: int, is_backlog: bool) -> Room:
         """Keep room for a request while it is parsed and submitted. Raises `Overloaded`."""
-        if num_lines > RECORD_REPORTS:
+        if is_backlog or num_lines > RECORD_REPORTS:
             num_waiting = max(self.throttle.in_hand[Size.LARGE], self._backlog.num_waiting)
             self._check_room(self._backlog, num_waiting + num_lines)
             self.throttle.hold(num_lines, Size.LARGE)
@@ -123,11 +135,13 @@ class Intake:
         self.throttle.check(num_lines, _live_size(num_lines))
         return Room(self, num_lines, None)
 
-    def submit(self, reports: Sequence[Report], sender: Sender) -> asyncio.Future[dict[int, str]]:
+    def submit(
+        self, reports: Sequence[Report], sender: Sender, is_backlog: bool
+    ) -> asyncio.Future[dict[int, str]]:
         """Give, once the reports are durable, the index and cause of any that were refused."""
         if len(reports) > MAX_REQUEST_REPORTS:
             raise InputError(f"a request may hold at most {MAX_REQUEST_REPORTS} reports")
-        request = Request(sender, reports, time.monotonic(), asyncio.Future(loop=self._loop))
+        request = Request(sender, reports, time.monotonic(), asyncio.Future(loop=self._loop), is_backlog)
         self._offer(request, reports)
         return request.answer
 
@@ -146,7 +160,8 @@ class Intake:
         if (own := request.sender.arrays) is not None:
             request.refused |= {each.array: NOT_ITS_ARRAY for each in reports if each.array not in own}
             reports = without(reports, request.refused)
-        self._enqueue(self._live if self.is_live(reports) else self._backlog, request, reports)
+        is_live = not request.is_backlog and self.is_live(reports)
+        self._enqueue(self._live if is_live else self._backlog, request, reports)
         if not request.num_pieces:
             self._conclude(request)
 
@@ -210,13 +225,14 @@ class Intake:
     def _check_room(self, lane: Lane, num_reports: int) -> None:
         if (now_s := time.monotonic()) > self._lag_s + _LAG_LASTS_S:
             self._measure_lag(now_s)
-        is_full = num_reports > lane.pace.max_waiting and num_reports > _WAITING_S * self.throttle.usual_hz
+        is_full = num_reports > lane.pace.max_waiting and num_reports > _WAITING_S * self.congestion.live_hz
         if is_full or (self._lag > lane.pace.least_core_lag and self._is_behind(lane.pace)):
-            holds_back = lane is self._backlog and not self._is_behind(LIVE_PACE)
-            refuse = self.throttle.hold_back if holds_back else self.throttle.refuse
+            is_shown = lane is not self._backlog or self._is_behind(LIVE_PACE)
             if is_full:
-                refuse(lane.name, f"this node's {lane.name} queue is full")
-            refuse("core", "locating has fallen behind")
+                raise self.throttle.counted(
+                    lane.name, f"this node's {lane.name} queue is full", is_shown=is_shown
+                )
+            raise self.throttle.counted("core", "locating has fallen behind", is_shown=is_shown)
 
     def _measure_lag(self, now_s: float) -> None:
         next_id, kept = (
@@ -232,15 +248,30 @@ class Intake:
 
     async def _serve(self, lane: Lane, tasks: asyncio.TaskGroup) -> NoReturn:
         slots = asyncio.Semaphore(lane.pace.in_flight)
+        window = self._backlog_window if lane is self._backlog else self.congestion.window
         try:
             while True:
                 await slots.acquire()
-                group = await lane.take(self._presence.late_beats, self.throttle.narrow_room)
+                group = await lane.take(window)
                 sending = tasks.create_task(self._send(lane, group))
                 sending.add_done_callback(functools.partial(self._end_sending, slots, group))
-                await (self._until_next_entry() if lane is self._live else asyncio.sleep(lane.pace.gap_s))
+                await self._until_next_record(lane, sum([len(piece.reports) for piece in group]))
         finally:
             _fail([piece.request for piece in lane.take_now(lane.num_waiting)], _STOPPING)
+
+    def _backlog_window(self) -> int:
+        """While beats are late, one record at a time is on its way."""
+        return RECORD_REPORTS * (1 if self._presence.late_beats() else _BACKLOG_PACE.in_flight)
+
+    async def _until_next_record(self, lane: Lane, num_sent: int) -> None:
+        if lane is self._live:
+            await self._until_next_entry()
+        elif lane is self._backlog:
+            await asyncio.sleep(
+                self.congestion.backlog_gap_s(num_sent, self._live.num_waiting / RECORD_REPORTS)
+            )
+        else:
+            await asyncio.sleep(lane.pace.gap_s)
 
     def _end_sending(self, slots: asyncio.Semaphore, group: list[Piece], sending: asyncio.Task[None]) -> None:
         slots.release()
@@ -272,7 +303,7 @@ class Intake:
         finally:
             lane.num_sent -= num_reports
         if lane is self._live:
-            self.throttle.note_stored(num_reports)
+            self.congestion.note_stored(num_reports)
         for piece in group:
             request = piece.request
             if piece.unsure:

@@ -21,6 +21,8 @@ class Request(msgspec.Struct):
     reports: Sequence[Report]
     started_s: float
     answer: asyncio.Future[dict[int, str]]
+    is_backlog: bool
+    """Whether its sender has said that it can wait."""
     num_pieces: int = 0
     """Those that are waiting, or on their way."""
     refused: dict[str, str] = {}
@@ -77,18 +79,14 @@ class Lane:
         self.num_waiting += len(reports)
         self._filled.set()
 
-    async def take(self, is_late: Callable[[], int], narrow_room: Callable[[], int]) -> list[Piece]:
-        """Return the pieces of the next record.
-
-        While beats are late, reports wait here. In the log they would hold up beats and lines too.
-        """
+    async def take(self, window: Callable[[], int]) -> list[Piece]:
+        """Return the pieces of the next record, once fewer reports than the window are on their way."""
         while not self._pieces:
             self._filled.clear()
             await self._filled.wait()
-        while is_late() and self.num_sent >= narrow_room():
+        while (room := window() - self.num_sent) <= 0:
             await asyncio.sleep(self.pace.gap_s)
-        room = max(narrow_room(), len(self._pieces[0].reports)) if is_late() else RECORD_REPORTS
-        return self.take_now(min(room, RECORD_REPORTS))
+        return self.take_now(min(max(room, len(self._pieces[0].reports)), RECORD_REPORTS))
 
     def take_now(self, room: int) -> list[Piece]:
         """Return the oldest pieces, with at most so many reports."""

@@ -5,6 +5,7 @@ even on its own machine. Once a node has used that clock it never steps back: it
 `now_s` here is always this machine's monotonic time; an offset is a clock less that time.
 """
 
+import math
 import statistics
 from collections import deque
 from collections.abc import Collection
@@ -12,14 +13,20 @@ from dataclasses import dataclass, field
 
 from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
 
+# A node is taken to be down after this long, and so many of the log's round trips, without a beat.
 ALIVE_S = 3.0
+PATIENT_ROUND_TRIPS = 3
+# A node trails the others if its writes take so many times as long as theirs, and this much more. Over a slow
+# link, a follower's take twice as long as those of etcd's leader.
+_TRAILING_RATIO = 2.5
+_TRAILING_S = 0.3
 # A silent standby is replaced after this long, so that the new one is ready before a killed node is back.
 _RELIED_ON_S = ALIVE_S / 2
 _FORGET_S = 24 * 3600.0
 # Longer than a pause or a restart.
 _GONE_S = 20.0
 _AWAITED_S = 30.0  # Machines that are switched on together are up within about this long of each other.
-_SLOWEST_BEAT_S = 6.0  # a node that runs beats this often, however far behind: it gives up on a write at 5 s
+SLOWEST_BEAT_S = 6.0  # a node that runs beats this often, however far behind: it gives up on a write at 5 s
 # Another's beat is late by the oldest of this node's last few. A stall of the log delays one of each.
 _OWN_BEATS = 3
 # A beat's time on its way only lowers the offset that it shows, so the highest of a few is taken.
@@ -56,6 +63,8 @@ class _Peer:
     offsets_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES))
     late_s: float = 0.0
     """How long this node had gone on beating without it, when its last beat came."""
+    excused_s: float = 0.0
+    """How much of its silence since then is put down to the log."""
 
     @property
     def due_s(self) -> float:
@@ -72,7 +81,10 @@ class Peers:
         self.clock_in_use = False
         self.asked_offsets_s: dict[str, float] = {}
         """Of other machines' clocks, as learnt outside the log. They count until the clock is in use."""
+        self.waiting_since_s = math.inf
+        """When it sent the beat that is on its way."""
         self._name = name
+        self._round_trip_s = 0.0
         self._num_replicas = num_replicas
         self._peers: dict[str, _Peer] = {}
         self._began_s = self._steered_s = now_s
@@ -86,19 +98,32 @@ class Peers:
             self._own_beats_s.append(now_s)
         peer.offsets_s.append(beat.wall_s - now_s)
 
+    def note_round_trip(self, round_trip_s: float, now_s: float) -> None:
+        """Take the time in which this node's beats come back. It brings no node that is down back to life."""
+        self._round_trip_s = round_trip_s
+        for peer in self._peers.values():
+            if self._silent_s(peer, now_s) < ALIVE_S:
+                peer.excused_s = PATIENT_ROUND_TRIPS * round_trip_s
+
     def knows_most_clocks(self, now_s: float) -> bool:
         """Return whether as many machines' clocks are known as a majority of the replicas."""
-        return 2 * (1 + len(self._offsets_s(now_s))) > self._num_replicas
+        return 2 * (1 + len(self._offsets_s(now_s, self.offset_s))) > self._num_replicas
 
     def lacks_clocks(self, now_s: float) -> bool:
         """Return whether beats leave it open what the service's clock should be."""
         others = self._others(now_s)
         is_in_use = any(peer.beat.clock_s is not None for peer in others)
-        return 1 + len(others) < (self._num_replicas // 2 + 1 if is_in_use else self._num_replicas)
+        num_needed = self._num_replicas // 2 + 1 if is_in_use else self._num_replicas
+        return 1 + len(others) < num_needed or any(self._longest_way_s(peer) > _AGREE_S for peer in others)
 
-    def beats(self, now_s: float, within_s: float = ALIVE_S) -> list[Beat]:
+    def beats(self, now_s: float) -> list[Beat]:
         """Return the last beat of each node that is alive, this one included."""
-        return [peer.beat for peer in self._peers.values() if now_s - peer.due_s < within_s]
+        return [peer.beat for peer in self._peers.values() if self._silent_s(peer, now_s) < ALIVE_S]
+
+    def are_far_quicker(self, round_trip_s: float, now_s: float) -> bool:
+        """Return whether most other nodes' writes take far less than this time."""
+        theirs_s = [peer.beat.round_trip_s for peer in self._others(now_s)]
+        return round_trip_s > _TRAILING_S + _TRAILING_RATIO * statistics.median_low(theirs_s or [math.inf])
 
     def is_awaited(self, node: str, now_s: float) -> bool:
         """Return whether a node may only be starting later than this one, as after a power cut."""
@@ -114,7 +139,7 @@ class Peers:
         Enough is a majority, so one of them outlasts any loss that the log does. The calibrator's comes last.
         """
         own = _rank(self._name, holds)
-        beats = [peer.beat for peer in self._others(now_s) if now_s - peer.due_s < _RELIED_ON_S]
+        beats = [peer.beat for peer in self._others(now_s) if self._silent_s(peer, now_s) < _RELIED_ON_S]
         ranks = [_rank(beat.node, beat.holds) for beat in beats if LEADER in beat.able]
         return sum(rank < own for rank in ranks) > max(self._num_replicas // 2, 1)
 
@@ -128,7 +153,7 @@ class Peers:
         heard = [peer for peer in peers if own_s - peer.due_s <= by_s]
         if 2 * len(heard) <= self._num_replicas:
             return 2 * len(heard) < len(peers)
-        num_late = sum(peer.late_s > by_s and own_s - peer.due_s < _SLOWEST_BEAT_S for peer in peers)
+        num_late = sum(peer.late_s > by_s and own_s - peer.due_s < SLOWEST_BEAT_S for peer in peers)
         return num_late > sum(peer.late_s <= by_s for peer in heard)
 
     def core_lag(self, now_s: float) -> int:
@@ -143,8 +168,9 @@ class Peers:
         self.offset_s, self._steered_s = max(target_s, floor_s - now_s), now_s
 
     def _median_offset_s(self, now_s: float, own_s: float, least_s: float) -> float:
-        others = self._others(now_s)
-        votes_s = [own_s, *self._offsets_s(now_s).values()]
+        beats = [peer.beat for peer in self._others(now_s)]
+        offsets_s = self._offsets_s(now_s, self.offset_s if self.clock_in_use else own_s)
+        votes_s = [own_s, *offsets_s.values()]
         if self.clock_in_use:
             # A replica that is not heard is taken to agree with things as they are.
             votes_s += [self.offset_s] * (self._num_replicas - len(votes_s))
@@ -152,14 +178,32 @@ class Peers:
             # The clock in use breaks a tie. Failing one, the earliest that can be right does: it can still
             # be put forward.
             possible_s = [vote_s for vote_s in votes_s if vote_s > least_s - _BEHIND_S]
-            in_use_s = [peer.beat.clock_s - peer.heard_s for peer in others if peer.beat.clock_s is not None]
+            in_use_s = [
+                offsets_s[beat.node] + beat.clock_s - beat.wall_s
+                for beat in beats
+                if beat.clock_s is not None
+            ]
             votes_s.append(self.offset_s if self.clock_in_use else min(in_use_s or possible_s or votes_s))
         median_s = statistics.median(votes_s)
         return own_s if abs(median_s - own_s) < _AGREE_S else median_s
 
-    def _offsets_s(self, now_s: float) -> dict[str, float]:
-        heard_s = {peer.beat.node: max(peer.offsets_s) for peer in self._others(now_s)}
-        return heard_s if self.clock_in_use else self.asked_offsets_s | heard_s
+    def _offsets_s(self, now_s: float, expected_s: float) -> dict[str, float]:
+        offsets_s = {} if self.clock_in_use else dict(self.asked_offsets_s)
+        for peer in self._others(now_s):
+            asked_s = offsets_s.get(name := peer.beat.node)
+            offsets_s[name] = (
+                self._offset_s(peer, expected_s) if asked_s is None else max(asked_s, *peer.offsets_s)
+            )
+        return offsets_s
+
+    def _offset_s(self, peer: _Peer, expected_s: float) -> float:
+        """A clock is taken to be as expected, if its beats' time on their way can explain the rest."""
+        least_s = max(peer.offsets_s)
+        return expected_s if 0 < expected_s - least_s < self._longest_way_s(peer) else least_s
+
+    def _longest_way_s(self, peer: _Peer) -> float:
+        """Its beat goes to the log as its own writes do, and comes from there as this node's do."""
+        return peer.beat.round_trip_s + self._round_trip_s
 
     def health(self, now_s: float, nodes: Collection[str] = ()) -> list[NodeHealth]:
         """Return the site's `nodes`, and any other that was heard in the last day, by name."""
@@ -171,11 +215,11 @@ class Peers:
         heard = [
             NodeHealth(
                 name=name,
-                alive=(alive := now_s - peer.due_s < ALIVE_S),
+                alive=(alive := self._silent_s(peer, now_s) < ALIVE_S),
                 ready=alive and peer.beat.clock_s is not None and not peer.beat.faults,
                 roles=[seat for seat in peer.beat.holds if alive and self._holds_last(peer, seat)],
                 silent_s=round(now_s - peer.heard_s, 3),
-                clock_error_s=round(max(peer.offsets_s) - self.offset_s, 3),
+                clock_error_s=round(self._offset_s(peer, self.offset_s) - self.offset_s, 3),
                 faults=peer.beat.faults if alive else [],
                 standby_for=[seat for seat in peer.beat.ready if alive and seat_kind(seat) == LEADER],
             )
@@ -190,8 +234,14 @@ class Peers:
 
     def _others(self, now_s: float) -> list[_Peer]:
         return [
-            peer for name, peer in self._peers.items() if name != self._name and now_s - peer.due_s < ALIVE_S
+            peer
+            for name, peer in self._peers.items()
+            if name != self._name and self._silent_s(peer, now_s) < ALIVE_S
         ]
+
+    def _silent_s(self, peer: _Peer, now_s: float) -> float:
+        """Return how much of a node's silence a slow log does not explain."""
+        return min(now_s, self.waiting_since_s) - peer.due_s - peer.excused_s
 
 
 def _rank(name: str, holds: Collection[SeatName]) -> tuple[bool, bool, str]:

@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple, NoReturn
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.serving.peers import ALIVE_S, Peers
+from soundfix.cluster.serving.peers import ALIVE_S, PATIENT_ROUND_TRIPS, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.store.ledger import Outcome
@@ -91,11 +91,16 @@ class Presence:
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
         self.core_lag: Callable[[], int] = int
+        self.core_lag_s: Callable[[], float] = float
         self.usage: Callable[[], Usage | None] = lambda: None
         self.ready = False
         """What the other nodes are told."""
         self.waking_position = 0
         """Of the last entry that woke the site."""
+        self.round_trip_s = 0.0
+        """How long a write has lately taken."""
+        self.trails_others = False
+        """Whether that is far longer than on the other nodes, so that this one is slow and not the log."""
         self._alone = num_replicas == 1
         self.nodes = nodes
         self._replica = replica
@@ -111,6 +116,7 @@ class Presence:
         self._prompt_s, self._beating_since_s, self._num_late = -math.inf, math.inf, 0
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
+        self._num_timeouts = 0
         self._clock_is_wrong = False
         self._namesake_heard_s = -math.inf
         self._fed_s: dict[SeatName, float] = {}
@@ -125,7 +131,7 @@ class Presence:
     @property
     def current(self) -> bool:
         """Whether this node is caught up, in touch with a majority, and knows the time."""
-        prompt = time.monotonic() - self._confirmed_s < ALIVE_S + 2 * self.round_trip_s
+        prompt = time.monotonic() - self._confirmed_s < ALIVE_S + PATIENT_ROUND_TRIPS * self.round_trip_s
         return prompt and self._replica.log.connected and self.peers.clock_in_use
 
     @property
@@ -134,9 +140,9 @@ class Presence:
         return time.monotonic() - self._namesake_heard_s < ALIVE_S
 
     @property
-    def round_trip_s(self) -> float:
-        """How long a write has lately taken: the upper quartile, which one stall does not move."""
-        return sorted(self._round_trips_s)[len(self._round_trips_s) * 3 // 4]
+    def keeps_timing_out(self) -> bool:
+        """Whether the log has become too slow for beats. A pause of this node costs only one."""
+        return self._num_timeouts > 1 and self.peers.clock_in_use
 
     def late_beats(self) -> int:
         """Return how many of the last beats in a row were late, counting one that is still on its way."""
@@ -162,19 +168,31 @@ class Presence:
             sent_s = self._sent_s = self._beating_since_s = time.monotonic()
             self._confirmed, self._wall_offset_s = None, beat.wall_s - sent_s
             self._confirmed_s = min(self._confirmed_s, sent_s)
+            self.peers.waiting_since_s = sent_s
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(beat)
-                self._round_trips_s.append(time.monotonic() - sent_s)
+                self._note_round_trip(time.monotonic() - sent_s)
                 self._beating_since_s, self._num_late = math.inf, self._num_late + 1
                 if self._round_trips_s[-1] < _PROMPT_S:
                     self._prompt_s, self._num_late = time.monotonic(), 0
-                self._replica.round_trip_s = self.round_trip_s
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
                 self._confirmed, self._confirmed_s = beat, sent_s + beat.rest_s
                 if self.peers.clock_in_use or await self._can_set_clock():
                     self._steer_clock()
+            self.peers.waiting_since_s = math.inf
+            has_timed_out = self._confirmed is None and time.monotonic() - sent_s > ALIVE_S
+            self._num_timeouts = (self._num_timeouts + 1) * has_timed_out
             await self._until_due(beat.rest_s)
+
+    def _note_round_trip(self, took_s: float) -> None:
+        """The estimate is the upper quartile. One stall does not move it, but two slow writes in a row do."""
+        times_s = self._round_trips_s
+        times_s.append(took_s)
+        usual_s = max(sorted(times_s)[len(times_s) * 3 // 4], min(times_s[-2], took_s))
+        self.round_trip_s = self._replica.round_trip_s = usual_s
+        self.peers.note_round_trip(max(usual_s, took_s), time.monotonic())
+        self.trails_others = self.peers.are_far_quicker(usual_s, time.monotonic())
 
     def _next_beat(self) -> Beat:
         """Return the beat to send now. The node rests from the moment that a beat says so."""
@@ -233,8 +251,10 @@ class Presence:
             base,
             faults=self.faults(),
             core_lag=self.core_lag(),
+            core_lag_s=self.core_lag_s(),
             position=self._replica.ledger.state.position,
             ready=ready,
+            round_trip_s=self.round_trip_s,
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
@@ -252,7 +272,7 @@ class Presence:
                 self._namesake_heard_s = now_s
 
     def _fresh(self, now_s: float) -> bool:
-        return now_s - self._confirmed_s < _FRESH_S + 2 * self.round_trip_s
+        return now_s - self._confirmed_s < _FRESH_S + PATIENT_ROUND_TRIPS * self.round_trip_s
 
     async def _can_set_clock(self) -> bool:
         if not self._alone and time.monotonic() - self._listening_since_s < _LISTEN_S:

@@ -5,6 +5,7 @@ flood gate. A report that might repeat one from long ago is looked up in the arc
 loop, so that applying its record needs only what is in memory.
 """
 
+import asyncio
 import itertools
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -45,6 +46,10 @@ class _Batch(Draft):
             senders += [piece.request.sender.name] * len(piece.reports)
         super().__init__(self.reports, senders, roster)
 
+    def renewed(self, roster: Roster) -> "_Batch":
+        """Return the draft as the roster stands now."""
+        return self if self.is_current(roster) else _Batch(self.pieces, roster)
+
     def owners(self, chosen: Mask) -> Iterator[tuple[Piece, Report]]:
         """Yield the piece and the report of each chosen row."""
         every = ((piece, report) for piece in self.pieces for report in piece.reports)
@@ -60,15 +65,20 @@ class Recorder:
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
         self._quotas = QuotaKeeper(census, replica.ledger)
         self.gate = FloodGate(replica.ledger.roster.arrays)
+        self._turns = {is_backlog: asyncio.Lock() for is_backlog in (False, True)}
+        """They keep a lane's records in order, though only some must wait for the archive."""
         self._stored = metrics.reports.labels("stored")
         self._not_stored = metrics.reports.labels("repeated_or_refused")
 
     async def store(self, pieces: Sequence[Piece], *, looks_up: bool, is_backlog: bool) -> None:
         """Return once the reports are durable, but for those that it notes in their pieces and requests."""
         roster, looked_up = self._ledger.roster, None
-        if looks_up:
-            looked_up = await self._look_up(_Batch(pieces, roster).rows, is_backlog)
         batch = _Batch(pieces, roster)
+        if looks_up:
+            async with self._turns[is_backlog]:
+                batch = batch.renewed(roster)
+                looked_up = await self._look_up(batch.rows, is_backlog)
+            batch = batch.renewed(roster)
         if (entering := self._quotas.entering(batch.rows, batch.num_known)) is None:
             await self._commit(batch, None, looked_up, is_backlog)
             return
@@ -88,7 +98,6 @@ class Recorder:
         rows = rows[np.isin(self._ledger.applier.repeats.peek(rows), (UNSURE, COPIED))]
         if not len(rows := rows[~_have_originals(rows, recent.repeated_by(rows))]):
             return None
-        await archiver.flush()
         stop_id = archiver.stored.next_report_id
         older = await archiver.read(Archive.repeated_by, rows, slow=slow)
         while stop_id < recent.first_id:  # That took so long that later reports have left memory too.

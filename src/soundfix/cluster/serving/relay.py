@@ -18,7 +18,7 @@ from soundfix.cluster.tasks import running
 from soundfix.store.etcd_quorum import Identity
 
 RELAY_PATH = "/v1/relay"
-_CONNECT_TIMEOUT_S = 1.0
+_CONNECT_TIMEOUT_S = 5.0  # Nothing waits for a link, and one by satellite takes seconds to open.
 _RETRY_S = 1.0
 _PING_S = 10.0  # A record that does not come back shows a dead link sooner than any ping.
 _CLOSING = aiohttp.ClientWSTimeout(ws_close=0.1)  # A link is mostly closed because its far end is silent.

@@ -21,7 +21,10 @@ from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
 from soundfix.store.records import CALIBRATOR, Beat, DistrictPart, Feed, PackedReports, Record, encode_record
 
+# A write is given up after this long and some round trips, but never after more than the longest time.
 _TIMEOUT_S = 5.0
+_LONGEST_TIMEOUT_S = 10.0
+_RETRY_S = 0.5  # This is for a write that is not given up.
 # While catching up, the event loop gets a turn this often.
 _SLICE_S = 0.002
 # The kinds that are frequent enough to be worth sharing an entry. A change of seats relies on no other node.
@@ -89,25 +92,39 @@ class Replica:
             self._relay.deliver = None
             self._relay.drop_link()
 
-    async def commit(self, record: Record) -> Outcome:
-        """Return what the record's first copy did. After `Unavailable` it may yet land."""
+    async def commit(self, record: Record, *, persists: bool = False) -> Outcome:
+        """Return what the record's first copy did. After `Unavailable` it may yet land.
+
+        A write that `persists` never raises that, and is sent until it lands.
+        """
         if isinstance(record, DistrictPart) and record.seat != CALIBRATOR:
             await self._bundler.until_turn(len(record.data))
         record.origin, record.ticket = self.origin, next(self._tickets)
         applied = self._writers[record.ticket] = asyncio.Future[Outcome]()
         data = encode_record(record)
         is_detour = self._relay is not None and self._relay.gatherer() != self._name
-        append = functools.partial(self._bundler.put, data, functools.partial(_fail, applied), is_detour)
+        append = functools.partial(self._append, data, applied, is_detour, persists)
+        timeout_s = self._timeout_s()
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
+            async with asyncio.timeout(None if persists else timeout_s):
                 if self._may_share(record) and self._relay and self._pass_on(self._relay, data):
                     return await self._until_relayed(self._relay, applied, append)
                 append()
                 return await applied
         except TimeoutError:
-            raise Unavailable(f"a write did not come back from the log in {_TIMEOUT_S:.0f} s") from None
+            raise Unavailable(f"a write did not come back from the log in {timeout_s:.0f} s") from None
         finally:
             del self._writers[record.ticket]
+
+    def _timeout_s(self) -> float:
+        return min(_TIMEOUT_S + _PATIENT_ROUND_TRIPS * self.round_trip_s, _LONGEST_TIMEOUT_S)
+
+    def _append(self, data: bytes, applied: asyncio.Future[Outcome], is_detour: bool, persists: bool) -> None:
+        def try_again(_: Unavailable) -> None:
+            asyncio.get_running_loop().call_later(_RETRY_S, self._append, data, applied, is_detour, persists)
+
+        if not applied.done():
+            self._bundler.put(data, try_again if persists else functools.partial(_fail, applied), is_detour)
 
     def _may_share(self, record: Record) -> bool:
         """Return whether other nodes are likely to have records for the same entry. Beats come in rounds."""
@@ -141,7 +158,7 @@ class Replica:
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node had when the call began."""
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
+            async with asyncio.timeout(self._timeout_s()):
                 head = await self.log.head()
                 while self.ledger.state.position < head or not self.ledger.state.cursor_base:
                     await self._advanced.wait()

@@ -13,7 +13,7 @@ from soundfix.store.etcd_quorum import Identity
 
 SEARCH_PATH = "/v1/search"
 _MAX_SEARCH_BYTES = 32 * 2**20  # One that names every array of the largest site twice has half as many.
-_TIMEOUT = aiohttp.ClientTimeout(total=300.0, connect=2.0)  # A node's first search may have to compile.
+_TIMEOUT = aiohttp.ClientTimeout(total=300.0, connect=5.0)  # A node's first search may have to compile.
 
 Searcher = Callable[[bytes], Awaitable[bytes | None]]
 """Returns the answer to a packed search, or None if it has failed."""

@@ -6,6 +6,10 @@ the claim of a node that is ready, on a seat that is meant for it or whose holde
 
 A holder's silence does not count during a rest that its beat has announced. It counts again from the first
 entry that wakes the site, so a sound that finds the holder gone waits no longer than it would under load.
+
+A slow log is no reason for a seat to move, since the next holder would write to the same log. So a claimant's
+patience grows with the time that its own writes take, and a holder whose term the log has cut short *renews*
+it: it does not resign, and is the first to claim the next.
 """
 
 import asyncio
@@ -19,7 +23,10 @@ from dataclasses import dataclass
 from typing import NoReturn, Protocol, cast
 
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.serving.damping import Damping
+from soundfix.cluster.serving.manners import MANNERS, Manners
 from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.peers import SLOWEST_BEAT_S
 from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
@@ -38,10 +45,10 @@ from soundfix.store.records import (
 from soundfix.store.state import NOBODY
 
 _LOOK_EVERY_S = 0.025
-# On a slow disk or link the holder's beats come less often, so patience grows with a write's time.
-_PATIENT_ROUND_TRIPS = 3
-# An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land.
+# An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land, or
+# so many times as long as a write then takes.
 _LAST_WORD_S = 0.075
+_LAST_WORD_WRITES = 3
 _RESIGN_TIMEOUT_S = 0.25
 _PIECE_BYTES = 96 * 1024  # Reports and lines wait behind each piece of a map or a plan.
 # With no placing, a node that is not ready claims this much later, by when a standby's claim has landed.
@@ -52,29 +59,9 @@ _TURN_S = 0.15
 _FIRST_TURN_S = 5.0
 # A node that is stopping waits this long for a cold core to become ready. Its launcher allows it 8 s in all.
 _LEAVING_S = 5.0
-# The node that should have a seat takes it from its holder once it has been ready for this long. If it has
-# lost that seat itself, it waits the longer time, since whatever held it up may well recur.
+# The node that should have a seat takes it from its holder once it has been ready for this long.
 _STEADY_S = 3.0
-_PROBATION_S = 30.0
 
-
-@dataclass(frozen=True, slots=True)
-class _Manners:
-    patience_s: float
-    """The silence after which a holder is given its last word."""
-    other_seat: SeatName
-    deference_s: float
-    """The head start that a node in the other seat gives the rest, so that the two jobs run apart."""
-    yielding_s: float
-    """For this long it also gives the seat up to a node that comes late. After that it has work to lose."""
-    cut_off_s: float
-    """How long its holder works on while cut off from the log. A calibrator's restart is costly."""
-
-
-_MANNERS = {
-    LEADER: _Manners(0.2, CALIBRATOR, 0.1, 0.0, 0.0),
-    CALIBRATOR: _Manners(3.0, LEADER, 3.0, 20.0, 10.0),
-}
 _logger = logging.getLogger(__name__)
 
 
@@ -110,12 +97,12 @@ class Tenure:
         self.sequence, record.seat = self.sequence + 1, self.seat
         earlier, own = self._newest, asyncio.Event()
         self._newest, overlaps = own, not earlier.is_set()
-        taken = (await self._replica.commit(cast(Record, record))).taken
+        taken = await self._send(record)
         if overlaps and not taken:
             self._tangled = True
             await earlier.wait()
             # A stray first copy may land just before the second.
-            taken = (await self._replica.commit(cast(Record, record))).taken or self._has_passed(record)
+            taken = await self._send(record) or self._has_passed(record)
         if not taken:
             raise SeatLost("the ledger refused a record")
         own.set()
@@ -124,6 +111,11 @@ class Tenure:
         """Commit a block of any size. `make` is given whether a piece is the last, and its bytes."""
         for start in range(0, len(block), _PIECE_BYTES):
             await self.commit(make(start + _PIECE_BYTES >= len(block), block[start : start + _PIECE_BYTES]))
+
+    async def _send(self, record: Fenced) -> bool:
+        """A map is as good however late it lands. Lines are not, since they say when they were published."""
+        persists = seat_kind(self.seat) == CALIBRATOR
+        return (await self._replica.commit(cast(Record, record), persists=persists)).taken
 
     def _has_passed(self, record: Fenced) -> bool:
         if (seat := self._replica.ledger.state.seats.get(self.seat)) is None:
@@ -148,11 +140,12 @@ class Role(Protocol):
 class _Sign:
     """The last sign of life in a seat."""
 
-    manners: _Manners
+    manners: Manners
     term: int
     pulse: int
     heard_s: float
     """From when the holder's silence counts. During its rest this is in the future."""
+    origin: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -160,7 +153,7 @@ class _Won:
     """A seat that this node holds."""
 
     since_s: float
-    ending: asyncio.Future[str]
+    ending: asyncio.Future[Exception]
     """Why the term must end."""
 
 
@@ -185,7 +178,9 @@ class Seats:
         """Those that it is claiming or holding."""
         self._won: dict[SeatName, _Won] = {}
         self._ready_since_s: dict[SeatName, float] = {}
-        self._lost_s: dict[SeatName, float] = {}
+        self._damping = Damping()
+        self._resigned: dict[SeatName, int] = {}
+        """The last term that it gave up in each. The log may not show that yet."""
         self._offered: dict[SeatName, int] = {}
         """The terms that it may end by a handover."""
         self._cut_off_s = math.inf
@@ -202,6 +197,7 @@ class Seats:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._check_terms()
+                self._excuse_holders()
                 self._begin_claims(tasks)
                 self._look_again.clear()
                 await self._replica.rest.wait(self._look_again, _LOOK_EVERY_S)
@@ -225,7 +221,7 @@ class Seats:
             tasks.create_task(self._compete(claim, None if self._is_vacant(name) else last_word))
         while self._offered:
             name, term = self._offered.popitem()
-            if name not in self._engaged and self._roles[seat_kind(name)].ready(name):
+            if name not in self._engaged and self._is_ready(name):
                 self._engaged.add(name)
                 tasks.create_task(self._compete(Claim(own, name, term, None)))
 
@@ -233,10 +229,9 @@ class Seats:
         """Note the seats to take from a holder that is alive: those meant for this node, and a leaver's."""
         if beat.origin == self._replica.origin:
             self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in beat.ready}
-            self._lost_s = {name: at_s for name, at_s in self._lost_s.items() if now_s - at_s < _PROBATION_S}
             for name, since_s in self._ready_since_s.items():
                 is_meant = self._state.placing.get(name, [])[:1] == [beat.node] and name in self._signs
-                if is_meant and now_s - since_s >= _STEADY_S and name not in self._lost_s:
+                if is_meant and now_s - since_s >= _STEADY_S and self._damping.may_take_back(name, now_s):
                     self._offered[name] = self._signs[name].term
         elif not beat.able:
             for name in beat.holds.keys() & self._ready_since_s.keys():
@@ -253,13 +248,18 @@ class Seats:
             standing.holds.update((name, holds[name]) for name in able if name in holds)
             if able and not self._is_leaving:
                 standing.able.append(kind)
-                standing.ready.extend(name for name in able if name not in holds and role.ready(name))
+                standing.ready.extend(name for name in able if name not in holds and self._is_ready(name))
         return standing
+
+    def _is_ready(self, name: SeatName) -> bool:
+        """A role knows only that it has kept up with its node, which may itself trail the log."""
+        return self._roles[seat_kind(name)].ready(name) and not self._presence.trails_others
 
     def _list_seats(self) -> None:
         self._listed, now_s = self._state.seats, time.monotonic()
         self._signs = {
-            name: self._signs.get(name) or _Sign(_MANNERS[seat_kind(name)], seat.term, seat.pulse, now_s)
+            name: self._signs.get(name)
+            or _Sign(MANNERS[seat_kind(name)], seat.term, seat.pulse, now_s, seat.origin)
             for name, seat in self._listed.items()
         }
         self._hurry()
@@ -268,7 +268,7 @@ class Seats:
         self._next_due_s = -math.inf
         self._look_again.set()
 
-    def _observe(self, record: Record, _: Outcome) -> None:
+    def _observe(self, record: Record, outcome: Outcome) -> None:
         now_s, waking_position = time.monotonic(), self._presence.waking_position
         if self._state.seats is not self._listed:
             self._list_seats()
@@ -282,17 +282,31 @@ class Seats:
             for name in record.holds:
                 self._note(name, now_s + rests)
             if isinstance(record, Beat):
+                self._damping.note_beat(record.origin, now_s)
                 self._note_offers(record, now_s)
         elif isinstance(record, (Fenced, Claim, Resign)):
+            if isinstance(record, Claim) and outcome.taken:
+                self._note_move(record, now_s)
             self._note(record.seat, now_s)
+
+    def _note_move(self, claim: Claim, now_s: float) -> None:
+        former = self._signs[claim.seat]
+        if former.origin == self._replica.origin != claim.origin:
+            self._damping.note_loss(claim.seat, now_s)
+        # A node that is catching up sees the takeovers of a long time all at once.
+        if claim.pulse is not None and former.origin not in (NOBODY, claim.origin) and self._presence.current:
+            self._damping.note_takeover(former.origin, former.heard_s, now_s)
 
     def _note(self, name: SeatName, heard_s: float) -> None:
         if (seat := self._state.seats.get(name)) is None:
             return
         sign = self._signs[name]
         if seat.origin == NOBODY or seat.term != sign.term:
+            sign.origin = seat.origin
             self._hurry()
         if (seat.term, seat.pulse) != (sign.term, sign.pulse):
+            if seat.term == sign.term and (late_s := time.monotonic() - self._due_s(sign)) > 0:
+                self._damping.note_late_sign(late_s, time.monotonic())
             sign.term, sign.pulse, sign.heard_s = seat.term, seat.pulse, max(sign.heard_s, heard_s)
             self._excused_until_s = max(self._excused_until_s, heard_s)
 
@@ -300,29 +314,56 @@ class Seats:
         """Return the seats that are vacant, or silent for too long, and that this node could work in."""
         if (now_s := time.monotonic()) < self._next_due_s:
             return []
-        slack_s = _PATIENT_ROUND_TRIPS * self._presence.round_trip_s
+        extra_s = self._damping.extra_patience_s(now_s)
         due_s = {
-            name: now_s if self._is_vacant(name) else sign.heard_s + sign.manners.patience_s + slack_s
+            name: now_s if self._is_vacant(name) else self._due_s(sign) + extra_s
             for name, sign in self._signs.items()
             if name not in self._engaged
         }
         self._next_due_s = min(due_s.values(), default=math.inf)
         return [name for name, each_s in due_s.items() if each_s <= now_s and self._may_claim(name)]
 
+    def _due_s(self, sign: _Sign) -> float:
+        """Return when the usual patience with a holder ends."""
+        manners = sign.manners
+        return sign.heard_s + manners.patience_s + manners.num_round_trips * self._presence.round_trip_s
+
+    def _excuse_holders(self) -> None:
+        """Silence does not count while this node could not hear them, or they could not write."""
+        if (times_out := self._presence.keeps_timing_out) or not self._replica.log.connected:
+            for sign in self._signs.values():
+                sign.heard_s = max(sign.heard_s, time.monotonic() + times_out * SLOWEST_BEAT_S)
+
     def _may_claim(self, name: SeatName) -> bool:
-        return self._presence.current and not self._is_leaving and self._roles[seat_kind(name)].able(name)
+        is_in_touch = self._presence.current or (self._is_renewal(name) and self._replica.log.connected)
+        return is_in_touch and not self._is_leaving and self._roles[seat_kind(name)].able(name)
+
+    def _is_renewal(self, name: SeatName) -> bool:
+        seat = self._state.seats.get(name)
+        return seat is not None and seat.origin == self._replica.origin and not self._has_resigned(name)
+
+    def _has_resigned(self, name: SeatName) -> bool:
+        return self._state.seats[name].term == self._resigned.get(name)
 
     def _is_vacant(self, name: SeatName) -> bool:
         seat = self._state.seats[name]
-        return seat.origin == NOBODY or (seat.node == self._presence.name and not self._presence.has_namesake)
+        is_own = seat.node == self._presence.name and not self._presence.has_namesake
+        return seat.origin == NOBODY or (is_own and not self._has_resigned(name))
 
     async def _last_word(self) -> bool:
-        """Return whether the log works, once the holders' beats have had time to land."""
+        """Return whether the log works, once the holders' beats have had time to land.
+
+        The first write may wait through an election. The second shows whether the log has become slow.
+        """
+        allowed_s = self._presence.round_trip_s
         try:
+            await self._replica.barrier()
+            works_s = time.monotonic()
             await self._replica.barrier()
         except Unavailable:
             return False
-        await asyncio.sleep(_LAST_WORD_S)
+        write_s = time.monotonic() - works_s
+        await asyncio.sleep(max(_LAST_WORD_S - write_s, _LAST_WORD_WRITES * (write_s - allowed_s)))
         return True
 
     async def _compete(self, claim: Claim, last_word: asyncio.Task[bool] | None = None) -> None:
@@ -349,20 +390,22 @@ class Seats:
         while (seat := self._state.seats.get(claim.seat)) and self._may_claim(claim.seat):
             if (seat.term, seat.pulse) != (claim.term, claim.pulse):
                 break
-            if time.monotonic() - since_s >= self._head_start_s(claim.seat):
+            if self._is_renewal(claim.seat) or time.monotonic() - since_s >= self._head_start_s(claim.seat):
                 return True
             await asyncio.sleep(_LOOK_EVERY_S)
         return False
 
     def _head_start_s(self, name: SeatName) -> float:
         kind, own, listed = seat_kind(name), self._presence.name, self._state.placing.get(name, [])
-        is_ready, former = self._roles[kind].ready(name), self._state.seats[name].node
+        former = self._state.seats[name].node
+        is_ready = self._is_ready(name) and not self._has_resigned(name)
         beats = self._presence.peers.beats(time.monotonic())
         rivals = [beat for beat in beats if kind in beat.able and beat.node not in (own, former)]
         if name == kind and not listed:
-            deference_s = _MANNERS[name].deference_s if self._is_better_elsewhere(name) else 0.0
+            deference_s = MANNERS[name].deference_s if self._is_better_elsewhere(name) else 0.0
             is_outdone = not is_ready and any(name in beat.ready for beat in rivals)
-            return max(deference_s, _UNREADY_WAIT_S * is_outdone)
+            wait_s = max(deference_s, _UNREADY_WAIT_S * is_outdone)
+            return wait_s and wait_s + self._presence.round_trip_s
 
         def rank(node: str, is_ready: bool) -> tuple[bool, int, bytes]:
             # The hash spreads the seats that no node is meant for.
@@ -371,10 +414,14 @@ class Seats:
 
         own_rank = rank(own, is_ready)
         turn = sum(rank(beat.node, name in beat.ready) < own_rank for beat in rivals)
-        return turn * _TURN_S if former else (turn + (not listed)) * _FIRST_TURN_S
+        return (
+            turn * max(_TURN_S, self._presence.round_trip_s)
+            if former
+            else (turn + (not listed)) * _FIRST_TURN_S
+        )
 
     def _is_better_elsewhere(self, name: SeatName) -> bool:
-        busy = _MANNERS[name].other_seat in self._presence.holds
+        busy = MANNERS[name].other_seat in self._presence.holds
         return busy and self._presence.peers.other_is_able(name, time.monotonic())
 
     async def _serve(self, name: SeatName, term: int) -> None:
@@ -384,6 +431,7 @@ class Seats:
         presence.holds[name] = term
         won = self._won[name] = _Won(time.monotonic(), asyncio.Future())
         presence.hurry()
+        renews = False
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_end_with(won.ending))
@@ -392,10 +440,11 @@ class Seats:
             _logger.warning(
                 "%s is no longer the %s: %s", presence.name, _holder_of(name), ended.exceptions[0]
             )
+            renews = ended.subgroup(SeatLost) is None
         finally:
             del presence.holds[name], self._won[name]
-            self._lost_s[name] = time.monotonic()
-            await self._resign(name, term)
+            if not renews:
+                await self._resign(name, term)
 
     def _check_terms(self) -> None:
         is_cut_off = self._won and not self._replica.log.connected
@@ -404,17 +453,17 @@ class Seats:
             if not won.ending.done() and (cause := self._cause_to_end(name)):
                 won.ending.set_result(cause)
 
-    def _cause_to_end(self, name: SeatName) -> str | None:
+    def _cause_to_end(self, name: SeatName) -> Exception | None:
         seat, term = self._state.seats.get(name), self._presence.holds[name]
         if seat is None or (seat.term, seat.origin) != (term, self._replica.origin):
-            return self._why_over(name, term)
+            return SeatLost(self._why_over(name, term))
         if time.monotonic() - self._cut_off_s >= self._signs[name].manners.cut_off_s:
-            return "it is cut off"
-        if name in _MANNERS and not self._state.placing.get(name):
-            is_early = time.monotonic() - self._won[name].since_s < _MANNERS[name].yielding_s
+            return Unavailable("it is cut off")
+        if name in MANNERS and not self._state.placing.get(name):
+            is_early = time.monotonic() - self._won[name].since_s < MANNERS[name].yielding_s
             if is_early and self._is_better_elsewhere(name):
-                return "another node has less to do"
-        return self._replica.archiver.failure
+                return SeatLost("another node has less to do")
+        return SeatLost(failure) if (failure := self._replica.archiver.failure) else None
 
     def _why_over(self, name: SeatName, term: int) -> str:
         if (seat := self._state.seats.get(name)) is None:
@@ -426,14 +475,16 @@ class Seats:
 
     async def _resign(self, name: SeatName, term: int) -> None:
         if (seat := self._state.seats.get(name)) and seat.term == term:
+            self._resigned[name] = term
+            self._damping.note_loss(name, time.monotonic())
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(_RESIGN_TIMEOUT_S):
                     await self._replica.commit(Resign(name, term))
 
 
-async def _end_with(cause: asyncio.Future[str]) -> NoReturn:
-    raise SeatLost(await cause)
+async def _end_with(cause: asyncio.Future[Exception]) -> NoReturn:
+    raise await cause
 
 
 def _holder_of(name: SeatName) -> str:
-    return name if name in _MANNERS else f"holder of {name}"
+    return name if name in MANNERS else f"holder of {name}"

@@ -12,9 +12,9 @@ import enum
 import logging
 import math
 import time
-from typing import NoReturn
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.serving.congestion import Congestion
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 
@@ -24,11 +24,8 @@ OVERLOADED = "it is overloaded, and refuses some reports"
 # so many, which is more than a node of Fernmoor gets in two seconds.
 _ROOM_S = 2.0
 _LEAST_ROOM = 500
-# So long's worth may be on their way through the log. A full machine's writes can take 0.3 s with no harm.
-_SENT_S = 0.5
 # Each second it grows by this share of that. It is slow, since the senders that were refused all wait for it.
 _GROWTH = 0.4
-_USUAL_OVER_S = 30.0  # The usual rate is a mean over about this long.
 # Live reports of each size are let in at this rate, and this many at once, however many are in hand.
 _LEAST_HZ, _LEAST_BURST = 300.0, 1000  # more than all of Fernmoor at its peak; the largest live request
 _LOOK_LASTS_S = 0.02  # How late the beats are is asked at most this often.
@@ -48,7 +45,8 @@ class Size(enum.IntEnum):
 class Throttle:
     """Has room for any number of reports, until the node falls behind."""
 
-    def __init__(self, presence: Presence, metrics: Metrics) -> None:
+    def __init__(self, presence: Presence, congestion: Congestion, metrics: Metrics) -> None:
+        self._congestion = congestion
         self._presence = presence
         self._metrics = metrics
         self.in_hand = dict.fromkeys(Size, 0)
@@ -58,46 +56,41 @@ class Throttle:
         self._spent_until_s = dict.fromkeys(Size, -math.inf)
         """When the reports that were let in would all have come, at the least rate."""
         self._narrowed_s = self._refused_s = self._looked_s = -math.inf
-        self._is_ahead, self._narrowed_room = False, _LEAST_ROOM
-        self._stored_hz, self._stored_s = 0.0, -math.inf
+        self._narrowed_room = _LEAST_ROOM
         metrics.gauge("overloaded", "Whether this node is refusing reports for want of time", self._is_shown)
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
         return OVERLOADED if self._is_shown() else None
 
-    @property
-    def usual_hz(self) -> float:
-        """How fast this node has lately stored live reports."""
-        return self._stored_hz * math.exp((self._stored_s - time.monotonic()) / _USUAL_OVER_S)
-
-    def note_stored(self, num_reports: int) -> None:
-        """Count live reports toward `usual_hz`."""
-        self._stored_hz, self._stored_s = self.usual_hz + num_reports / _USUAL_OVER_S, time.monotonic()
-
-    def narrow_room(self) -> int:
-        """Return how many reports a queue may have on their way through the log, while beats are late."""
-        return max(_LEAST_ROOM, round(_SENT_S * self.usual_hz))
+    def has_room(self, num_reports: int, size: Size) -> bool:
+        """Return whether a request may be taken on now."""
+        now_s = time.monotonic()
+        if now_s > self._looked_s + _LOOK_LASTS_S:
+            self._looked_s = now_s
+            if self._presence.is_behind():
+                self._narrowed_s = now_s
+                self._narrowed_room = max(_LEAST_ROOM, round(_ROOM_S * self._congestion.live_hz))
+        is_large, in_hand = size is Size.LARGE, self.in_hand[size]
+        if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
+            return True
+        # Every node applies what this one stores.
+        if is_large and self._presence.is_ahead():
+            return False
+        return in_hand < self._narrowed_room * (1 + _GROWTH * (now_s - self._narrowed_s))
 
     def check(self, num_reports: int, size: Size) -> None:
         """Raise `Overloaded` unless there is room for this request."""
-        now_s = time.monotonic()
-        if now_s > self._looked_s + _LOOK_LASTS_S:
-            self._looked_s, self._is_ahead = now_s, self._presence.is_ahead()
-            if self._presence.is_behind():
-                self._narrowed_s, self._narrowed_room = (
-                    now_s,
-                    max(_LEAST_ROOM, round(_ROOM_S * self.usual_hz)),
-                )
-        is_large = size is Size.LARGE
-        if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
-            return
-        refuse = self.hold_back if is_large and not self.large_are_recent else self.refuse
-        if self.in_hand[size] >= self._narrowed_room * (1 + _GROWTH * (now_s - self._narrowed_s)):
-            refuse("overloaded", "this node is overloaded: more reports come than it can store")
-        # Every node applies what this one stores.
-        if (is_large or self.in_hand[size]) and self._is_ahead:
-            refuse("overloaded", "the site is overloaded: most of its nodes have fallen behind")
+        if not self.has_room(num_reports, size):
+            raise self.refusal(size)
+
+    def refusal(self, size: Size) -> Overloaded:
+        """Return the answer to a request for which there is no room."""
+        if self._presence.is_ahead():
+            message = "the site is overloaded: most of its nodes have fallen behind"
+        else:
+            message = "this node is overloaded: more reports come than it can store"
+        return self.counted("overloaded", message, is_shown=size is not Size.LARGE or self.large_are_recent)
 
     def hold(self, num_reports: int, size: Size) -> None:
         """Count a request, until the caller takes it out of `in_hand`. Raises `Overloaded`."""
@@ -107,17 +100,14 @@ class Throttle:
         self._spent_until_s[size] = now_s + min(spent_s, _LEAST_BURST / _LEAST_HZ)
         self.in_hand[size] += num_reports
 
-    def refuse(self, cause: str, message: str) -> NoReturn:
-        """Turn a request away, and show the node as overloaded."""
-        if not self._is_shown():
-            _logger.warning("%s", message)
-        self._refused_s = time.monotonic()
-        self.hold_back(cause, message)
-
-    def hold_back(self, cause: str, message: str) -> NoReturn:
-        """Turn a backlog away. One may come as fast as it is let, so that is no sign of overload."""
+    def counted(self, cause: str, message: str, *, is_shown: bool) -> Overloaded:
+        """Count a refusal. A backlog comes as fast as it is let, so its refusal is not shown as overload."""
+        if is_shown:
+            if not self._is_shown():
+                _logger.warning("%s", message)
+            self._refused_s = time.monotonic()
         self._metrics.refusals.labels(cause).inc()
-        raise Overloaded(message)
+        return Overloaded(message)
 
     def _is_shown(self) -> bool:
         return time.monotonic() - self._refused_s < _SHOWN_S

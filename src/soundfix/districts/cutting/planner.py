@@ -22,7 +22,7 @@ from soundfix.districts.cutting.places import (
     spaces,
 )
 from soundfix.districts.cutting.pool import Pool
-from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn
+from soundfix.districts.cutting.redrawing import are_alike, recut, redrawn, with_contacts
 from soundfix.districts.cutting.search import RunSearches
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
@@ -36,7 +36,7 @@ _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
 # districts then get no margin but what they need to be stitched, and none of them has to begin again.
 _STARTED_SHARE = 0.93
 _LONGEST_START_S = 600.0
-_FIRST_HOUSED_SHARE = 2 / 3  # A first cut of fewer arrays gives ragged districts, so it waits a little.
+_FIRST_HOUSED_SHARE = 0.93  # A first cut of fewer arrays gives ragged districts, so it waits a little.
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
@@ -98,6 +98,7 @@ class SitePlanner:
         in_use, was_placed = (flagged(site, flag, count) for flag in ("in_use", "was_placed"))
         settled = in_use & in_commonest_space(spaces(mapped_m))
         self._pool.follow(now_s, in_use)
+        in_use_m = np.where(in_use[:, None], mapped_m, np.nan)
         if is_starting := self._is_starting(now_s, plan, settled):
             mapped_m[:] = np.nan
         else:
@@ -121,7 +122,7 @@ class SitePlanner:
         self._recut_s = now_s if is_starting else min(self._recut_s, now_s)
         if now_s >= self._recut_s + _RECUT_EVERY_S:
             new, self._recut_s = recut(new, layout, own_arrays, numbers), now_s
-        return new, work_s
+        return with_contacts(new, in_use_m, self._options.margin_m) if is_starting else new, work_s
 
     def _is_starting(self, now_s: float, plan: Plan, settled: Mask) -> bool:
         """Return whether the site is still in its cold start. One that was mapped before its cut has none."""

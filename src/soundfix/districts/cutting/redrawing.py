@@ -5,13 +5,15 @@ Each step leaves alone whatever is good enough, so that a site which does not ch
 
 import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
 from soundfix.districts.cutting.graph import NO_LABEL
 from soundfix.districts.cutting.layout import Layout
+from soundfix.districts.cutting.places import are_known, around
 from soundfix.districts.plan import NO_DISTRICT, Plan
-from soundfix.model.arrays import Ints, Mask
+from soundfix.model.arrays import Floats, Ints, Mask
 
 # These are shares of a district's intended size. The halves of a split are far from being merged again.
 _SPLIT_ABOVE = 1.5
@@ -21,6 +23,10 @@ _MERGE_BELOW = 0.4
 _FOUND_FROM = 0.1
 _SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
 _WORTH_RECUTTING = 0.85  # A fresh cut must bring the arrays that districts read down to this share.
+# Districts touch within the first share of a margin's width, and a thin margin has the second.
+_TOUCHING_MARGINS = 0.35
+_THIN_MARGINS = 0.55
+_FEWEST_TOUCHING = 4  # Fewer arrays are not worth a new plan.
 
 _NO_ARRAYS = np.zeros(0, np.int64)
 
@@ -65,6 +71,23 @@ def recut(plan: Plan, layout: Layout, own_arrays: int, numbers: Iterator[int]) -
     fresh = Plan(home, _margins(home, Plan(), layout))
     before, after = (len(housed) + sum(map(len, each.margins.values())) for each in (plan, fresh))
     return fresh if after < _WORTH_RECUTTING * before else plan
+
+
+def with_contacts(plan: Plan, points_m: Floats, margin_m: float) -> Plan:
+    """Return a plan with a thin margin wherever these points show that districts touch without one.
+
+    Edges miss whole stretches of a border. Nothing would stitch those, and two parts that met there would
+    each publish the sounds between them.
+    """
+    placed, margins = np.flatnonzero(are_known(points_m)), dict(plan.margins)
+    for district, rows in members(plan.home_of(placed)).items():
+        near, away_m = around(points_m, placed[rows], np.delete(placed, rows), _THIN_MARGINS * margin_m)
+        if (
+            len(np.setdiff1d(near[away_m < _TOUCHING_MARGINS * margin_m], margins[district]))
+            >= _FEWEST_TOUCHING
+        ):
+            margins[district] = np.union1d(margins[district], near)
+    return replace(plan, margins=margins)
 
 
 def are_alike(one: Plan, other: Plan) -> bool:

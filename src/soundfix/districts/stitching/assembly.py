@@ -20,6 +20,7 @@ from soundfix.districts.stitching.heights import fit_bumps
 from soundfix.districts.stitching.network import join
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import TiedNetwork, reprojection
+from soundfix.districts.stitching.steps import find_steps
 from soundfix.districts.stitching.stitch import Alignment, grid_m
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints
@@ -106,6 +107,8 @@ def _of_network(tied: TiedNetwork, continuity: Continuity) -> Assembly:
         site_from_network = continuity.at_same_height(pieces, motions, found.fit.motion)
     else:
         site_from_network = continuity.untied_axes(pieces, motions)
+    bumps_m = [fit_bumps(tied.network, row) for row in range(len(pieces))]
+    steps_m = find_steps(tied.network, bumps_m)
     for row, piece in enumerate(pieces):
         network_from_district = motions[row].after(tying_of(piece.frame).inverse())
         added_m2 = tied.added_m2(row, network_from_district.apply(grid_m(piece)), site_from_network)
@@ -118,7 +121,8 @@ def _of_network(tied: TiedNetwork, continuity: Continuity) -> Assembly:
                 float(found.shift_share),
                 float(found.bending_share),
                 tied.verdicts(row),
-                bumps_m=fit_bumps(tied.network, row),
+                bumps_m=bumps_m[row],
+                steps_m=steps_m[row],
             )
         )
     return Assembly(tied.frame(site_from_network), pieces, alignments)

@@ -53,6 +53,8 @@ _MOST_TIES = 256  # The mean of so many is far better than the bias that phones 
 _TRUSTED_TIES = 12  # A district that uses so many ties judges each of them as well as the whole site could.
 _NEAR_SHARE = 0.9  # A solve, or a change of axes, restates more of the anchors than the rest of this.
 _NEAR_BOUNDS_M = 100.0  # The error of a stitch hardly changes over this distance.
+_SQUARE_M = 600.0  # One array in each such square shows well enough where two pieces hear the same sounds.
+_NEAR_SQUARES = 2  # A piece that has grown by more may have reached a neighbour.
 _CLOCKS_AN_ARRAY = 2  # After a reboot or a step, two districts still share the clock from before it.
 
 
@@ -86,6 +88,8 @@ class Piece:
     ironed_sigma: float
     """`Distortion.scale_sigma`."""
     tilt_sigma_rad: float
+    ground_m: Floats
+    """(n, 3): one present own placement from each square of ground that has any."""
 
     @property
     def key(self) -> tuple[int, int]:
@@ -93,7 +97,7 @@ class Piece:
 
     def has_same_map(self, other: "Piece") -> bool:
         """Return whether two pieces differ in no more than their clocks and their air."""
-        tables = ("anchors", "compared", "tied", "bounds_m")
+        tables = ("anchors", "compared", "tied", "bounds_m", "ground_m")
         return (self.key, self.frame, self.ties) == (other.key, other.frame, other.ties) and all(
             np.array_equal(getattr(self, name), getattr(other, name)) for name in tables
         )
@@ -106,6 +110,7 @@ class Piece:
             (self.key, self.frame, self.ties) == (other.key, other.frame, other.ties)
             and unmoved.sum() >= _NEAR_SHARE * max(len(self.anchors), len(other.anchors))
             and len(other.compared) >= _NEAR_SHARE * len(self.compared)
+            and len(self.ground_m) <= len(other.ground_m) + _NEAR_SQUARES
             and np.allclose(self.bounds_m, other.bounds_m, 0, _NEAR_BOUNDS_M)
         )
 
@@ -156,6 +161,7 @@ def condense(
                 speed_mps=float(calibration.regions["speed_mps"][mapped["region"]].mean() / frame.tie_scale),
                 ironed_sigma=distortion.scale_sigma,
                 tilt_sigma_rad=distortion.tilt_sigma_rad,
+                ground_m=_one_a_square(samples["position_m"][standing]),
             )
         )
     return errors, tuple(pieces)
@@ -181,6 +187,11 @@ def _sampled(placements: Table, errors: Table, frame: Frame, arrays: Ints) -> Ta
     shared_m2 = placements["bending_covariance_m2"] + errors["untied_m2"] + errors["unfolded_m2"]
     samples["shared_m2"] = np.trace(shared_m2, axis1=1, axis2=2) / 2
     return samples
+
+
+def _one_a_square(positions_m: Floats) -> Floats:
+    rows = np.unique(positions_m[:, :2] // _SQUARE_M @ [1, 1j], return_index=True)[1]
+    return np.asarray(positions_m[rows].round().astype(np.float32))
 
 
 def _pair(calibration: Calibration, ties: Sequence[tuple[int, Tie]]) -> list[tuple[Tie, int]]:

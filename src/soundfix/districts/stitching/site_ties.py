@@ -15,7 +15,7 @@ from soundfix.districts.stitching.borders import fit_similarity
 from soundfix.districts.stitching.network import Fixes, Network, laid_m
 from soundfix.model import earth
 from soundfix.model.arrays import Floats
-from soundfix.model.calibration import Frame
+from soundfix.model.calibration import PROVISIONAL_SIGMA_M, Frame
 from soundfix.model.tables import joined, ranks
 
 _MOST_TIES = 4000  # This leaves 30 for each district of the largest site, which fix it to a metre.
@@ -80,6 +80,7 @@ class TiedNetwork:
             scale_sigma=float(self._shares @ [frame.scale_sigma for frame in frames]),
             founded_s=min(frame.founded_s for frame in frames),
             z_unsure=any(frame.z_unsure for frame in frames),
+            provisional_sigma_m=PROVISIONAL_SIGMA_M,
         )
         if fit is None:
             x_m, y_m, _ = site_from_network.apply(self._shares @ self.network.centres_m).tolist()
@@ -91,6 +92,7 @@ class TiedNetwork:
             tie_scale=fit.scale,
             tie_tilt=(fit.tilt.real, fit.tilt.imag),
             mirrored=fit.mirrored,
+            ties_unchecked=fit.is_unchecked,
             unconfirmed=2 * sum(frames[owner].unconfirmed for owner in self._owners) > len(self._owners),
         )
 

@@ -39,6 +39,8 @@ class Alignment:
     time: TimeShift = field(default_factory=TimeShift)
     bumps_m: Floats | None = None
     """(n, 3): the x, y and height of each bell-shaped bump that is added to the district's heights."""
+    steps_m: Floats | None = None
+    """(n, 4): the x and y of points on its neighbours' ground, then how far that may lie aside and above."""
 
     def site_from_piece(self, piece: Piece) -> Sim3:
         """Return the change from the piece's untied axes."""

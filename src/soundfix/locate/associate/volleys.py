@@ -13,6 +13,8 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
 
+VAGUE_SIGMA_M = 110.0
+"""Sound travels about this far between two quick shots. A fix with a greater sigma cannot tell them apart."""
 _UNJUDGED = 0.0  # the gap of a report or a track on a site that does not need this
 _BUSIEST_HZ_PER_KM2 = 0.02  # Among more sounds than this, a report's predecessor is often a stranger.
 _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bullet's crack.
@@ -20,6 +22,9 @@ _LONGEST_GAP_S = 3.0
 _SAME_WAY = 0.9  # Two directions from one source have at least this cosine, which is 26°.
 _GAP_SLACK_S = 0.015  # Beyond the noise of the onsets, a shooter may take a step or two.
 _SLIPPED_SHARE = 1 / 3  # Fewer members that seem to be of other shots may be echoes, and are outvoted.
+# Gaps give away about half the members of another shot, so this share of a line may mean an even mixture.
+# Its ellipse is then widened in full. With half this share it is not widened at all.
+_MIXED_SHARE = 0.2
 _FEWEST_IN_STEP = 4  # Neither thunder nor an engine gives so many arrays one gap, and neither do echoes.
 # The odds that a report is of a track's shot, if it has the track's gap, a longer one or a shorter one.
 _SAME_ODDS = 2.0
@@ -96,6 +101,25 @@ def may_mix_shots(memory: Memory, track: Record) -> bool:
     """
     if not is_on_quiet_site(track):
         return False
+    num_in_step, num_slipped = _count_by_gaps(memory, track)
+    return bool(0 < 2 * num_in_step <= track["count"] or num_slipped >= _SLIPPED_SHARE * track["count"])
+
+
+@kernel
+def allow_for_mixing(
+    memory: Memory, line: Record, covariance: tuple[float, float, float]
+) -> tuple[float, float, float]:
+    """Return a line's covariance, widened as far as its members seem to be of different shots."""
+    if not is_on_quiet_site(line):
+        return covariance
+    share = min(max(2 * _count_by_gaps(memory, line)[1] / (_MIXED_SHARE * line["count"]) - 1, 0.0), 1.0)
+    added_m2, (xx, xy, yy) = (share * VAGUE_SIGMA_M) ** 2, covariance
+    return xx + added_m2, xy, yy + added_m2
+
+
+@kernel
+def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
+    """Return the most members that lie at one time from another shot, and how many seem to be of others."""
     most, most_shots, keenest = 0, 0, track["members"][0]
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
@@ -111,7 +135,7 @@ def may_mix_shots(memory: Memory, track: Record) -> bool:
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         num_slipped += _has_slipped(memory, heard, at(memory.heard, keenest), _slack_s(track))
-    return bool(0 < 2 * most <= track["count"] or num_slipped >= _SLIPPED_SHARE * track["count"])
+    return most, num_slipped
 
 
 @kernel

@@ -9,11 +9,12 @@ by the errors that they do not share and by their directions. And an array may h
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 from itertools import compress
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.spatial import KDTree
 
 from soundfix.locate.clutter.detectors import SAME_PULSE_S
@@ -30,7 +31,7 @@ from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.second_look import Opener
 from soundfix.site.backfill.unreported import were_deaf, were_lost
 from soundfix.site.epochs.epoch import Epoch, geolocate
-from soundfix.site.epochs.restating import EpochPlacements
+from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.dealer import Bookmark
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
@@ -54,6 +55,9 @@ _LEAST_STEPPED = 3  # fewer clocks could make no copy of their own
 _UNNOTICED_S = 900.0  # a step in an outage or among few sounds may be dated this far from its moment
 _LIVE_SHARE = 0.8  # of an event's reports; the radio may have held up the rest
 _MISTIMED_S = 0.5  # of two copies so far apart, the one by the newer clocks is kept
+_MOST_RESTATED = 300  # Among more events, clocks are sharp enough for a sweep to merge two frames' copies.
+_MOST_SHARED = 1  # Copies that are one step apart may share so many arrays, by reports of other sounds.
+_MOST_STEPS = 4  # Each size of step costs two reads of history, and a site seldom takes more at once.
 
 _Part = tuple[Location, Table, Epoch]
 """An event's line, its reports, and the epoch that solved it."""
@@ -79,30 +83,31 @@ class Copies:
                 yield from self._feed_writer.dealer.until_it_stands(self._retract, found[0])
 
     def _retract(self, pair: tuple[Revision, Revision]) -> Steps[None]:
-        for line in pair:
-            if not (yield from self._corrections.standing(line)):
-                return
-        if all(map(self._corrections.is_newest, pair)):
-            self._feed_writer.retract(pair[0], merged_into=pair[1].location.event)
+        copy = yield from self._corrections.standing(pair[0])
+        kept = copy and (yield from self._corrections.standing(pair[1]))
+        if copy and kept and all(map(self._corrections.is_newest, pair)):
+            self._feed_writer.retract(copy, merged_into=kept.location.event)
 
 
 def find_copies(
     opener: Opener, calibration: Calibration, since_s: float, until_s: float, report_ids: set[int]
 ) -> list[tuple[Revision, Revision]]:
     """Return each copy in a span of time with the event to keep, if either holds any of these reports."""
-    history = opener()
+    history, present = opener(), cache(lambda: Epoch(0, calibration))
 
     @cache
     def epoch(number: int) -> Epoch:
         return Epoch(*next(history.calibrations(number, number + 1), (0, calibration)))
 
+    def epoch_of(line: Location) -> Epoch:
+        return present() if line.as_published else epoch(line.solved_epoch or line.epoch)
+
     def part(event: Revision) -> _Part:
-        line = event.location
-        return line, read_reports(event.report_ids, history), epoch(line.solved_epoch or line.epoch)
+        return event.location, read_reports(event.report_ids, history), epoch_of(event.location)
 
     step_s = _largest_step_s(calibration, since_s, until_s)
     events = _bangs_between(history, since_s - _NEAR_S - step_s, until_s + _NEAR_S + step_s)
-    if not (events := _near_holders(events, report_ids)):
+    if not (events := _near_holders(_in_present_frames(events, calibration, epoch_of), report_ids)):
         return []
     points = np.reshape([(each.location.x, each.location.y, each.location.time) for each in events], (-1, 3))
     near = KDTree(points / (_MOST_APART_M, _MOST_APART_M, _APART_S)).query_pairs(1.0, np.inf)
@@ -114,12 +119,15 @@ def find_copies(
         if not report_ids.isdisjoint(events[k].report_ids + events[j].report_ids)
         and _may_be_one(events[k], events[j], float(np.hypot(*(points[k] - points[j])[:2])))
     ]
+    holders = [each for each in events if not report_ids.isdisjoint(each.report_ids)]
     found = [
-        (copy, kept)
-        for copy, kept in _pairs_by_receipt(
-            history, [each for each in events if not report_ids.isdisjoint(each.report_ids)]
-        )
-        if _is_late_copy([part(copy), part(kept)], history)
+        pair for pair in _pairs_by_receipt(history, holders) if _is_late_copy([*map(part, pair)], history)
+    ]
+    found += [
+        pair
+        for pair in _pairs_by_step(history, holders, calibration.changes)
+        if _are_of_one_sound(parts := [*map(part, pair)], _MOST_SHARED)
+        and _share_heard_twice(parts, history, is_across_step=True) < _BOTH_SHARE
     ]
     if not pairs:
         return found
@@ -129,8 +137,7 @@ def find_copies(
     for one, other, is_near, is_lone in pairs:
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
         lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
-        solved = [epoch(each.solved_epoch or each.epoch) for each in lines]
-        parts = list(zip(lines, held, solved, strict=True))
+        parts = list(zip(lines, held, map(epoch_of, lines), strict=True))
         if (copy := _find_copy(parts, history, near=is_near, lone=is_lone)) is not None:
             found.append((other, one) if copy else (one, other))
     return found
@@ -139,6 +146,28 @@ def find_copies(
 def _bangs_between(history: History, since_s: float, until_s: float) -> list[Revision]:
     events = history.events_between(since_s, until_s)
     return [each for each in events if each.location.status == "located" and not each.location.sort]
+
+
+def _in_present_frames(
+    events: list[Revision], calibration: Calibration, epoch_of: Callable[[Location], Epoch]
+) -> list[Revision]:
+    """Return some events with those of former frames restated, so that their places can be compared."""
+    names = {frame.name for frame in calibration.frames}
+    if not 0 < sum(each.location.frame not in names for each in events) <= _MOST_RESTATED:
+        return events
+    placements = EpochPlacements(calibration)
+
+    @cache
+    def passage_from(epoch: Epoch, frame: str) -> Passage:
+        return Passage(EpochPlacements(epoch.calibration), frame, placements)
+
+    def restated(event: Revision) -> Revision:
+        line = event.location
+        if line.frame in names or len(passage := passage_from(epoch_of(line), line.frame)) < LEAST_SHARED:
+            return event
+        return replace(event, location=passage.restate(line, []))
+
+    return list(map(restated, events))
 
 
 def _near_holders(events: list[Revision], report_ids: set[int]) -> list[Revision]:
@@ -170,6 +199,57 @@ def _pairs_by_receipt(history: History, events: list[Revision]) -> Iterator[tupl
                     yield events[k], other
 
 
+def _pairs_by_step(
+    history: History, events: list[Revision], changes: Table
+) -> Iterator[tuple[Revision, Revision]]:
+    """Yield the near pairs that are as far apart in time as a step of several clocks, the worse one first.
+
+    One of each is among `events`, and has bounds that hold the other's time.
+    """
+    if not (events := [each for each in events if _width_s(each.location) > _APART_S]):
+        return
+    box = np.array([_MOST_APART_M, _MOST_APART_M, _MISTIMED_S])
+    points = np.array([(each.location.x, each.location.y, each.location.time) for each in events])
+    earliest_s, latest_s = np.array(
+        [(each.location.time_earliest, each.location.time_latest) for each in events]
+    ).T
+    for size_s in _shared_steps_s(changes, earliest_s.min(), latest_s.max()):
+        for moved in points + np.array([[(0, 0, size_s)], [(0, 0, -size_s)]]):
+            if not len(rows := np.flatnonzero((earliest_s < moved[:, 2]) & (moved[:, 2] < latest_s))):
+                continue
+            tree, times_s = KDTree(moved[rows] / box), moved[rows, 2]
+            for other in _bangs_between(history, times_s.min() - _MISTIMED_S, times_s.max() + _MISTIMED_S):
+                point = np.array([other.location.x, other.location.y, other.location.time])
+                for row in rows[tree.query_ball_point(point / box, 1.0, np.inf)]:
+                    if _may_be_one(own := events[row], other, math.dist(points[row, :2], point[:2])):
+                        yield (own, other) if _is_worse(own, other) else (other, own)
+
+
+def _shared_steps_s(changes: Table, since_s: float, until_s: float) -> list[float]:
+    """Return the sizes of the long steps that most clocks took about a span of time."""
+    sizes_s = _steps_about_s(changes, since_s, until_s)
+    sizes_s = np.sort(sizes_s[sizes_s > _APART_S])
+    groups = np.split(sizes_s, np.flatnonzero(np.diff(sizes_s) > _MISTIMED_S) + 1)
+    return [
+        float(np.median(each))
+        for each in sorted(groups, key=len)[-_MOST_STEPS:]
+        if len(each) >= _LEAST_STEPPED
+    ]
+
+
+def _steps_about_s(changes: Table, since_s: float, until_s: float) -> Floats:
+    about = (changes["time_s"] > since_s - _UNNOTICED_S) & (changes["time_s"] < until_s + _UNNOTICED_S)
+    return np.asarray(np.abs(changes["step_s"][about]))
+
+
+def _is_worse(one: Revision, other: Revision) -> bool:
+    """Return whether one copy has far wider bounds on its time than the other, or else fewer reports."""
+    own_s, others_s = _width_s(one.location), _width_s(other.location)
+    if 2 * min(own_s, others_s) < max(own_s, others_s):
+        return own_s > others_s
+    return (len(one.report_ids), one.report_ids) < (len(other.report_ids), other.report_ids)
+
+
 def _is_late_copy(parts: list[_Part], history: History) -> bool:
     """Return whether the first event's reports are live ones of the second, read across a step of any size.
 
@@ -184,10 +264,10 @@ def _is_late_copy(parts: list[_Part], history: History) -> bool:
     )
 
 
-def _are_of_one_sound(parts: list[_Part]) -> bool:
-    """Return whether two events are at one spot, and have many arrays between them but none in common."""
+def _are_of_one_sound(parts: list[_Part], most_shared: int = 0) -> bool:
+    """Return whether two events are at one spot, and have many arrays between them but few in common."""
     arrays = np.concatenate([own["array"] for _, own, _ in parts])
-    disjoint = _LEAST_ARRAYS <= len(arrays) == len(np.unique(arrays))
+    disjoint = len(np.unique(arrays)) >= max(_LEAST_ARRAYS, len(arrays) - most_shared)
     is_known = np.mean(arrays < UNNUMBERED) >= _READ_SHARE
     return disjoint and bool(is_known) and _at_one_spot(parts) and _own_ellipses_meet(parts)
 
@@ -226,9 +306,7 @@ def _could_be_heard_apart(parts: list[_Part], apart_s: float) -> bool:
 
 def _largest_step_s(calibration: Calibration, since_s: float, until_s: float) -> float:
     """Return how far apart two copies may be, by the clocks that stepped about a span of time; else 0."""
-    changes = calibration.changes
-    about = (changes["time_s"] > since_s - _UNNOTICED_S) & (changes["time_s"] < until_s + _UNNOTICED_S)
-    sizes_s = np.abs(changes["step_s"][about])
+    sizes_s = _steps_about_s(calibration.changes, since_s, until_s)
     sizes_s = sizes_s[(sizes_s > _APART_S / 2) & (sizes_s < _LONGEST_STEP_S)]
     return float(sizes_s.max()) + _APART_S if len(sizes_s) >= _LEAST_STEPPED else 0.0
 

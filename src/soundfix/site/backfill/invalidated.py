@@ -11,11 +11,17 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
 from soundfix.model.tables import counterparts, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import reading_error_s
+from soundfix.site.backfill.seams import joined_seams, mended_seams
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
-_MERGE_LOOK_BACK_REPORTS = 1_000_000  # half an hour of Fernmoor's peak, and weeks of a usual forest
+_SEAM_LOOK_BACK_REPORTS = (
+    600  # An array sends so many in twelve minutes at peak, which outlasts a cold start.
+)
+_LEAST_SEAM_LOOK_BACK_REPORTS = (
+    1_000_000  # This is half an hour of Fernmoor's peak, and weeks of a usual forest.
+)
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
 _ENDLESS_S = 1e300
 _SHIFT_LOOK_BACK_S = 86_400.0  # site time is checked against receipts far more often
@@ -52,9 +58,9 @@ def spoiled_since(
     ]
     if earlier is epoch:
         return spoiled
-    # While the frames were apart, each may have published its own view of the sounds between them.
-    if len(arrays := epoch.absorbed_since(earlier)):
-        first_id = max(0, stop_id - round(_MERGE_LOOK_BACK_REPORTS / share))
+    if len(arrays := np.union1d(joined_seams(earlier, epoch), mended_seams(earlier, epoch))):
+        num_reports = max(_SEAM_LOOK_BACK_REPORTS * len(epoch.placed), _LEAST_SEAM_LOOK_BACK_REPORTS)
+        first_id = max(0, stop_id - round(num_reports / share))
         spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
     discredited = epoch.discredited_since(earlier)

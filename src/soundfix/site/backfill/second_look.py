@@ -27,7 +27,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.listeners import silent_listeners
-from soundfix.site.backfill.mixtures import without_mixtures
+from soundfix.site.backfill.mixtures import is_elsewhere, without_mixtures
 from soundfix.site.backfill.past_calibration import as_of, postdated, read_past, reading_error_s, shown_at
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from soundfix.site.backfill.unread_reports import find_doubts
@@ -55,6 +55,7 @@ VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
 _FEWEST_REPORTS = 3  # Fewer cannot be located.
+_MOST_QUIET_ARRAYS = 500  # More arrays have three strays in nearly any window.
 _BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
@@ -153,7 +154,9 @@ def look_again(
     took with a clock or a placement that has since been replaced, as that event may be a second copy,
     and those that an event holds and does not fit, as after a fault of the map.
     """
-    past = _Past(opener(), calibration, window, shunned, workers)
+    if _is_lone(history := opener(), window, calibration):
+        return []
+    past = _Past(history, calibration, window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
         misread = wanted & past.held_since_a_change()
@@ -161,6 +164,14 @@ def look_again(
         new = np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
         wanted = misread | wanted & (new | past.held)
     return _parcels(past.sounds_among_all(wanted), past.reports)
+
+
+def _is_lone(history: History, window: Window, calibration: Calibration) -> bool:
+    """Return whether a window has too few detections for a sound, as most of a quiet site's have."""
+    if len(window.known_ids) >= _FEWEST_REPORTS or len(calibration.arrays) > _MOST_QUIET_ARRAYS:
+        return False
+    reports = _heard_around(history, window, Epoch(0, calibration))
+    return bool(np.count_nonzero(reports["kind"] != HEARTBEAT_KIND) < _FEWEST_REPORTS)
 
 
 def look_round(
@@ -261,6 +272,7 @@ class _Past:
         )
         rightful = (holders[report] == NO_ROW) | (holders[report] == events[source])
         fits[report[timely & aligned & rightful]] = True
+        fits[report[timely & aligned & ~rightful]] = False
         return fits
 
     def held_since_a_change(self) -> Mask:
@@ -331,7 +343,9 @@ class _Past:
         arrays = dict(self.reports[["id", "array"]][self.held].tolist())
         return [
             sound
-            for sound in without_mixtures(self.sounds_with(near, near), self._located, self._holders, arrays)
+            for sound in without_mixtures(
+                self.sounds_with(near, near), self._located, self._holders, arrays, self._epoch
+            )
             if not wanted_ids.isdisjoint(sound.report_ids)
             if vague_ids.isdisjoint(sound.report_ids) or not self._breaks_up_event(sound)
         ]
@@ -360,11 +374,9 @@ class _Past:
 
     def _least_shared(self, sound: Proposal, event: Revision) -> float:
         """Return how many of an event's reports a sound needs to be the same one: all, if it is elsewhere."""
-        line, fix, count = event.location, sound.fix, len(event.report_ids)
-        if fix and line.ellipse and line.frame == self._epoch.region_frames[sound.region].name:
-            reach_m = line.ellipse.semi_major_m + Ellipse.from_covariance(*fix.covariance_m2).semi_major_m
-            if math.dist((fix.x_m, fix.y_m), (line.x or 0.0, line.y or 0.0)) > reach_m:
-                return count
+        count = len(event.report_ids)
+        if is_elsewhere(sound, event.location, self._epoch):
+            return count
         return min(_WHOLE_SHARE * count, count - 1)
 
     def _had_vaguer_clocks(self, event: Revision) -> bool:

@@ -21,7 +21,7 @@ IDLE_CORES = 0.15
 _FASTEST_HZ = 10.0  # What an array sends above this is no sound, and is soon passed over.
 # A report whose age by its array's clock is between these is a backlog's, which live locating passes over.
 # It still has a little weight, so that the measured time of a site whose clocks are all slow is shared out.
-_BACKLOG_AGES_S = (60.0, 365 * 86_400.0)
+_BACKLOG_AGES_S = (15.0, 365 * 86_400.0)
 _BACKLOG_WEIGHT = 0.05
 _RECENT_S = 5.0  # This is long enough to tell a crowd from chance.
 

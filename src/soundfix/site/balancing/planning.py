@@ -64,7 +64,7 @@ def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) 
     for district, own in members(districts.homes(num_arrays)).items():
         # The districts' plan may be newer than the survey, and know more arrays.
         whole = Block(own, districts.margins[district][districts.margins[district] < num_arrays])
-        if _is_divided(whole, homes, shares) or (is_uncut and homes.any() and not survey.may_merge):
+        if _is_divided(whole, homes, shares, survey.may_merge):
             regions = regions_of(whole, calibration_of(np.union1d(*whole)))
             if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
                 blocks += regions
@@ -119,11 +119,11 @@ def _will_do(plan: Plan, wanted: Plan) -> bool:
     )
 
 
-def _is_divided(district: Block, homes: Ints, shares: Floats) -> bool:
+def _is_divided(district: Block, homes: Ints, shares: Floats, may_merge: bool) -> bool:
     """Return whether a district should go by its regions, if it has a map."""
     fullness = shares[np.concatenate(district)].sum(axis=0).max()
     is_shared = len(np.setdiff1d(homes[district.own], NO_PART)) > 1
-    return bool(fullness > (ROOMY if is_shared else OVERFULL))
+    return bool(fullness > ROOMY or not may_merge if is_shared else fullness > OVERFULL)
 
 
 def _home_of_loose(shares: Floats, plan: Plan) -> int:

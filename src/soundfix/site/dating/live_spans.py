@@ -207,7 +207,8 @@ def made_between(
         slack_s = tolerance_s + MOST_DRIFT * (spans[0]["first_s"] - read_s)
         if row["count"] and abs(shown_s - spans[0]["first_lead_s"] - read_s) < slack_s:
             earliest_s = min(earliest_s, read_s - tolerance_s - _lag_s(row, 0, heard_s))
-            latest_s = max(latest_s, read_s + tolerance_s)
+            # What may have been a slower link may as well have been a step back.
+            latest_s = max(latest_s, read_s + tolerance_s + _lag_s(row, 0, heard_s))
         elif newest < 0:
             return min(read_s, heard_s - _lag_s(row, 0, heard_s)), heard_s
     if earliest_s == math.inf:

@@ -77,14 +77,14 @@ class Epoch:
 
     def absorbed_since(self, earlier: "Epoch") -> Ints:
         """Return the arrays that a frame has taken in since then, from other frames or from hiding."""
-        absorbed, now = [np.zeros(0, np.int64)], self._frames_of(self.placed)
+        absorbed, now = [np.zeros(0, np.int64)], self.frames_of(self.placed)
         unchanged = {(frame.name, frame.num_joins) for frame in earlier.calibration.frames}
         for row, frame in enumerate(self.calibration.frames):
             members = self.placed[now == row]
             if (frame.name, frame.num_joins) not in unchanged and len(
                 known := np.intersect1d(earlier.placed, members)
             ):
-                then = earlier._frames_of(known)
+                then = earlier.frames_of(known)
                 absorbed.append(np.setdiff1d(members, known[then == np.bincount(then).argmax()]))
         return np.concatenate(absorbed)
 
@@ -109,7 +109,8 @@ class Epoch:
         faults = (Reason.RESIDUALS, *MAP_FAULTS) if surveyed else MAP_FAULTS
         return np.flatnonzero(np.isin(self.calibration.arrays["reason"], faults))
 
-    def _frames_of(self, arrays: Ints) -> Ints:
+    def frames_of(self, arrays: Ints) -> Ints:
+        """Return the index of the frame of each of some placed arrays."""
         calibration = self.calibration
         regions = calibration.placements["region"][calibration.arrays["placement"][arrays]]
         return np.asarray(calibration.regions["frame"][regions], np.int64)

@@ -239,6 +239,7 @@ class Passage:
         if frame.name == line.frame and _trifling(line.ellipse, north_deg, new_m - xy_m, xx + yy):
             return line
         lat, lon, north_deg = geolocate(frame, new_m.real, new_m.imag)
+        stays_unconfirmed = line.unconfirmed and not old.frames[old.frame[row]].ties_unchecked
         return msgspec.structs.replace(
             line,
             frame=frame.name,
@@ -247,6 +248,7 @@ class Passage:
             y=round(new_m.imag, 2),
             z=round(line.z + motion.rise_m, 2),
             z_unsure=frame.z_unsure or None,
+            unconfirmed=frame.ties_unchecked or stays_unconfirmed or None,
             lat=lat,
             lon=lon,
             ellipse=Ellipse.from_covariance(xx, xy, yy, north_deg),

@@ -109,7 +109,8 @@ class Bursts:
         is_whole = not unread or self._read(joined(*unread), epoch, most)
         count = int(self._recent["made_s"].searchsorted(now_s - _KEPT_S))
         if not is_whole or len(self._recent) - count > most:
-            count, self._since_s = len(self._recent), now_s
+            # A busy spell's detections are no background. As strays, they would hide shots for hours.
+            count, self._since_s, self._recent = 0, now_s, self._recent[:0]
         old, self._recent = self._recent[:count], self._recent[count:]
         self._learn(old[~old["claimed"]], now_s - self._now_s, num_arrays)
         self._now_s = now_s

@@ -4,7 +4,7 @@ They go into the view's draft, numbered as if no other part wrote meanwhile. The
 Which event a line is for is the arbiter's business.
 """
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from itertools import islice
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from msgspec.structs import force_setattr, replace
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
-from soundfix.model.location import Ellipse, Location
+from soundfix.model.location import Ellipse, Location, RegionReason, RegionState
 from soundfix.model.report import Roster
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import Outages
@@ -23,6 +23,7 @@ from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.dealer import Dealer
 from soundfix.site.feed.packed.layout import ANY_ARRAY
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.repeats import Repeats
 from soundfix.site.health.regions import UNPLACED, region_boxes
 from soundfix.site.storage.history import LABEL_BYTES, Deals, Head, Revision
 from soundfix.site.storage.labels import Labels
@@ -62,6 +63,9 @@ class FeedWriter:
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
         """The names of the degraded regions."""
+        self._deafened: Set[str] = frozenset()
+        """Those of them in which false reports keep sounds from testing the map."""
+        self.repeats = Repeats(published, labels)
         self.outages = Outages(Epoch(0, Calibration()), [])
         self._wide: dict[int, tuple[Revision, Onsets]] = {}
         self._undated: list[tuple[Proposal, Revision, Epoch]] = []
@@ -95,6 +99,12 @@ class FeedWriter:
         """Stamp further lines with this time, unless it is earlier than the last."""
         self.now_s = max(self.now_s, now_s)
 
+    def note_regions(self, states: Iterable[RegionState]) -> None:
+        """Mark further lines by these states of their regions."""
+        reasons = {state.region: state.reason for state in states if state.state == "degraded"}
+        self.degraded = reasons.keys()
+        self._deafened = {region for region, reason in reasons.items() if reason == RegionReason.DEAFENED}
+
     def write(self, proposal: Proposal, solved: Epoch, previous: Revision | None) -> Location:
         """Publish a proposal as a revision of `previous`, or as a new event. Return the line."""
         cursor = self._next_cursor()
@@ -117,7 +127,11 @@ class FeedWriter:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
         ids = proposal.report_ids
-        is_doubted = fix and frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"])
+        is_doubted = fix and (
+            frame.ties_unchecked
+            or region in self._deafened
+            or (frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"]))
+        )
         location = Location(
             event=event,
             revision=self._next_revision(old),
@@ -145,13 +159,16 @@ class FeedWriter:
             heard_by=len(proposal.report_ids),
             cursor=str(cursor),
         )
+        revision = Revision(location, ids)
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
             force_setattr(location, "incident", name or make_id("i", cursor))
+            if location.sort is None and self.repeats.may_repeat(revision, old):
+                force_setattr(location, "may_repeat", True)
         if self._undated and solved is not self._undated[0][2]:
             self._date()
-        self._published.record(revision := Revision(location, ids))
+        self._published.record(revision)
         self._undated.append((proposal, revision, solved))
         return location
 

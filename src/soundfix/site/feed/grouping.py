@@ -10,6 +10,7 @@ import math
 import struct
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -53,7 +54,7 @@ _REMAINS_S = 2.0
 # That event lies within this distance of the shot, which is about as far as a bullet stays supersonic.
 _REMAINS_M = 800.0
 # Both ellipses then have at least this semi-major. Sharper clocks let the locator tell cracks and echoes.
-_VAGUE_CLOCKS_M = 40.0
+VAGUE_CLOCKS_M = 40.0
 LEAST_KIN = 2
 """The reports that two events must share to be of one run. One report may fit two sources by chance."""
 # A vehicle that is out of hearing goes on at up to this speed, and is awaited this long.
@@ -67,6 +68,16 @@ _pack_place = struct.Struct("".join(PLACE[name].char for name in PLACE.names or 
 
 Kin = Sequence[tuple[Location, int]]
 """The events that list a run's neighbouring reports, with how many each has, most first."""
+
+
+class Beside(NamedTuple):
+    """What an incident holds beside one of its lines."""
+
+    event: str
+    """Another of its events: the sharpest recent one, or else the first."""
+    silence_s: float
+    """How far the line's time is outside the span in which the incident was heard."""
+    span_s: float
 
 
 class Incidents:
@@ -90,6 +101,15 @@ class Incidents:
         own_number = number_of(own) if own else _NO_INCIDENT
         number = self._ask(asked, own_number, old is not None and old.ellipse is None)
         return own if number == own_number else make_id("i", number) if number else None
+
+    def beside(self, line: Location) -> Beside | None:
+        """Return None if a line is alone in its incident. Call it straight after `choose`."""
+        assert line.incident is not None
+        event, incident = number_of(line.event), number_of(line.incident)
+        if event == incident:
+            return None
+        other, *times_s = _beside(*self._spots, incident, self._words[line.frame], event, line.time or 0.0)
+        return Beside(make_id("e", other), *times_s) if other != event else None
 
     def awaits_engine(self, frame: str, x_m: float, y_m: float, time_s: float) -> bool:
         """Return whether an engine fell silent near this spot, shortly before this time."""
@@ -182,6 +202,19 @@ def _learn_and_choose(
 
 
 @brief
+def _beside(
+    rows: Table, chains: Ints, size: Ints, incident: int, frame: int, event: int, time_s: float
+) -> tuple[int, float, float]:
+    """Return the fields of `Beside`, with the line's own event if there is no other."""
+    at = find(Spots(rows, chains, size), incident, frame)
+    if at == NO_SPOT:
+        return event, 0.0, 0.0
+    spot = rows[at]
+    other = spot["first"] if spot["place"]["event"] == event else spot["place"]
+    return int(other["event"]), silence_s(spot, time_s), float(spot["last_s"] - spot["first"]["time_s"])
+
+
+@brief
 def _awaits_engine(spots: Spots, places: Table) -> bool:
     place, near = places[0], np.empty(spots.size[0], np.int64)
     for each in range(around(spots, place, _MAX_APART_M, near)):
@@ -244,7 +277,7 @@ def _find_same_shot(spots: Spots, place: Record, near: Ints) -> int:
 
     It must be the only one that was lately heard near by, since on busy ground shots coincide by chance.
     """
-    if place["kind"] != SHOT_KIND or place["semi_major_m"] < _VAGUE_CLOCKS_M:
+    if place["kind"] != SHOT_KIND or place["semi_major_m"] < VAGUE_CLOCKS_M:
         return _NO_INCIDENT
     num_heard = at = 0
     for each in range(around(spots, place, _REMAINS_M, near)):
@@ -253,7 +286,7 @@ def _find_same_shot(spots: Spots, place: Record, near: Ints) -> int:
     if num_heard != 1:
         return _NO_INCIDENT
     known = spots.rows[at]["place"]
-    vague = known["kind"] == SHOT_KIND and known["semi_major_m"] >= _VAGUE_CLOCKS_M
+    vague = known["kind"] == SHOT_KIND and known["semi_major_m"] >= VAGUE_CLOCKS_M
     together = silence_s(spots.rows[at], place["time_s"]) <= _REMAINS_S
     return int(known["incident"]) if vague and together and not is_apart(place, known) else _NO_INCIDENT
 

@@ -14,9 +14,6 @@ import numpy as np
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.feed.places import SAW
 
-ALERT_KINDS = ("gunshot", "chainsaw")
-"""Other kinds calibrate the site but alert no one by default."""
-
 # Sounds of one incident cross the same paths, whose errors repeat. So a summary's ellipse is that of
 # a typical good event: the one at this quantile of size, as the very smallest is a lucky draw.
 _TYPICAL_QUANTILE = 0.25
@@ -31,6 +28,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     sort: Literal["lasting", "moving"] | None = None
     """That of its latest event that has one."""
     events: int
+    possible_repeats: int | None = None
+    """So many of those say `may_repeat`. Absent if none does."""
     first_time: float | None = None
     last_time: float | None = None
     time_earliest: float | None = None
@@ -68,6 +67,7 @@ def summarise(events: Sequence[Location]) -> Incident:
         status=latest.status,
         kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind,
         events=len(live),
+        possible_repeats=min(sum(bool(event.may_repeat) for event in live), len(live[1:])) or None,
         first_time=min(times),
         last_time=max(times),
         published=newest.published,

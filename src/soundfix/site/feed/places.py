@@ -28,7 +28,8 @@ PLACE = np.dtype(
 
 # A detector that does not know engines calls one now a saw, and now something that it has no name for.
 SAW = "chainsaw"
-KINDS = (SAW, "other", "gunshot")
+SHOT = "gunshot"
+KINDS = (SAW, "other", SHOT)
 SAW_KIND, UNNAMED_KIND, SHOT_KIND = range(len(KINDS))
 # A sawyer walks round a tree, so events this much farther apart than their ellipses are still one.
 SLACK_M = 15.0

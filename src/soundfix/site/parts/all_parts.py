@@ -26,6 +26,8 @@ from soundfix.site.storage.memory import MemoryHistory, MemoryView
 
 # The plan is looked at this often. By then a part has heard the whole of its future arrays' open sounds.
 _PLANNING_S = CUT_SHORT_S + OPEN_S
+_URGENT_PLANNING_S = 1.0  # After new ground is mapped it waits only so long, to have some load to count.
+_NEW_GROUND_ARRAYS = 100  # A district's first map has more, and its later growth seldom does.
 # A part writes the lines of this long in one turn. Its neighbours' lines are stamped up to as much too late.
 _TURN_S = 0.04
 
@@ -58,6 +60,8 @@ class AllParts:
         self._planned_s, self._split_s = math.nan, -math.inf
         self._plan_number = -1
         self._steps: list[Plan] = []
+        self._has_new_ground = False
+        """Whether parts may have come to touch since the last look, and so need margins at once."""
         self._follow(WHOLE_SITE)
 
     @property
@@ -70,14 +74,16 @@ class AllParts:
         """As for a core."""
         return all(core.settled for core in self._cores.values())
 
-    def outlook(self) -> tuple[float, Mask]:
+    def outlook(self, coming: Table) -> tuple[float, Mask]:
         """As for a core."""
-        times_s, masks = zip(*(core.outlook() for core in self._cores.values()), strict=True)
+        times_s, masks = zip(*(core.outlook(coming) for core in self._cores.values()), strict=True)
         return min(times_s), np.logical_or.reduce([widened(each, max(map(len, masks))) for each in masks])
 
     def adopt(self, epoch: int, calibration: Calibration) -> None:
         """As for a core."""
-        self._epoch = epoch, calibration
+        before, self._epoch = self._epoch[1], (epoch, calibration)
+        self._has_new_ground |= len(calibration.frames) < len(before.frames)
+        self._has_new_ground |= len(calibration.placements) > len(before.placements) + _NEW_GROUND_ARRAYS
         self._enter(list(self._cores.values()))
 
     def receive(self, reports: Table) -> None:
@@ -116,8 +122,10 @@ class AllParts:
             core.enter(prepared)
 
     def _next_plan(self, now_s: float) -> Plan | None:
-        if (elapsed_s := now_s - self._planned_s) < _PLANNING_S:
+        is_urgent = self._has_new_ground and len(self._cores) > 1 and not self._steps
+        if (elapsed_s := now_s - self._planned_s) < (_URGENT_PLANNING_S if is_urgent else _PLANNING_S):
             return None
+        self._has_new_ground &= bool(self._steps)
         counts, self._counts = widened(self._counts, len(self._roster.arrays)), self._counts[:0]
         self._planned_s, calibration = now_s, self._epoch[1]
         if not elapsed_s > 0:

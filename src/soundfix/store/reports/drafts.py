@@ -56,6 +56,10 @@ class Draft:
         self._number("kind", roster.kinds, [kind_of(report.kind) for report in reports])
         self._number("sender", roster.senders, senders)
 
+    def is_current(self, roster: Roster) -> bool:
+        """Return whether the roster has gained no name since."""
+        return self._size.counts == tuple(map(len, lists_of(roster)))
+
     def _number(self, column: str, known: Names, names: Sequence[str]) -> list[int]:
         index = known.index
         try:

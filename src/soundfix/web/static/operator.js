@@ -106,6 +106,7 @@ export class Operator {
 
   render() {
     if (this.#status === null) return;
+    byId("operator").removeAttribute("aria-busy");
     const total = totalOf(this.#status);
     const numLoaded = (this.#numLoaded ?? this.#fetched.lines.length).toLocaleString();
     const isFocused = this.#page.focus.isLarge;

@@ -318,15 +318,16 @@ const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - s
 const whereabouts = ({ region_bbox: area }) =>
   `Its place is not known yet${area ? ", but it is somewhere in the dashed area" : ""}.`;
 
-function facts({ id, place, count, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
+function facts({ id, place, count, mayRepeat, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
   const isTimeVague = Math.max(firstS - earliestS, latestS - lastS) > VAGUE_TIME_S;
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
+    Count: count > 1 && mayRepeat && "A sound may have been counted twice",
     Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
-    Place: place.unconfirmed && "It rests on phone fixes of arrays that sounds have not checked yet",
+    Place: place.unconfirmed && "It rests on phone fixes of arrays, or on a map, that sounds have not checked yet",
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
     Corrected:

@@ -24,7 +24,7 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS and their bounds, count, delayed, cursor and joined. */
+  /** Work out kind, place, firstS, lastS and their bounds, count, mayRepeat, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
@@ -47,6 +47,7 @@ class Incident {
     this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
+    this.mayRepeat = all.some((each) => each.possible_repeats || each.may_repeat);
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),

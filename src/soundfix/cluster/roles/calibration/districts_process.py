@@ -4,7 +4,7 @@ import gc
 import logging
 import threading
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from soundfix.calibrate.workers import InProcess
@@ -20,7 +20,7 @@ from soundfix.cluster.roles.messages import (
     Unframer,
     frame,
 )
-from soundfix.cluster.roles.priorities import use_only_idle_time
+from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import Roster
 from soundfix.store.blocks import ArchiveDamaged
@@ -37,6 +37,20 @@ class _Stoppable(InProcess):
     """A thread's `Workers`. All its heavy work passes through them, so they can cut a round short."""
 
     has_ended = False
+
+    def __init__(self, new_thread: Callable[[], Executor]) -> None:
+        super().__init__()
+        self._new_thread = new_thread
+        self._started: Future[Any] | None = None
+
+    def start(self, work: Callable[[Any], _Result], argument: Any) -> Callable[[], _Result]:
+        """A long solve has a thread of its own, so that its district goes on mending reboots."""
+        self._started = (executor := self._new_thread()).submit(work, argument)
+        executor.shutdown(wait=False)
+        return self._started.result
+
+    def is_late(self) -> bool:
+        return self._started is not None and not self._started.done()
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
         if self.has_ended:
@@ -56,7 +70,7 @@ class Threads:
     def take(self, message: Addressed) -> None:
         """Return at once."""
         if message.thread not in self._threads:
-            self._threads[message.thread] = self._new_thread(), _Stoppable()
+            self._threads[message.thread] = self._new_thread(), _Stoppable(self._new_thread)
         executor, workers = self._threads[message.thread]
         if message.body:
             executor.submit(self._answer, message.thread, workers, *Unframer().feed(message.body))
@@ -94,7 +108,7 @@ class Threads:
 
 
 def _serve(parent: Parent) -> None:
-    use_only_idle_time()
+    use_spare_time()
     threads = Threads(parent.send, lambda: ThreadPoolExecutor(1))
     while True:
         for message in parent.receive(None):

@@ -103,6 +103,7 @@ PIECES = (
     Piece(25, ',"z":', NUMBER, decimals=2),
     Piece(4, ',"z_unsure":true'),
     Piece(11, ',"unconfirmed":true'),
+    Piece(38, ',"may_repeat":true'),
     Piece(5, ',"lat":', NUMBER, decimals=7),
     Piece(6, ',"lon":', NUMBER, decimals=7),
     Piece(26, ',"ellipse":{"semi_major_m":', NUMBER, decimals=2),

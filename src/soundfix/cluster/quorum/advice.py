@@ -1,0 +1,85 @@
+"""What a replica tells the operator, when other nodes' answers show that it cannot go on by itself."""
+
+from collections.abc import Collection
+
+from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.settings import NodeSettings
+from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.quorum.etcd_member import raft_url
+from soundfix.cluster.quorum.rejoin import (
+    Holding,
+    Wait,
+    majority,
+    may_have_forgotten,
+    wait_for_substitutes,
+    way_on_without,
+)
+from soundfix.cluster.quorum.replica_tracker import ReplicaTracker
+
+
+async def explain_isolation(node: NodeSettings, replicas: ReplicaTracker) -> str:
+    """Returns what to do about a member that has voted, and now finds no majority."""
+    names, reason = replicas.names, "its etcd member is paused, or cut off from a majority"
+    silent = set(names) - {node.name, *await replicas.ask(replicas.others)}
+    if len(names) - len(silent) >= majority(len(names)):
+        return reason
+    return f"{reason}. Start or reconnect the others if you can. {way_on_without(silent, len(names))}"
+
+
+async def explain_move(node: NodeSettings, replicas: ReplicaTracker, peers: Peers) -> str | None:
+    """etcd calls the addresses that it has stored, and only a majority can change them."""
+    members = await peers.etcd.members([raft_url(node)])
+    moved = [url for url in members if url not in replicas.urls.values()]
+    if len(members) - len(moved) >= majority(len(members)) or not moved:
+        return None
+    holdings = await peers.holdings(replicas.nodes)
+    ends = [(each.end, name) for name, each in holdings.items() if each and each.end]
+    newest = max(ends)[1] if ends else node.name
+    return (
+        f"the replicas' addresses have changed from {', '.join(sorted(moved))}. "
+        f"Stop every node, run `soundfix recover --from-archive {newest}`, and start them again"
+    )
+
+
+async def with_workers(wait: Wait, replicas: ReplicaTracker, origin: Origin) -> Wait:
+    """A node that is no replica may have a better archive than the one that the operator is sent to."""
+    if wait.reach is None or (best := await _worker_past(replicas, origin, wait.reach)) is None:
+        return wait
+    return Wait(
+        f"{wait.reason}. But {best}, which is no replica, has a later archive. To keep that, run "
+        f"`soundfix backup FILE --name {best} --incomplete` there instead, and restore that file here"
+    )
+
+
+async def beside_spares(
+    replicas: ReplicaTracker, holdings: Collection[Holding], given_up: set[str]
+) -> Wait | None:
+    """Asks the spares whether they have become the replicas, if the replicas' own disks cannot tell."""
+    if not may_have_forgotten(holdings):
+        return None
+    names, spares = replicas.names, replicas.workers
+    answers = await replicas.ask(spares)
+    if replicas.successor.done() or replicas.names != names:
+        return Wait("the replicas have changed")
+    return wait_for_substitutes({node.name for node in spares} - answers.keys() - given_up, len(names))
+
+
+async def beside_workers(replicas: ReplicaTracker, origin: Origin) -> Wait | None:
+    """A worker that has stayed up would take a new log for the rest of its own."""
+    if (best := await _worker_past(replicas, origin, origin.base)) is None:
+        return None
+    return Wait(
+        f"the replicas have no log, but {best}, which is no replica, has a history. To keep that, run "
+        f"`soundfix backup FILE --name {best} --incomplete` there, and restore that file here. "
+        f"To begin afresh, stop {best} and move its data folder away"
+    )
+
+
+async def _worker_past(replicas: ReplicaTracker, origin: Origin, position: int) -> str | None:
+    """Returns the running worker whose archive is furthest, if that is past a position of this log."""
+    ends = {
+        name: (each.origin, each.archived)
+        for name, each in (await replicas.ask(replicas.workers)).items()
+        if each.archived and (each.origin, each.archived) > (origin, position)
+    }
+    return max(ends, key=ends.__getitem__, default=None)

@@ -1,0 +1,35 @@
+"""Lets a restored node learn from the other nodes' histories, which stay in place until it has."""
+
+import asyncio
+from collections.abc import Sequence
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.settings import NodeSettings
+from soundfix.cluster.quorum.channel import Histories, Peers
+from soundfix.cluster.quorum.rejoin import Wait
+
+
+async def heed(
+    folder: NodeFolder,
+    origin: Origin,
+    histories: Histories | None,
+    peers: Peers,
+    replicas: Sequence[NodeSettings],
+    workers: Sequence[NodeSettings],
+) -> Wait:
+    """Do so, if `origin` was declared in this folder. The site has not gone on without any of `replicas`."""
+    if folder.origin == origin and (untried := folder.untried):
+        told = await peers.histories(replicas)
+        if silent := [name for name, each in told.items() if each is None]:
+            return Wait(
+                f"{', '.join(silent)} cannot read its history, which may hold revocations: "
+                "make room on its disk, or stop it and move its data folder away"
+            )
+        # A worker's history counts too, but none is waited for: it may be gone for good.
+        alive = await peers.progress(workers)
+        told |= await peers.histories([each for each in workers if alive[each.name]])
+        if histories:
+            await asyncio.to_thread(histories.heed, untried, [each for each in told.values() if each])
+        folder.note_heeded()
+    return Wait("the restored node has yet to read the other replicas' histories")

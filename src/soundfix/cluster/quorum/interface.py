@@ -1,0 +1,94 @@
+"""What a node asks of whatever stands behind its service, and the answers on a site of one node."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Protocol
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.replica_set import ReplicaStatus
+from soundfix.cluster.serving.relay import Relay
+from soundfix.cluster.serving.search_port import SearchPort
+from soundfix.store.log import Log
+from soundfix.store.records import SeatName
+from soundfix.store.rest import Rest
+from soundfix.store.sqlite_log import SqliteLog
+
+# Gives the seats that the node's service holds, or None while it is not ready.
+Seats = Callable[[], list[SeatName] | None]
+
+
+class Backing(Protocol):
+    seats: Seats
+    """Set by the node, for each service that it runs."""
+    rest: Rest
+
+    @property
+    def relay(self) -> Relay | None:
+        """The way to pass records to other nodes, if there are any."""
+
+    @property
+    def searches(self) -> SearchPort | None:
+        """The same for the planner's searches."""
+
+    @property
+    def waiting_for(self) -> str:
+        """What holds the node up, while it does."""
+
+    def vote_fault(self) -> str | None:
+        """Returns why this node does not count toward the majority, if it is meant to."""
+
+    def replica_status(self) -> ReplicaStatus: ...
+
+    async def ask_clocks(self) -> dict[str, float]:
+        """See `AskClocks`."""
+
+    async def log(self) -> Log:
+        """Returns the log once a majority is in reach. From then on the folder's generation is fixed."""
+
+    async def refill(self, cause: str) -> bool:
+        """Tries to replace an archive that is damaged, or too far behind the log. It must not be open."""
+
+    async def until_replaceable(self) -> None:
+        """Returns once the archive is known to be damaged, and a sound copy is at hand for `refill`."""
+
+    async def confirm_history(self) -> None:
+        """Raises `Unavailable` if other nodes show that the operator has given up this node's history."""
+
+    async def step_back(self) -> None:
+        """Sees to it that the log's writes no longer pass through this node, which is about to stop."""
+
+
+class Embedded:
+    relay = searches = None
+    waiting_for = "starting"
+
+    def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
+        self.seats: Seats = lambda: None
+        self.rest = Rest()
+        self._log = log
+        self._folder = folder
+
+    def vote_fault(self) -> str | None:
+        return None
+
+    def replica_status(self) -> ReplicaStatus:
+        return ReplicaStatus()
+
+    async def ask_clocks(self) -> dict[str, float]:
+        return {}
+
+    async def log(self) -> Log:
+        return self._log
+
+    async def refill(self, cause: str) -> bool:
+        """There is nowhere to copy from."""
+        return False
+
+    async def until_replaceable(self) -> None:
+        await asyncio.Event().wait()
+
+    async def confirm_history(self) -> None:
+        """There is no other history."""
+
+    async def step_back(self) -> None:
+        """There is no other node."""

@@ -1,0 +1,129 @@
+"""Congestion control for a node's reports. Every node must apply what any node puts into the log.
+
+Live reports have a window, as in TCP: only so many may be on their way through the log. The rest wait
+outside it, where they hold up no beat and no line. A backlog is paced by delay, as in LEDBAT: it goes faster
+while the parts' holders keep up, and slower as soon as one of them does not.
+"""
+
+import math
+import time
+from collections import deque
+
+from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.replica import Replica
+from soundfix.store.ledger import Outcome
+from soundfix.store.records import LEADER, Beat, Record, seat_kind
+
+_WINDOW_S = 0.5  # The window holds so long's worth. A full machine's writes can take 0.3 s with no harm.
+_FIRST_WINDOW = 100  # It starts small, so that a sudden load makes no beat much later than the last.
+# On a log that is slow for another reason it still lets an 800-array site's peak through, up to this size.
+_SLOW_LOG_HZ = 600.0
+_SLOW_LOG_WINDOW = 1000
+_USUAL_OVER_S = 30.0  # The usual rate is a mean over about this long, so it outlasts a stall.
+_PRESENT_OVER_S = 1.0  # The present rate is one over this long, so a node that starts soon has its window.
+_TIMED_BEATS = 240  # The quickest round trip is that of so many beats, which is up to a minute.
+_TIMED_ENTRIES = 512  # These span several seconds, and any longer lag has the same effect.
+# A backlog slows down once a holder is so far behind the log, besides two round trips, or its core so far.
+_TOLERATED_LAG_S = 0.15
+_TOLERATED_CORE_LAG_S = 0.4
+_LAG_LASTS_S = 2.0  # A node's lag counts for so long after its beat, so a lost node soon holds nothing up.
+_LEAST_BACKLOG_HZ = 400.0  # A backlog drains even on a site that is never at ease.
+# A backlog begins at this share of the live rate, or at its node's share of this rate if that is more.
+_FIRST_BACKLOG_SHARE = 0.5
+_FIRST_SITE_BACKLOG_HZ = 10_000.0
+_MOST_BACKLOG_HZ = 50_000.0  # Reading so many takes about half of an event loop.
+_RISE_PER_S = (
+    0.7  # With no lag at all, the logarithm of a backlog's rate rises so fast: it doubles each second.
+)
+_MOST_FALL_PER_S = 3.0  # One lag, as in an election, then costs a backlog only a few seconds.
+_BACKLOG_ENDS_S = 5.0  # After so long without a record, the next begins a new backlog.
+
+
+class Rate:
+    """An exponential mean of how many things happen a second."""
+
+    def __init__(self, over_s: float) -> None:
+        self._over_s, self._hz, self._noted_s = over_s, 0.0, -math.inf
+
+    @property
+    def hz(self) -> float:
+        """As of now."""
+        return self._hz * math.exp((self._noted_s - time.monotonic()) / self._over_s)
+
+    def add(self, count: int) -> None:
+        """Note that so many have just happened."""
+        self._hz, self._noted_s = self.hz + count / self._over_s, time.monotonic()
+
+
+class Congestion:
+    """One node's view, which it takes from the beats in the log."""
+
+    def __init__(self, replica: Replica, presence: Presence) -> None:
+        self._replica, self._presence = replica, presence
+        self._usual, self._present = Rate(_USUAL_OVER_S), Rate(_PRESENT_OVER_S)
+        self._round_trips_s = deque[float](maxlen=_TIMED_BEATS)
+        self._quickest_s = 0.0
+        self._applied = deque[tuple[int, float]](maxlen=_TIMED_ENTRIES)
+        """The last entries' positions, and when this node applied them."""
+        self._strains: dict[str, tuple[float, float]] = {}
+        """By node: its lag as a multiple of what is tolerated, and until when that counts."""
+        self._backlog_hz, self._paced_s = _LEAST_BACKLOG_HZ, -math.inf
+        replica.observers.append(self._observe)
+        replica.after_entry.append(self._note_entry)
+
+    @property
+    def live_hz(self) -> float:
+        """How fast this node has lately stored live reports."""
+        return max(self._usual.hz, self._present.hz)
+
+    def note_stored(self, num_reports: int) -> None:
+        """Count live reports toward `live_hz`."""
+        self._usual.add(num_reports)
+        self._present.add(num_reports)
+
+    def window(self) -> int:
+        """Return how many live reports may be on their way through the log."""
+        least = min(_SLOW_LOG_HZ * self._replica.round_trip_s, _SLOW_LOG_WINDOW)
+        return round(
+            max(_FIRST_WINDOW, least, 0.0 if self._presence.is_ahead() else _WINDOW_S * self.live_hz)
+        )
+
+    def backlog_gap_s(self, num_reports: int, live_strain: float) -> float:
+        """Return how long to wait after sending so many reports of a backlog.
+
+        `live_strain` is how many live reports are waiting, as a multiple of what is tolerated.
+        """
+        now_s = time.monotonic()
+        if (passed_s := now_s - self._paced_s) > _BACKLOG_ENDS_S:
+            own_hz = _FIRST_SITE_BACKLOG_HZ / max(len(self._presence.nodes), 1)
+            self._backlog_hz, passed_s = max(own_hz, _FIRST_BACKLOG_SHARE * self._usual.hz), 0.0
+        strain = max([live_strain, *(each for each, until_s in self._strains.values() if now_s < until_s)])
+        change = _RISE_PER_S * (1 - strain) if strain < 1 else -_MOST_FALL_PER_S * min(strain - 1, 1)
+        rate_hz = self._backlog_hz * math.exp(change * passed_s)
+        self._backlog_hz, self._paced_s = min(max(rate_hz, _LEAST_BACKLOG_HZ), _MOST_BACKLOG_HZ), now_s
+        return num_reports / self._backlog_hz
+
+    def _note_entry(self) -> None:
+        self._applied.append((self._replica.ledger.state.position, time.monotonic()))
+
+    def _observe(self, beat: Record, _: Outcome) -> None:
+        if not isinstance(beat, Beat) or beat.clock_s is None:
+            return
+        if is_own := beat.origin == self._replica.origin:
+            self._round_trips_s.append(self._presence.now_s() - beat.clock_s)
+            self._quickest_s = min(self._round_trips_s)
+        if is_own or any(seat_kind(seat) == LEADER for seat in beat.holds):
+            strain = max(
+                self._lag_s(beat.position) / (_TOLERATED_LAG_S + 2 * self._quickest_s),
+                beat.core_lag_s / _TOLERATED_CORE_LAG_S,
+            )
+            self._strains[beat.node] = strain, time.monotonic() + _LAG_LASTS_S
+
+    def _lag_s(self, position: int) -> float:
+        """Return how long ago this node applied the first entry after a position."""
+        applied_s = now_s = time.monotonic()
+        for later, time_s in reversed(self._applied):
+            if later <= position:
+                break
+            applied_s = time_s
+        return now_s - applied_s

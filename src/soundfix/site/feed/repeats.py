@@ -1,0 +1,86 @@
+"""Says which lines `may_repeat` a sound that their incident has already.
+
+A second event of one sound can look just like a second shot. To lose a shot is worse than to count one twice,
+so such an event is published, and is marked if it has one of these signs:
+
+- No array gave a report to both events, as when some clocks have stepped.
+- It is a shot of the same moment as the other, and far vaguer. The other's cracks and echoes may make it.
+- Nearly every recent shot has been followed at once by another, as when detectors fire twice.
+"""
+
+from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
+from soundfix.model.location import Location
+from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
+from soundfix.site.feed.places import SHOT
+from soundfix.site.feed.published import Published
+from soundfix.site.storage.history import Revision
+from soundfix.site.storage.labels import Labels
+
+_MOMENT_S = 2.0  # Two events of one sound are within this time, unless receipts show their clocks' step.
+_REMAINS_S = 0.8  # An echo that is loud enough to be reported has gone under 270 m out of its way.
+_REMAINS_FACTOR = 1.5  # A shot's cracks and echoes make an event whose semi-major is so many times its own.
+_DOUBLED_SHARE = 0.75  # Of real incidents of gunfire, far fewer have a quick second shot.
+_KEPT_SHARE = 0.95  # Each incident of gunfire leaves the earlier ones this weight, so about twenty count.
+_PRIOR_SINGLES = 1.0  # So many single shots are assumed at first. Three double ones outweigh that.
+_SAME_EVENT_S = 0.04  # Revisions move an event's time by less than this, and no gun fires so fast.
+_DEAF_S = 0.5  # Two real sounds within this time may share no array, as detectors stay deaf. Both must stand.
+_SETTLED_S = 10.0  # By this time after its first line, an event has all its prompt reports.
+_MOST_COMPARED = 2  # Each look costs a job. A step that makes more is soon found, and swept.
+
+
+class Repeats:
+    """One leader's. Show it each located bang that is to be written, once that has its incident."""
+
+    def __init__(self, published: Published, labels: Labels) -> None:
+        self._published, self._labels = published, labels
+        self._num_first, self._num_second = _PRIOR_SINGLES, 0.0
+        """Fading counts of the shots that began an incident, and of those that followed one at once."""
+        self._copies = list[Revision]()
+        """The first lines that shared no array with the sound before them, oldest first."""
+
+    @property
+    def pending(self) -> bool:
+        """Whether `take_copies` will have something once time has passed."""
+        return bool(self._copies)
+
+    def may_repeat(self, new: Revision, old: Location | None) -> bool:
+        """Return whether to mark a line that revises `old`, if any. Only a first fix can gain the mark."""
+        line, is_first = new.location, old is None or old.ellipse is None
+        if old and not (is_first or old.may_repeat):
+            return False
+        is_new_shot = is_first and line.kind == SHOT
+        if not (beside := self._published.incidents.beside(line)):
+            if is_new_shot:
+                self._num_first = _KEPT_SHARE * self._num_first + 1
+                self._num_second *= _KEPT_SHARE
+            return not is_first
+        other = self._published.events.get(beside.event)
+        if beside.silence_s > _MOMENT_S or not (other and other.report_ids):
+            return False
+        is_quick = line.kind == SHOT and beside.silence_s < LONGEST_GAP_S
+        self._num_second += is_new_shot and is_quick and beside.span_s < _SAME_EVENT_S
+        if self._arrays(new).isdisjoint(self._arrays(other)):
+            # The backfill compares the events that it finds for itself.
+            is_live = line.published - (line.time or 0.0) < _SETTLED_S
+            if is_first and is_live and beside.silence_s > _DEAF_S:
+                self._copies.append(new)
+            return True
+        return _may_be_remains(line, other.location) or (
+            is_quick and self._num_second > _DOUBLED_SHARE * self._num_first
+        )
+
+    def take_copies(self, now_s: float) -> list[Revision]:
+        """Return the lines that may be copies by other clocks, once they are ready to be compared."""
+        count = sum(each.location.published + _SETTLED_S <= now_s for each in self._copies)
+        taken, self._copies = self._copies[:count], self._copies[count:]
+        return taken[:_MOST_COMPARED]
+
+    def _arrays(self, line: Revision) -> set[int]:
+        return set(line.arrays if line.labels else self._labels.arrays(line.report_ids).tolist())
+
+
+def _may_be_remains(line: Location, other: Location) -> bool:
+    is_close = abs((line.time or 0.0) - (other.time or 0.0)) < _REMAINS_S
+    if not (is_close and line.kind == SHOT and line.ellipse and other.ellipse):
+        return False
+    return line.ellipse.semi_major_m >= max(VAGUE_CLOCKS_M, _REMAINS_FACTOR * other.ellipse.semi_major_m)
