@@ -4,22 +4,17 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: bench demo install lint test lock
 
-demo: .venv/runnable
+demo: .venv/installed
 	$(BIN)/soundfix demo
 
 install: .venv/installed
 	$(BIN)/python -m compileall -q src
 	$(BIN)/soundfix compile
 
-# The demo needs none of the tests' packages. pip would make the bytecode on one core only.
-.venv/runnable: pyproject.toml requirements.lock
+.venv/installed: pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
-	$(BIN)/python -m pip install --quiet --no-compile --constraint requirements.lock --editable .
-	$(BIN)/python -m compileall -q -j0 -x '/site-packages/.*/tests/' src .venv/lib
-	touch $@
-
-.venv/installed: .venv/runnable
 	$(BIN)/python -m pip install --quiet --requirement requirements.lock
+	$(BIN)/python -m pip install --quiet --no-deps --editable .
 	touch $@
 
 lint: .venv/installed

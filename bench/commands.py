@@ -1,11 +1,10 @@
-"""Time the commands and calls, on a small site and a large one: `python -m bench.commands`.
+"""Time every command that a user waits for, on a small site and a large one: `python -m bench.commands`.
 
 The service is one embedded node, which is given the world as a backlog.
 """
 
 import argparse
 import json
-import re
 import subprocess
 import sys
 import tempfile
@@ -18,6 +17,7 @@ from pathlib import Path
 
 from bench.scenarios import SOUNDFIX, call, markdown
 
+DURATION_S = 600
 LINES_A_REQUEST = 5000
 SETTLED_S = 20  # without a new line, after which the backlog counts as located
 
@@ -53,8 +53,6 @@ def request(site: Path, path: str, body: bytes | None = None) -> bytes:
             with urllib.request.urlopen(asked) as answer:
                 return answer.read()
         except urllib.error.HTTPError as refusal:
-            if "Retry-After" not in refusal.headers:
-                raise
             time.sleep(float(refusal.headers["Retry-After"]))
 
 
@@ -73,49 +71,25 @@ def serve_backlog(site: Path, world: Path) -> Iterator[tuple[str, float]]:
     yield "  until all are located", moved_s - began_s
 
 
-def time_calls(site: Path) -> Iterator[tuple[str, float]]:
-    """Time every read that the service describes, but for the endless feed and the absent basemap."""
-    (event,) = json.loads(request(site, "/v1/events?limit=1&order=newest&kind=gunshot"))["events"]
-    for path, methods in json.loads(request(site, "/openapi.json"))["paths"].items():
-        if "get" in methods and path not in ("/v1/feed", "/v1/basemap"):
-            asked = re.sub(r"\{\w+\}", event["incident" if "incidents" in path else "event"], path)
-            began_s = time.perf_counter()
-            request(site, asked + "?epoch=1" * (path == "/v1/restated"))
-            yield f"`GET {path}`", time.perf_counter() - began_s
-    yield "`evidence`", timed("evidence", event["incident"], "--out", site / "evidence.html", "--dir", site)
-    yield "`verify`", timed("verify", site / "evidence.html")
-
-
-def time_commands(site: Path) -> Iterator[tuple[str, float]]:
-    (array,) = json.loads(request(site, "/v1/arrays?limit=1"))["arrays"]
-    options = {
-        **dict.fromkeys(("status", "arrays", "device-faults", "summary", "retention", "ties"), ()),
-        "watch": ("--after=0", "--count=1"),
-        "test-sounds": ("--lat=54.3", "--lon=-2.4"),
-        "token issue": ("viewer",),
-        **{f"export {what}": ("--out", site / f"{what}.csv") for what in ("events", "incidents", "arrays")},
-        **{f"export {what}": ("--out", site / f"{what}.jsonl") for what in ("reports", "calibration")},
-        "withdraw": ("--of-array", array["array"], "--since", time.time() - 60, "--places=keep"),
-        "retire": (array["array"],),
-        "backup": (site.with_name("backup"),),
-    }
-    for command, words in options.items():
-        yield f"`{command}`", timed(*command.split(), *words, "--dir", site)
-
-
-def measure(folder: Path, scenario: str, seed: int, duration_s: int) -> Iterator[tuple[str, float]]:
+def measure(folder: Path, scenario: str, seed: int) -> Iterator[tuple[str, float]]:
     world, result, site = folder / "world", folder / "result", folder / "site"
-    drawn = [f"--seed={seed}", f"--duration={duration_s}", f"--start={time.time() - duration_s - 60}"]
+    drawn = [f"--seed={seed}", f"--duration={DURATION_S}", f"--start={time.time() - DURATION_S - 60}"]
     yield "`--help`", timed("--help")
-    yield "`simulate`", timed("simulate", *scenario.split(), *drawn, "--out", world)
+    yield "`simulate`", timed("simulate", scenario, *drawn, "--out", world)
     yield "`replay`", timed("replay", world / "reports.jsonl", "--out", result)
     yield "`score`", timed("score", world, result)
     with running(site) as taken_s:
         yield "`up`, until ready", taken_s
-        yield "`ties FILE`", timed("ties", world / "ties.csv", "--dir", site)
+        yield "`ties`", timed("ties", world / "ties.csv", "--dir", site)
         yield from serve_backlog(site, world)
-        yield from time_calls(site)
-        yield from time_commands(site)
+        yield "`status`", timed("status", "--dir", site)
+        for path in ("/v1/events", "/v1/incidents", "/v1/calibration", "/v1/reports"):
+            began_s = time.perf_counter()
+            request(site, path)
+            yield f"`GET {path}`", time.perf_counter() - began_s
+        for what in ("events", "incidents"):
+            yield f"`export {what}`", timed("export", what, "--out", folder / f"{what}.csv", "--dir", site)
+        yield "`backup`", timed("backup", folder / "backup", "--dir", site)
     with running(site) as taken_s:
         yield "`up` again, until ready", taken_s
     yield "`restore`", timed("restore", folder / "backup", "--dir", folder / "restored", "--trial")
@@ -123,16 +97,15 @@ def measure(folder: Path, scenario: str, seed: int, duration_s: int) -> Iterator
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", default=["grove", "fernmoor"], help="or 'park --arrays 5000'")
+    parser.add_argument("scenarios", nargs="*", default=["grove", "fernmoor"])
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=int, default=600, help="seconds of reports")
     args, rows = parser.parse_args(), {}
     for scenario in args.scenarios:
         with tempfile.TemporaryDirectory() as scratch:
-            for name, taken_s in measure(Path(scratch), scenario, args.seed, args.duration):
+            for name, taken_s in measure(Path(scratch), scenario, args.seed):
                 print(scenario, name, f"{taken_s:.2f}", file=sys.stderr)
                 rows.setdefault(name, [name]).append(f"{taken_s:.2f}")
-    print(markdown([[f"Seconds, for {args.duration} s of reports", *args.scenarios], *rows.values()]))
+    print(markdown([[f"Seconds, for {DURATION_S} s of reports", *args.scenarios], *rows.values()]))
 
 
 if __name__ == "__main__":

@@ -30,7 +30,6 @@ CLIENTS_PER_PROCESS = 500
 JOINING_S = 10.0
 MANY_REGIONS = 200  # Only past this does a client ask for just its own, which release 0.5.0 cannot give.
 EPOCHS_FETCHED = 12
-EVERYWHERE_M = "-1000000,-1000000,1000000,1000000"
 EXPORTS = 6
 TIMELINE = "timeline.jsonl"
 
@@ -132,52 +131,22 @@ async def watch_areas(site, numbers, folder):
 
 
 async def fetch_calibration(site, stage, folder):
-    cited, decode = set(), msgspec.json.Decoder(Location).decode
+    firsts, decode = {}, msgspec.json.Decoder(Location).decode
     with (folder / "result/locations.jsonl").open("rb") as lines:
         for line in map(decode, lines):
             if line.solved_epoch:
-                cited.add((zlib.crc32((line.frame or "").encode()), line.solved_epoch))
-    await fetch_epochs(site, stage, folder, cited, line.epoch)
+                firsts.setdefault(line.frame, line.solved_epoch)
+    await fetch_epochs(site, stage, folder, firsts.values(), line.epoch)
 
 
-async def fetch_epochs(site, stage, folder, cited, last):
-    """Fetch each frame's first epoch, the first few of all, those that end the cold start, and others.
-
-    `cited` pairs the checksum of each line's frame with its `solved_epoch`.
-    """
-    firsts = dict(sorted(cited, reverse=True)).values()
+async def fetch_epochs(site, stage, folder, firsts, last):
+    """Fetch each frame's first epoch, the first few of all, those that end the cold start, and others."""
     spread = np.linspace(1, last, EPOCHS_FETCHED).round().astype(int).tolist()
     spread += timeline.milestones(folder / TIMELINE, stage.scenario.num_arrays)
     with (folder / "result/calibration.jsonl").open("wb") as file:
         async with site.client(len(site.urls) - 1) as client:
             for epoch in sorted({*firsts, *spread, *range(1, min(last, 4))}):
                 async for piece in client.download("/v1/calibration", {"epoch": epoch}):
-                    file.write(piece)
-    await fetch_untied(site, folder, cited)
-
-
-class Placed(msgspec.Struct, gc=False):
-    epoch: int
-    frame: str | None = None
-    x: float | None = None
-    lat: float | None = None
-
-
-async def fetch_untied(site, folder, cited):
-    """Fetch each untied frame of a tied site in every other epoch that a line cites.
-
-    Such a line is judged by its frame's arrays, and an earlier map may have none within kilometres of it.
-    """
-    with (folder / "result/calibration.jsonl").open("rb") as file:
-        lines = map(msgspec.json.Decoder(Placed).decode, file)
-        had = {(line.frame, line.epoch): line.lat is None for line in lines if line.x is not None}
-    untied = {zlib.crc32(frame.encode()): frame for (frame, _), is_untied in had.items() if is_untied}
-    wanted = {(untied[frame], epoch) for frame, epoch in cited if frame in untied} - had.keys()
-    with (folder / "result/untied.jsonl").open("wb") as file:
-        async with site.client(len(site.urls) - 1) as client:
-            for frame, epoch in sorted(() if all(had.values()) else wanted):
-                query = {"epoch": epoch, "frame": frame, "bbox": EVERYWHERE_M}
-                async for piece in client.download("/v1/calibration", query):
                     file.write(piece)
 
 

@@ -19,7 +19,7 @@ from soundfix.model.report import Names
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.excerpts import layout, roster_of
 from soundfix.simulator.scoring.borders import homes_of
-from soundfix.simulator.scoring.maps import cold_start_end_s, load_maps, map_figures, with_untied
+from soundfix.simulator.scoring.maps import cold_start_end_s, load_maps, map_figures
 from soundfix.simulator.scoring.regions import region_figures
 from soundfix.simulator.scoring.targets import render
 from soundfix.simulator.scoring.tiles import pooled, window_edges_s
@@ -70,11 +70,13 @@ def follow(site, stage, num_clients, folder, num_jobs):
         edges_s = np.append(np.arange(stage.start_unix_s - 1, until_s, EXPORT_S), time.time()).tolist()
         exports = [clients.submit(export, site, *each, folder) for each in enumerate(pairwise(edges_s))]
         (folder / "result/regions.jsonl").write_bytes(b"".join(job.result() for job in packing))
-        cited, last_epoch = set(), 1
+        firsts, last_epoch = {}, 1
         for lines in indexes(folder):
-            cited.update(lines[["frame", "solved_epoch"]][lines["solved_epoch"] > 0].tolist())
+            solved = lines[lines["solved_epoch"] > 0]
+            for line in solved[np.unique(solved["frame"], return_index=True)[1]]:
+                firsts.setdefault(line["frame"], int(line["solved_epoch"]))
             last_epoch = int(lines["epoch"].max(initial=last_epoch))
-        record.run(None, record.fetch_epochs, site, stage, folder, cited, last_epoch)
+        record.run(None, record.fetch_epochs, site, stage, folder, firsts.values(), last_epoch)
         for job in following + exports + hearing:
             job.result()
 
@@ -97,8 +99,7 @@ def judge(stage, folder, num_jobs):
         frames, regions = Names(), Names()
         maps = load_maps(folder / "result/calibration.jsonl", world, frames, regions)
         # A tile needs only each map's alignment.
-        judging = with_untied(maps, folder / "result", world, frames)
-        fits = [(frames.names[each.frame], _without_arrays(each)) for each in judging]
+        fits = [(frames.names[each.frame], _without_arrays(each)) for each in maps]
         since_s, homes = cold_start_end_s(world, maps), homes_of(world, maps, regions)
         scoring = partial(jobs.do, Worker.score, maps=fits, since_s=since_s, homes=homes)
         tallies = pool.map(scoring, range(Districts(stage).count))

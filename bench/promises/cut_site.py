@@ -24,7 +24,6 @@ from bench.promises.rack import rack_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.runbook import try_restores
 from bench.promises.site import Site
-from bench.promises.warm import make_standbys_warm, report_warm_takeovers
 
 _FAULTS = (
     "kill:calibrator kill-calibration:calibrator pause:district power:leader copy:all kill-core:part "
@@ -87,11 +86,8 @@ def main() -> None:
     parser.add_argument("--faults", default=_FAULTS, help="taken in turn")
     parser.add_argument("--first-fault", type=float, default=20.0, help="seconds from the start")
     parser.add_argument("--calm-end", type=float, default=100.0, help="seconds with no fault or edit")
-    parser.add_argument("--warm", action="store_true", help="have warm standbys, whatever the load")
     parser.set_defaults(arrays=1000, clients=16)
     args = parser.parse_args()
-    if args.warm:
-        make_standbys_warm()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     load = dataclasses.replace(Load.of(args), edits_s=args.duration - args.calm_end)
     folder, stopping = args.record.absolute(), threading.Event()
@@ -117,8 +113,6 @@ def main() -> None:
             stopping.set()
     missed = check.report(folder, site.folder)
     well = [not missed, _report_seats(folder), try_restores(folder, backup, driver.result())]
-    if args.warm:
-        well.append(report_warm_takeovers(site.folder))
     sys.exit(not all(well))
 
 

@@ -20,6 +20,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
 from bench.promises.distant import distant_running
@@ -27,7 +28,6 @@ from bench.promises.faults import Machine, can_cause, cause
 from bench.promises.rack import rack_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.site import Site
-from bench.promises.warm import make_standbys_warm, report_warm_takeovers
 
 USUAL_FAULTS = (
     "kill:leader pause:etcd empty:calibrator pause:leader kill:etcd old:leader "
@@ -124,10 +124,7 @@ def main() -> None:
     either.add_argument("--round-trip", type=float, help="seconds between any two nodes, after `far:all`")
     parser.add_argument("--far", action="store_true", help="have that round trip from the start")
     parser.add_argument("--spares", action="store_true", help="with --apart: three replicas, soon replaced")
-    parser.add_argument("--warm", action="store_true", help="have warm standbys, whatever the load")
     args = parser.parse_args()
-    if args.warm:
-        make_standbys_warm()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
@@ -138,8 +135,7 @@ def main() -> None:
     if args.round_trip:
         running = distant_running(site, args.nodes, args.round_trip, args.far)
     record_locally(site.parent, load, plan, running)
-    missed = check.report(args.record, site)
-    sys.exit((args.warm and not report_warm_takeovers(site)) or missed)
+    sys.exit(check.report(args.record, site))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.stage_options import SAMPLING
-from soundfix.calibrate.state.sampling import newest_by_ground
 from soundfix.model.calibration import ClockIndex, Reason
 from soundfix.simulator.truth import make_world
 from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
@@ -26,33 +25,6 @@ def test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_sho
     assert not drive.until(drive.now_s + 1e-3).epochs
     first = drive.until(drive.now_s + 20).epochs[0][1]
     assert len(calibrated(first)) > 180 and np.abs(errors_m(world, first, scaled=True)).max() < 25
-
-
-def with_a_quiet_side(until_s):
-    """Return a world and its reports, where one side hears only a tenth of its sounds until some time."""
-    world = make_world("fernmoor", 4, num_arrays=240, duration_s=200.0)
-    x_m, event = world.events["position_m"][:, 0], world.origins["event"]
-    is_lost = (x_m > np.quantile(x_m, 0.6)) & (np.arange(len(x_m)) % 10 > 0)
-    is_lost &= world.events["time_s"] < world.header.start + until_s
-    return world, world.reports[(event < 0) | ~is_lost[event]]
-
-
-def test_a_large_map_is_linked_once_when_its_quiet_ground_has_heard_enough(large):
-    even, uneven = (Drive(*with_a_quiet_side(until_s)).until(200) for until_s in (0.0, 100.0))
-    assert even.epochs[0][0] < 100 < uneven.epochs[0][0]
-    for drive in (even, uneven):
-        assert len(drive.steps[0][1]) > 0.8 * 240
-        assert np.abs(errors_m(drive.world, drive.epochs[0][1], scaled=True)).max() < 30
-
-
-def test_a_sample_has_nearly_all_reports_of_quiet_ground_and_few_of_busy_ground(large):
-    drive = Drive(*with_a_quiet_side(np.inf)).until(240)
-    working_map, reports = drive.calibrator._working_map, drive.calibrator._intake.reports
-    reports = reports[np.isin(reports["array"], arrays := calibrated(drive.last))]
-    sample = newest_by_ground(reports, working_map, SAMPLING.sharp_reports)
-    sent, kept = (np.bincount(each["array"])[arrays] for each in (reports, sample))
-    quiet, *_, busy = np.array_split((kept / sent)[np.argsort(sent)], 8)
-    assert np.median(quiet) > 0.95 and np.median(busy) < 0.4
 
 
 def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):

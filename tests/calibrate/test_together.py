@@ -12,6 +12,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.tracker import Tracker
+from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import ClockIndex
 from soundfix.simulator.truth import make_world, true_calibration
 
@@ -42,7 +43,7 @@ def chart_in_halves(world):
 def rounds(world, working_map):
     """Yield the tracker after each minute's round."""
     intake, times_s = Intake(working_map), world.header.start + np.arange(60, HOURS * 3600, 60)
-    tracker = Tracker(working_map, intake, SoundReservoir())
+    tracker = Tracker(working_map, intake, SoundReservoir(), InProcess())
     ends = np.searchsorted(world.reports["received_s"], times_s)
     for time_s, reports in zip(times_s, np.split(world.reports, ends), strict=False):
         intake.observe(reports)

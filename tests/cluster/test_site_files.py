@@ -15,11 +15,11 @@ from cryptography import x509
 from bench.replicas import replicas
 from soundfix.cli.main import main
 from soundfix.cluster import launcher
-from soundfix.cluster.files.cluster_file import NodeEntry
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.keys import certify, identity_of, tls_context
 from soundfix.cluster.files.origin import Origin, declare_origin, load_origin
 from soundfix.cluster.files.settings import LOOPBACK, LogSettings, load_settings
+from soundfix.cluster.files.site_folder import NodeEntry
 from soundfix.cluster.ports import Ports, listen, private_ports
 from soundfix.cluster.quorum.etcd_member import find_etcd
 from soundfix.model.errors import InputError

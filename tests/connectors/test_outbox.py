@@ -11,8 +11,7 @@ from soundfix.connectors.earthranger_edits import Written
 from soundfix.connectors.outbox import Outbox
 from soundfix.connectors.told import Place, Records
 from soundfix.model.ids import number_of
-from soundfix.model.kinds import ALERT_KINDS
-from soundfix.site.feed.incidents import summarise
+from soundfix.site.feed.incidents import ALERT_KINDS, summarise
 from soundfix.store.queries import Line, StoredIncident
 from tests.web.scripted import Author
 

@@ -64,12 +64,6 @@ def test_gateways_give_compact_districts_however_the_searches_are_shared(park, m
     assert are_alike(plan, last_plan(park, 110, run_searches=elsewhere))
 
 
-def test_margins_are_complete_and_no_wider_than_the_last_by_when_districts_link(park):
-    figures = judged(last_plan(park, 200), park.xy_m)
-    assert figures["border_covered"] > 0.8
-    assert figures["read_over_own"] < figures["with_full_margins"]
-
-
 def test_compiling_ahead_covers_the_kernels_of_a_screen():
     script = "from soundfix.districts.cutting import graph, partners, warm; warm.warm_up_planner()"
     script += "; assert graph._grow_clusters.signatures and partners._keep_best.signatures"

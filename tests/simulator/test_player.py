@@ -102,7 +102,7 @@ def test_a_wrong_token_ends_the_run_with_its_cause():
         asyncio.run(play_to([Node(refusals=1000, status=401).__call__], draw_stage(GROVE, 1, 1e9)))
 
 
-def test_each_gateway_keeps_few_requests_open_and_sends_only_its_own_reports(tmp_path):
+def test_each_gateway_keeps_one_request_open_and_sends_only_its_own_reports(tmp_path):
     async def node(request):
         reports = list(map(json.loads, (await request.read()).splitlines()))
         (gateway,) = {each["gateway"] for each in reports}
@@ -120,7 +120,7 @@ def test_each_gateway_keeps_few_requests_open_and_sends_only_its_own_reports(tmp
         homes += requests
         requests.clear()
     assert arrived == set(map(key, (tmp_path / "reports.jsonl").read_text().splitlines()))
-    assert max(most_open) <= 4 and len(set(homes)) == len(homes) == 4
+    assert max(most_open) == 1 and len(set(homes)) == len(homes) == 4
 
 
 FRAMED = replace(GROVE, duration_s=10, gateways=True, framed=True)

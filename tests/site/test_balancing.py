@@ -167,7 +167,7 @@ def test_the_lasting_load_outlasts_a_lull():
     assert lasting_hz > 0.75
 
 
-@pytest.mark.xfail(strict=True, reason="journal/shedding.md: one part still has two fifths of it")
+@pytest.mark.xfail(strict=True, reason="journal/not-shipped/shedding.md: one part still has two fifths of it")
 def test_a_sudden_crowd_in_one_corner_is_shared_out_within_ten_seconds():
     """The corner is a sixteenth of the site, and makes twelve times its reports."""
     ground, loads = Ground(24_000, 16), Loads(PartOptions().settle_s)

@@ -175,12 +175,3 @@ def test_a_core_that_catches_up_does_not_excuse_the_arrays_that_were_silent_mean
     stage.until(61.25, writing=False)
     stage.until(64)
     assert [state for _, state in stage.states] == ["healthy", "degraded"]
-
-
-def test_the_outlook_follows_coming_heartbeats_only_as_far_as_their_first_silence():
-    reachability, epoch = Reachability(), Epoch(1, GROVE)
-    for time_s in range(0, 301, 60):
-        reachability.hear(heartbeats([time_s]))
-        reachability.judge(START_S + time_s + 1, 49, epoch)
-    until_s, _ = reachability.outlook(heartbeats([360, 420, 480, 900, 960]))
-    assert until_s - START_S == pytest.approx(480 + 2.5 * 60, abs=5)

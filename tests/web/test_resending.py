@@ -9,9 +9,8 @@ from collections import Counter
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from soundfix import client, forwarder
+from soundfix import client
 from soundfix.client import Client, ClientOptions
-from soundfix.forwarder import Forwarder
 from tests.web.scripted import DEADLINE_S
 
 HASTY = ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S)
@@ -88,51 +87,5 @@ def test_a_busy_node_is_not_asked_again_before_its_time():
         async with Client(urls, "device", HASTY) as gateway:
             await gateway.post(b"report")
         assert len(server.requests) == 2 and time.monotonic() - began_s >= 1
-
-    with_servers(1, test)
-
-
-def test_a_fresh_report_waits_for_neither_the_last_answer_nor_the_backlog(monkeypatch):
-    async def test(urls, server):
-        server.answering.clear()
-        acknowledged = []
-        async with Client(urls, "device", HASTY) as gateway, asyncio.TaskGroup() as tasks:
-            queue = Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), print)
-            for number in range(603):
-                queue.put(b"%d\n" % number, number)
-                await until(lambda number=number: len(server.requests) == min(number + 1, 3))
-            clock.skew_s = DEADLINE_S
-            queue.put(b"603\n", 603)
-            server.answering.set()
-        assert sorted(acknowledged) == list(range(604))
-        live = [body for body, priority in server.requests if not priority]
-        assert live == [[b"0"], [b"1"], [b"2"], [b"603"]]
-        backlog = [int(each) for body, priority in server.requests if priority for each in body]
-        assert backlog == list(range(3, 603))
-
-    class Clock:
-        skew_s, time = 0.0, staticmethod(time.time)
-
-        def monotonic(self):
-            return time.monotonic() + self.skew_s
-
-    monkeypatch.setattr(forwarder, "time", clock := Clock())
-    monkeypatch.setattr(forwarder, "_FRESH_S", DEADLINE_S / 2)
-    with_servers(1, test)
-
-
-def test_reports_that_no_node_took_join_the_backlog_and_are_delivered():
-    async def test(urls, server):
-        server.statuses, acknowledged = itertools.repeat(503), []
-
-        def recover(_):
-            server.statuses = itertools.repeat(200)
-
-        async with (
-            Client(urls, "device", ClientOptions(give_up_s=0.5)) as gateway,
-            asyncio.TaskGroup() as tasks,
-        ):
-            Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), recover).put(b"shot\n", 1)
-        assert acknowledged == [1] and server.requests[-1] == ([b"shot"], "u=7")
 
     with_servers(1, test)

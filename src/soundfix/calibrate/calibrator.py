@@ -105,7 +105,7 @@ class Calibrator:
         self._working_map, self._coarse = working_map, CoarseTimes()
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
-        self._tracker = Tracker(working_map, intake, evidence)
+        self._tracker = Tracker(working_map, intake, evidence, workers)
         self._refiner = Refiner(
             working_map, evidence, workers, options.humidity_percent, options.shares_cores
         )
@@ -115,7 +115,7 @@ class Calibrator:
         self._reboots = Reboots(working_map, intake)
         self._confirmation = Confirmation(working_map)
         self._reassociator = Reassociator(
-            working_map, intake, evidence, self._refiner, self._checker.note_pass
+            working_map, intake, evidence, self._refiner, workers, self._checker.note_pass
         )
         self._initializer = Initializer(working_map, intake, options, workers)
         self._merger = Merger(working_map, intake, evidence)
@@ -180,18 +180,13 @@ class Calibrator:
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:
             return Round(None, effort.spent_s, min(self._due_s - now_s, self._rounds.eager_pause_s))
-        had_passes = bool(self._reassociator.due) or self._refiner.busy
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if now_s >= self._listen_s or self._repairer.awaits_clocks or self._reassociator.due:
             self._listen(now_s, effort)
             steps += self._register_frames(now_s, effort)
             steps += self._adjust(now_s, effort)
         self._merge(effort)
-        self._repairer.repair(self._tracker.newest, now_s, effort)
-        # What a large map's passes have found is published before any more arrays are sought.
-        is_cut_short = self._working_map.is_large and had_passes and not self._reassociator.due
-        if not is_cut_short:
-            self._register_arrays(now_s, effort)
+        self._register_arrays(now_s, effort)
         self._filter(now_s, effort)
         self._reboots.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()
@@ -199,8 +194,9 @@ class Calibrator:
         unfit, doubts_m = self.name_unfit(), self._checker.doubts_m()
         calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld(), doubts_m)
         refusals = Counter(map(Refusal, filter(None, self._working_map.arrays["refusal"].tolist())))
-        pause_s = 0.0 if is_cut_short and not self._refiner.busy else self._schedule(now_s, effort)
-        return Round(calibration, effort.spent_s, pause_s, tuple(steps), unfit, refusals)
+        return Round(
+            calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit, refusals
+        )
 
     def name_unfit(self) -> tuple[tuple[str, Refusal], ...]:
         """Return `Round.unfit`, which needs no round."""
@@ -251,6 +247,7 @@ class Calibrator:
             self._merger.merge(effort)
 
     def _register_arrays(self, now_s: float, effort: Effort) -> None:
+        self._repairer.repair(self._tracker.newest, now_s, effort)
         self._registrar.register(self._tracker.newest, effort)
         self._reassociator.welcome_newcomers(now_s, self._registrar.behind)
 

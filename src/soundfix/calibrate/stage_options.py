@@ -57,26 +57,26 @@ class SamplingOptions(_Positive):
     """How many of each array's newest reports a large map reads. Busy ground has far more than it needs."""
 
     large_arrays: int = 1200  # A smaller map reads everything, which takes it only seconds.
-    rough_reports: int = 9  # A new frame's first pass hears so many useful ones of each array.
-    sharp_reports: int = 20  # Any later pass hears so many.
+    rough_reports: int = 36  # These three are for a new frame's first pass, its second, and any later one.
+    sharp_reports: int = 56
+    later_reports: int = 70
     lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
-    quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
-    link_reports: int = 64  # It also waits for so many from the median array, or the map comes in pieces.
-    longest_wait_s: float = 210.0  # On a slower site, the wait would cost more than the work.
+    # So it waits until nine arrays in ten have the first of these, or until half have the second.
+    quiet_reports: int = 24
+    most_wait_reports: int = 100
+    longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
     quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.
-    turn_s: float = 16.0  # It hears all of them for this long at a time.
-    owed_reports: int = 12  # After a long round or a restart, it hears only so many for each array.
+    turn_s: float = 18.0  # It hears all of them for this long at a time.
+    owed_reports: int = 20  # After a long round or a restart, it hears only so many for each array.
     growing_reports: int = 8  # It hears only so many if a pass is due, which sets the clocks too.
-    longest_rest_s: float = 24.0  # A move is then still noticed and repaired within two minutes.
+    longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
     pass_growth: float = 0.1  # A further pass waits until the reports have grown by this share.
     whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.
     whole_pass_growth: float = 0.45
     search_growth: float = 0.2  # An array that was not found is sought again after this share more.
-    thorough_reports: int = 240  # It is sought upside down only after so many, since most may be false.
-    ample_observations: int = 70  # A map that rests on fewer for each array is solved after the next.
-    solve_reports: int = 200
+    solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
     kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.
 
 

@@ -76,24 +76,22 @@ def demo(
     chosen = SCENARIOS[scenario]
     forest = replace(chosen, num_arrays=num_arrays or chosen.num_arrays, duration_s=duration_s)
     log_to_stderr("demo")
-    began_s = time.monotonic()
     is_first_start = compile_locator(click.echo)
-    # The arrays listen while the locator compiles, and their reports wait as they would at a gateway.
-    waited_s = min(time.monotonic() - began_s, duration_s / 2) if is_first_start else 0.0
     click.echo("Starting the service.")
     # The calibrator's code is compiled on another core while the arrays hear their first sounds.
     compiling = sample_replaying() if is_first_start else contextlib.nullcontext()
     with compiling, tempfile.TemporaryDirectory(prefix="soundfix-demo-") as folder:
         # Its tokens guard only a simulated forest, so they may travel in clear.
-        plan = Plan(Path(folder), nodes, None, host, port, plain_http=True)
-        run_until_signalled(_run(plan, forest, seed, ties, waited_s))
+        run_until_signalled(
+            _run(Plan(Path(folder), nodes, None, host, port, plain_http=True), forest, seed, ties)
+        )
 
 
-async def _run(plan: Plan, forest: Scenario, seed: int, ties: bool, waited_s: float) -> None:
+async def _run(plan: Plan, forest: Scenario, seed: int, ties: bool) -> None:
     async with site_running(plan) as cluster:
         urls = tuple(node.url for node in cluster.nodes)
         async with Client(urls, cluster.tokens["admin"]) as client:
-            stage = draw_stage(forest, seed, time.time() + LEAD_S - waited_s)
+            stage = draw_stage(forest, seed, time.time() + LEAD_S)
             if ties:
                 await client.call("PUT", "/v1/ties", body=ties_csv(stage).encode())
             visitor = await client.call("POST", "/v1/tokens", body=b'{"role":"admin","label":"demo"}')

@@ -6,7 +6,6 @@ import click
 
 from soundfix.cli import options
 from soundfix.cluster.files import site_folder
-from soundfix.cluster.files.cluster_file import CLUSTER_FILE, NodeEntry
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import (
     LOOPBACK,
@@ -68,7 +67,8 @@ def init(
             site_folder.create_settings(site_dir, _lay_out(hosts, num_replicas, data), http)
         settings, cluster = site_folder.prepare_site(site_dir)
         cluster.nodes = [
-            NodeEntry(node.name, settings.http.url(node.host, node.port)) for node in settings.nodes
+            site_folder.NodeEntry(node.name, settings.http.url(node.host, node.port))
+            for node in settings.nodes
         ]
         site_folder.publish(site_dir, cluster)
         for node, folder in zip(
@@ -76,7 +76,7 @@ def init(
         ):
             click.echo(f"Copy {folder} to {node.host}, and run there:")
             click.echo(f"  soundfix node --settings {folder.name}/{SETTINGS_FILE} --name {node.name}")
-        click.echo(f"The tokens are in {site_dir / CLUSTER_FILE}")
+        click.echo(f"The tokens are in {site_dir / site_folder.CLUSTER_FILE}")
 
 
 def _lay_out(hosts: tuple[str, ...], num_replicas: int, data: Path) -> list[NodeSettings]:

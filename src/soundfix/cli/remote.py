@@ -12,7 +12,7 @@ import msgspec
 from click.core import ParameterSource
 
 from soundfix.client import Client, ClientOptions, Refused
-from soundfix.cluster.files.cluster_file import CLUSTER_FILE, ClusterFile
+from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
 from soundfix.cluster.files.tls import client_context
 from soundfix.formats.text import plain
 from soundfix.model.errors import InputError

@@ -12,8 +12,8 @@ from soundfix.cli.token import id_of
 from soundfix.cluster.backup import restoring
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.files.carried import RESTORED_FOLDER
-from soundfix.cluster.files.cluster_file import CLUSTER_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
+from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time, parse_time
 from soundfix.model.errors import InputError
 from soundfix.store.senders import Places

@@ -12,7 +12,7 @@ import click
 from soundfix.cli.remote import filter_options, print_table, with_client
 from soundfix.cli.waiting import waiting
 from soundfix.client import Client
-from soundfix.model.kinds import ALERT_KINDS
+from soundfix.site.feed.incidents import ALERT_KINDS
 
 _DEFAULT_S = 30 * 86_400
 _WORKING_S = 600.0  # a large site's year has millions of incidents

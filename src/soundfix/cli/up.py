@@ -9,7 +9,7 @@ import click
 from soundfix.cli import options
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cluster.compiling import compile_locator
-from soundfix.cluster.files.cluster_file import CLUSTER_FILE
+from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.cluster.launcher import Plan, site_running
 from soundfix.cluster.tasks import run_until_signalled
 

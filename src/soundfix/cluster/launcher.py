@@ -18,7 +18,6 @@ from pathlib import Path
 import aiohttp
 
 from soundfix.cluster import children
-from soundfix.cluster.files.cluster_file import ClusterFile, NodeEntry
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import (
     LOOPBACK,
@@ -29,7 +28,14 @@ from soundfix.cluster.files.settings import (
     Settings,
     has_nodes,
 )
-from soundfix.cluster.files.site_folder import count_replicas, create_settings, prepare_site, publish
+from soundfix.cluster.files.site_folder import (
+    ClusterFile,
+    NodeEntry,
+    count_replicas,
+    create_settings,
+    prepare_site,
+    publish,
+)
 from soundfix.cluster.ports import Ports, listen, private_ports
 from soundfix.cluster.quorum.etcd_member import find_etcd
 from soundfix.cluster.tasks import running

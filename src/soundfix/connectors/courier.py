@@ -28,8 +28,8 @@ from soundfix.connectors.told import Place, Records, page_of, pages_of
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
-from soundfix.store.records import PAGE_PREFIX
 from soundfix.store.settings import VALUE_PREFIX
+from soundfix.store.state import PAGE_PREFIX
 
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)

@@ -98,18 +98,11 @@ def _percent(value: Any) -> float | None:
     return float(value) if type(value) in (int, float) and 0 <= value <= 100 else None
 
 
-def _is_name(value: Any) -> bool:
-    return type(value) is str and 0 < len(value) <= _NAME_LENGTH
-
-
 def _gateways(receptions: Any, *path_to_name: str) -> tuple[str, ...]:
-    if type(receptions) is list and len(receptions) == 1:
-        name = functools.reduce(_field, path_to_name, receptions[0])
-        return (name,) if _is_name(name) else ()
     signals_dbm = {}
     for each in receptions if type(receptions) is list else ():
         name, signal_dbm = functools.reduce(_field, path_to_name, each), _field(each, "rssi")
-        if _is_name(name):
+        if type(name) is str and 0 < len(name) <= _NAME_LENGTH:
             signals_dbm[name] = signal_dbm if signal_dbm and type(signal_dbm) in (int, float) else -math.inf
     return tuple(sorted(signals_dbm, key=signals_dbm.__getitem__, reverse=True))
 

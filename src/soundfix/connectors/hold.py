@@ -29,7 +29,6 @@ ROOM_REPORTS = 200_000
 """Many hours of what LoRaWAN can carry."""
 # The log usually has an uplink sooner than this, and it then costs the disk nothing.
 _WRITE_AFTER_S = 0.1
-_SLOW_LOG_WAITS = 4  # While the log goes on taking others, it is given so many times as long.
 _WRITE_UPLINKS = 10_000
 
 _logger = logging.getLogger(__name__)
@@ -65,7 +64,6 @@ class Hold:
         """Why the disk takes nothing, while that is so."""
         self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
         self._on_held = on_held
-        self._num_settled = 0
         self._held: dict[Uplink, Held] = {}
         self._by_sender = Counter[str]()
         self._by_array: dict[tuple[str, str], int] = {}
@@ -110,7 +108,6 @@ class Hold:
     def settle(self, held: Held, refusal: str | None) -> None:
         """Let go of an uplink whose reports the log has, or has refused for good."""
         del self._held[held.uplink]
-        self._num_settled += 1
         self._count(held.uplink, -held.num_reports)
         if self._unwritten.pop(held.uplink, None) is None or not self._file_is_read:
             self._unremoved[held.uplink] = None
@@ -146,11 +143,7 @@ class Hold:
     async def _keep_writing(self) -> NoReturn:
         while True:
             waiting = list(itertools.islice(self._unwritten.values(), _WRITE_UPLINKS))
-            for _ in range(_SLOW_LOG_WAITS):
-                num_settled = self._num_settled
-                await asyncio.sleep(_WRITE_AFTER_S)
-                if num_settled == self._num_settled or all(held.settled for held in waiting):
-                    break
+            await asyncio.sleep(_WRITE_AFTER_S)
             await self._write(sum(not held.settled for held in waiting))
 
     async def _write(self, num_uplinks: int) -> None:

@@ -1,4 +1,4 @@
-"""One connection to an MQTT broker, with the few packets of versions 3.1.1 and 5 that soundfix needs.
+"""One connection to an MQTT broker, with the few packets of versions 3.1.1 and 5 that a subscriber needs.
 
 The usual libraries make three system calls and several objects for each message, which is more than all the
 rest of an uplink's way costs. See journal/mqtt-at-scale.md. Here all that has come is read at once.
@@ -20,7 +20,6 @@ from paho.mqtt.reasoncodes import ReasonCode
 _NEVER_EXPIRES = 0xFFFFFFFF
 _MAX_UNREAD_BYTES = 64 << 20  # Beyond this the broker must keep them. No longer packet can be read.
 _SLICE_BYTES = 256 << 10  # Cutting so many into packets takes about a millisecond.
-_GATHER_S = 0.005  # After some messages the next gather for so long. Waking for each costs far more.
 _FIRST_FAILURE = 0x80  # of the reason codes
 
 
@@ -54,13 +53,11 @@ class Link(asyncio.Protocol):
         """Once it is, the broker sends again what a lasting session has not acknowledged."""
         self.heard_s = time.monotonic()
         """When anything last came."""
-        self.on_published: Callable[[], None] = lambda: None
-        """It is called as the broker acknowledges each published message, which it does in order."""
         self._receive, self._max_unacknowledged = receive, max_unacknowledged
         self._is_5 = max_unacknowledged is not None
         self._unread, self._changed = bytearray(), asyncio.Event()
         self._answers = asyncio.Queue[bytes]()
-        self._packet_ids = itertools.count()
+        self._packet_ids = itertools.count(1)
         self._cause = "it has closed the connection"
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -90,18 +87,9 @@ class Link(asyncio.Protocol):
                 await asyncio.sleep(0)
             elif self.lost:
                 raise BrokerError(self._cause)
-            elif num_read:
-                await self._gather()
             else:
                 self._changed.clear()
                 await self._changed.wait()
-
-    async def _gather(self) -> None:
-        if not self._transport.is_closing():
-            self._transport.pause_reading()
-        await asyncio.sleep(_GATHER_S)
-        if not self._transport.is_closing():
-            self._transport.resume_reading()
 
     async def connect(
         self, identifier: str, username: str | None, password: str | None, keepalive_s: int
@@ -129,10 +117,6 @@ class Link(asyncio.Protocol):
         """End any subscriptions of the session's to these."""
         await self._ask(PacketTypes.UNSUBSCRIBE, _texts(topic_filters))
 
-    def publish(self, topic: str, payload: bytes) -> None:
-        """Send a message at QoS 1. Fewer than 65,535 may be unacknowledged."""
-        self._send(PacketTypes.PUBLISH << 4 | 2, _texts([topic]) + self._next_id() + payload)
-
     def ping(self) -> None:
         """Ask for a sign of life."""
         self._send(PacketTypes.PINGREQ << 4, b"")
@@ -150,12 +134,8 @@ class Link(asyncio.Protocol):
         self._transport.close()
 
     async def _ask(self, kind: int, payload: bytes) -> bytes:
-        self._send(kind << 4 | 2, self._next_id() + payload)
+        self._send(kind << 4 | 2, next(self._packet_ids).to_bytes(2) + bytes(self._is_5) + payload)
         return await self._answers.get()
-
-    def _next_id(self) -> bytes:
-        """Return a packet's id, which is never 0, and in MQTT 5 its empty list of properties."""
-        return (1 + next(self._packet_ids) % 0xFFFF).to_bytes(2) + bytes(self._is_5)
 
     def _send(self, first_byte: int, rest: bytes) -> None:
         if not self._transport.is_closing():
@@ -181,8 +161,6 @@ class Link(asyncio.Protocol):
             kind, rest = first_byte >> 4, bytes(unread[start:at])
             if kind == PacketTypes.PUBLISH:
                 messages.append(self._message(rest, bool(first_byte & 0x06)))
-            elif kind == PacketTypes.PUBACK:
-                self.on_published()
             elif kind in (PacketTypes.CONNACK, PacketTypes.SUBACK, PacketTypes.UNSUBACK) and length >= 2:
                 self._answers.put_nowait(rest)
             elif kind == PacketTypes.DISCONNECT and rest:
@@ -206,9 +184,8 @@ def _length_at(data: bytes | bytearray, at: int) -> tuple[int, int] | None:
     for shift in (0, 7, 14, 21):
         if at >= len(data):
             return None
-        byte = data[at]
-        length, at = length | (byte & 0x7F) << shift, at + 1
-        if byte < 0x80:
+        length, at = length | (data[at] & 0x7F) << shift, at + 1
+        if data[at - 1] < 0x80:
             return length, at
     raise ValueError("a length has at most four bytes")
 

@@ -11,8 +11,8 @@ import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
-import msgspec
 from cachetools import LRUCache
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
@@ -26,20 +26,18 @@ from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
 from soundfix.connectors.hold import Held, Hold
 from soundfix.connectors.server_clock import ServerClock
-from soundfix.formats.frames import decode_frame, first_time_of
+from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
 from soundfix.store.uplink_file import Uplink
 
 _RETRY_S = 0.2
-_LIVE_BATCHES = 8  # So many of a sender's may await the log. With one, a slow write would limit its rate.
-_BATCH_GAP_S = 0.01  # The log's entries are at least this far apart.
 _LEAST_AGE_S = 0.1  # a shorter wait is lost in the radio's own spread, and is not worth its room in the log
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
 
 
-class Arrival(msgspec.Struct, frozen=True, gc=False):
+class Arrival(NamedTuple):
     """An uplink that has been read, and the hints that its `Held` gets."""
 
     uplink: Uplink
@@ -48,7 +46,7 @@ class Arrival(msgspec.Struct, frozen=True, gc=False):
     battery_percent: float | None = None
 
 
-class _Queue(msgspec.Struct, frozen=True):
+class _Queue(NamedTuple):
     """Names one of a sender's queues: that of its first tries, of its retries, or of one array's flood."""
 
     sender: str
@@ -111,7 +109,7 @@ class Uplinks:
             held.gateways, held.battery_percent = arrival.gateways, arrival.battery_percent
             if (service := self._service) and service.ready:
                 queue = _Queue(
-                    sender.name, sender, None, first_time_of(uplink.frame) < service.now_s() - LIVE_S
+                    sender.name, sender, None, min(times_of(uplink.frame)) < service.now_s() - LIVE_S
                 )
             else:
                 queue = _Queue(sender.name)
@@ -147,34 +145,23 @@ class Uplinks:
             self._workers[queue] = asyncio.create_task(keep_running(work))
 
     async def _drain(self, service: Service, queue: _Queue) -> None:
-        waiting, slots = self._queues[queue], asyncio.Semaphore(_LIVE_BATCHES)
+        waiting = self._queues[queue]
         while waiting:
-            if not queue.limits or queue.late:
-                await self._try_batch(service, queue)
-                continue
-            async with asyncio.TaskGroup() as tries:
-                while waiting:
-                    await slots.acquire()
-                    trying = tries.create_task(self._try_batch(service, queue))
-                    trying.add_done_callback(lambda _: slots.release())
-                    await asyncio.sleep(_BATCH_GAP_S)
+            batch = _take_newest(waiting)
+            flooding: frozenset[str] = frozenset()
+            try:
+                flooding = await self._store(service, queue, batch)
+            except (Unavailable, Overloaded):
+                if not queue.limits:
+                    await asyncio.sleep(_RETRY_S)
+            finally:
+                for held in batch:
+                    if not held.settled:
+                        array = held.uplink.array if held.uplink.array in flooding else queue.flooding
+                        self._put(_Queue(queue.sender, flooding=array), [held])
+            if flooding and queue.flooding:
+                await asyncio.sleep(RETRY_AFTER_S)
         del self._queues[queue], self._workers[queue]
-
-    async def _try_batch(self, service: Service, queue: _Queue) -> None:
-        batch = _take_newest(self._queues[queue])
-        flooding: frozenset[str] = frozenset()
-        try:
-            flooding = await self._store(service, queue, batch)
-        except (Unavailable, Overloaded):
-            if not queue.limits:
-                await asyncio.sleep(_RETRY_S)
-        finally:
-            for held in batch:
-                if not held.settled:
-                    array = held.uplink.array if held.uplink.array in flooding else queue.flooding
-                    self._put(_Queue(queue.sender, flooding=array), [held])
-        if flooding and queue.flooding:
-            await asyncio.sleep(RETRY_AFTER_S)
 
     async def _store(self, service: Service, queue: _Queue, batch: list[Held]) -> frozenset[str]:
         """Settle the uplinks, except those of the arrays that are returned as flooding."""
@@ -237,14 +224,13 @@ def _take_newest(waiting: deque[Held]) -> list[Held]:
 
 def _reports_of(held: Held, roster: Roster) -> list[Report]:
     """Return an uplink's reports with its hints, and how long they have waited since the server had them."""
-    waited_s = 0.0 if held.heard_s is None else time.monotonic() - held.heard_s
-    age_s = round(waited_s, 3) if waited_s >= _LEAST_AGE_S else None
+    age_s = 0.0 if held.heard_s is None else round(time.monotonic() - held.heard_s, 3)
     (_, array, frame), gateways = held.uplink, held.gateways
     gateway = gateways[0] if gateways else None
     # The strongest gateway varies from one uplink to the next, so an array keeps one that still hears it.
     if len(gateways) > 1 and (known := roster.gateways.get(roster.arrays.index.get(array, -1))) in gateways:
         gateway = known
-    return decode_frame(array, frame, age_s, gateway, held.battery_percent)
+    return decode_frame(array, frame, age_s if age_s >= _LEAST_AGE_S else None, gateway, held.battery_percent)
 
 
 async def _withdraw_from_now(service: Service, sender: str) -> None:

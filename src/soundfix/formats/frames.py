@@ -27,7 +27,6 @@ _HEADER_BITS = (14, 18)  # boot; the time's high part
 _LOW_TIME_BITS = 26
 _RECORD_BITS = (8, _LOW_TIME_BITS, 3, 3, 16)  # seq; the time's low part; kind; reliability; value
 _RECORD = struct.Struct(">BIH")  # The same, with the three in the middle as one number.
-_FIRST_TIME = struct.Struct(">IxI")  # This is the header, and that number of the first record.
 _RECENT_S = 1800.0  # Few arrays' clocks are further out.
 _AZIMUTH_STEPS, _ELEVATION_STEPS, _RELIABILITY_STEPS = 512, 128, 7
 _ZERO_C, _STEPS_PER_C = 10_000, 100  # a heartbeat's value; 0 means no thermometer
@@ -51,9 +50,10 @@ def decode_frame(
 ) -> list[Report]:
     """Return the reports of one frame, each with these hints."""
     count_reports(frame)
-    boot, high = divmod(int.from_bytes(frame[:HEADER_BYTES]), 1 << _HEADER_BITS[1])
-    reports = []
-    for seq, middle, value in _RECORD.iter_unpack(frame[HEADER_BYTES:]):
+    boot, reports = int.from_bytes(frame[:HEADER_BYTES]) >> _HEADER_BITS[1], []
+    for time_s, (seq, middle, value) in zip(
+        times_of(frame), _RECORD.iter_unpack(frame[HEADER_BYTES:]), strict=True
+    ):
         kind, grade = KINDS[middle >> 3 & 7], middle & 7
         doa = reliability = temperature_c = None
         if kind == HEARTBEAT:
@@ -66,7 +66,7 @@ def decode_frame(
                 array=array,
                 boot=boot,
                 seq=seq,
-                time=_time_s(high, middle),
+                time=time_s,
                 doa=doa,
                 reliability=reliability,
                 kind=kind,
@@ -79,14 +79,11 @@ def decode_frame(
     return reports
 
 
-def first_time_of(frame: bytes) -> float:
-    """Return the time of the first report in a frame of a valid length."""
-    header, middle = _FIRST_TIME.unpack_from(frame)
-    return _time_s(header % (1 << _HEADER_BITS[1]), middle)
-
-
-def _time_s(high: int, middle: int) -> float:
-    return (high << _LOW_TIME_BITS | middle >> 32 - _LOW_TIME_BITS) / TICKS_PER_S
+def times_of(frame: bytes) -> list[float]:
+    """Return the time of each report in a frame of a valid length."""
+    high = int.from_bytes(frame[:HEADER_BYTES]) % (1 << _HEADER_BITS[1]) << _LOW_TIME_BITS
+    records = _RECORD.iter_unpack(frame[HEADER_BYTES:])
+    return [(high | middle >> 32 - _LOW_TIME_BITS) / TICKS_PER_S for _, middle, _ in records]
 
 
 def is_recent_frame(payload: bytes, now_s: float) -> bool:

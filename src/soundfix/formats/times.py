@@ -16,8 +16,6 @@ _NOTABLE_DOUBT_S = 60.0  # a patrol does nothing otherwise for a sound that is m
 
 def parse_time(text: str) -> float:
     """Return Unix seconds, from Unix seconds or from ISO 8601 with a zone."""
-    if ":" in text:
-        return _parse_iso(text)
     try:
         time_s = float(text)
     except ValueError:

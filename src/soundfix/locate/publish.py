@@ -121,8 +121,6 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return
-    if memory.scratch["following"]:
-        return
     # No step comes near filling the outbox, but nothing checks an index here.
     if memory.scratch["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
         return

@@ -4,8 +4,6 @@ import functools
 import re
 import unicodedata
 
-ALERT_KINDS = ("gunshot", "chainsaw")
-"""Other kinds calibrate the site but alert no one by default."""
 HEARTBEAT = "heartbeat"
 
 # By their letters alone, in lower case. The synonyms are classes of AudioSet, ESC-50 and UrbanSound8K.

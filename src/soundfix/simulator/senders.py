@@ -3,7 +3,7 @@
 | Way | Stands for | A request or message holds | After a failure |
 |---|---|---|---|
 | `batches` | A concentrator on a wired network | All that is due | It is sent again. |
-| `gateways` | The site's gateways | What one gateway's `Forwarder` puts in it | It is sent again. |
+| `gateways` | The site's gateways | What one gateway has heard since its last | It is sent again. |
 | `webhook` | A radio server's HTTP integration | One uplink | It is lost. |
 | `mqtt` | A radio server's MQTT integration | One uplink | The run ends. |
 """
@@ -15,20 +15,17 @@ import logging
 import ssl
 import time
 from array import array
-from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal, NamedTuple
+from typing import Literal, NamedTuple
 from urllib.parse import urlsplit
 
 import aiohttp
+import aiomqtt
 import msgspec
 
 from soundfix.client import Client, ClientOptions, Refused, Unreachable
-from soundfix.cluster.tasks import running
-from soundfix.connectors.mqtt_link import BrokerError, Link
 from soundfix.formats.frames import PORT, encode_frames
-from soundfix.forwarder import Forwarder
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 
@@ -42,9 +39,8 @@ _PATIENT = ClientOptions(patience_s=0.1)  # several times a healthy acknowledgem
 _WARNING_PERIOD_S = 10.0
 _MAX_OPEN_BATCHES = 64  # beyond this, reports that are due wait and leave together
 _MAX_OPEN_UPLINKS = 512  # each holds a connection, and the usual limit of open files is 1,024
+_MOST_IN_A_REQUEST = 2000  # reports, as after an outage; the service takes 10,000
 _WEBHOOK_TIMEOUT = aiohttp.ClientTimeout(total=5.0)  # ChirpStack's
-_MAX_OPEN_MESSAGES = 4096  # That is a quarter of a second of the park.
-_BROKER_TIMEOUT_S = 10.0  # A broker that works answers in milliseconds.
 _MQTT_PORTS = {"mqtt": 1883, "mqtts": 8883}
 
 
@@ -93,9 +89,6 @@ class Sender:
         """Begin to send these, which are all due."""
         raise NotImplementedError
 
-    async def finish(self) -> None:
-        """Wait for the answers that no task waits for."""
-
 
 class _Posting(Sender):
     """Posts JSON lines, and sends each request again until some node acknowledges it."""
@@ -109,13 +102,18 @@ class _Posting(Sender):
         client = Client(urls[first:] + urls[:first], self._destination.token, options)
         return await self._stack.enter_async_context(client)
 
-    def _note(self, reports: Sequence[Due], sent_s: float, receipt: Any) -> None:
+    async def _post(self, client: Client, reports: Sequence[Due]) -> None:
+        body, sent_s, receipt = b"".join([each.body for each in reports]), time.time(), None
+        while receipt is None:
+            try:
+                receipt = await client.call("POST", "/v1/reports", body=body)
+            except Refused as error:
+                raise InputError(f"the service refused the reports: {error}") from error
+            except Unreachable as error:
+                if time.time() - self._warned_s > _WARNING_PERIOD_S:
+                    self._warned_s = time.time()
+                    _LOG.warning("No node is taking reports; still trying. %s", error)
         self.sends.extend((reports[0].due_s, sent_s, time.time(), len(reports), len(receipt["rejected"])))
-
-    def _warn(self, error: Unreachable) -> None:
-        if time.time() - self._warned_s > _WARNING_PERIOD_S:
-            self._warned_s = time.time()
-            _LOG.warning("No node is taking reports; still trying. %s", error)
 
 
 class _Batches(_Posting):
@@ -132,40 +130,37 @@ class _Batches(_Posting):
         posting = self._tasks.create_task(self._post(next(self._clients), reports))
         posting.add_done_callback(lambda _: self._room.release())
 
-    async def _post(self, client: Client, reports: Sequence[Due]) -> None:
-        body, sent_s = b"".join([each.body for each in reports]), time.time()
-        while True:
-            try:
-                return self._note(reports, sent_s, await client.post(body))
-            except Unreachable as error:
-                self._warn(error)
-
 
 class _Gateways(_Posting):
-    """Each gateway has a client and a forwarder of its own."""
+    """Each gateway has a connection of its own, keeps one request open, and batches behind it."""
 
     async def open(self) -> None:
-        self._forwarders: dict[int, Forwarder[Due]] = {}
+        self._clients: dict[int, Client] = {}
+        self._waiting: dict[int, list[Due]] = {}
+        """By gateway. One is here for as long as it has a request open."""
 
     async def take(self, reports: Sequence[Due]) -> None:
         for report in reports:
-            if report.gateway not in self._forwarders:
-                client = await self._client(report.gateway)
-                self._forwarders[report.gateway] = Forwarder(client, self._tasks, self._note, self._warn)
-            self._forwarders[report.gateway].put(report.body, report)
+            if report.gateway not in self._waiting:
+                self._waiting[report.gateway] = []
+                self._tasks.create_task(self._forward(report.gateway))
+            self._waiting[report.gateway].append(report)
+
+    async def _forward(self, gateway: int) -> None:
+        if gateway not in self._clients:
+            self._clients[gateway] = await self._client(gateway)
+        waiting = self._waiting[gateway]
+        while reports := waiting[:_MOST_IN_A_REQUEST]:
+            del waiting[:_MOST_IN_A_REQUEST]
+            await self._post(self._clients[gateway], reports)
+        del self._waiting[gateway]
 
 
-class _Webhook(Sender):
-    """Sends each report by itself, and only once. The nodes take turns, whether or not they work."""
+class _Uplinks(Sender):
+    """Sends each report by itself, and only once."""
 
     async def open(self) -> None:
         self._room = asyncio.Semaphore(_MAX_OPEN_UPLINKS)
-        urls, tls = self._destination.urls, self._destination.tls
-        self._urls = itertools.cycle([f"{url.rstrip('/')}/v1/uplinks/chirpstack?event=up" for url in urls])
-        headers = {"Authorization": f"Bearer {self._destination.token}", "Content-Type": "application/json"}
-        connector = aiohttp.TCPConnector(ssl=tls or True, limit=0)
-        session = aiohttp.ClientSession(headers=headers, timeout=_WEBHOOK_TIMEOUT, connector=connector)
-        self._session = await self._stack.enter_async_context(session)
 
     async def take(self, reports: Sequence[Due]) -> None:
         for report in reports:
@@ -179,6 +174,22 @@ class _Webhook(Sender):
         self._room.release()
 
     async def _send(self, report: Due) -> bool:
+        raise NotImplementedError
+
+
+class _Webhook(_Uplinks):
+    """The nodes take turns, as behind a load balancer that does not know which of them work."""
+
+    async def open(self) -> None:
+        await super().open()
+        urls, tls = self._destination.urls, self._destination.tls
+        self._urls = itertools.cycle([f"{url.rstrip('/')}/v1/uplinks/chirpstack?event=up" for url in urls])
+        headers = {"Authorization": f"Bearer {self._destination.token}", "Content-Type": "application/json"}
+        connector = aiohttp.TCPConnector(ssl=tls or True, limit=0)
+        session = aiohttp.ClientSession(headers=headers, timeout=_WEBHOOK_TIMEOUT, connector=connector)
+        self._session = await self._stack.enter_async_context(session)
+
+    async def _send(self, report: Due) -> bool:
         try:
             async with self._session.post(next(self._urls), data=report.body) as answer:
                 said = await answer.text()
@@ -189,50 +200,25 @@ class _Webhook(Sender):
         return answer.ok
 
 
-class _Mqtt(Sender):
-    """Publishes each report by itself. An uplink counts as acknowledged once the broker has it."""
+class _Mqtt(_Uplinks):
+    """An uplink counts as acknowledged once the broker has it."""
 
     async def open(self) -> None:
+        await super().open()
         url = urlsplit(self._destination.urls[0])
         tls = (self._destination.tls or ssl.create_default_context()) if url.scheme == "mqtts" else None
-        self._open, self._acknowledged = deque[tuple[float, float]](), asyncio.Event()
-        self._link = link = Link(lambda _: None, None)
-        link.on_published = self._note
-        try:
-            async with asyncio.timeout(_BROKER_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(
-                    lambda: link, url.hostname or "", url.port or _MQTT_PORTS[url.scheme], ssl=tls
-                )
-        except OSError as error:
-            raise BrokerError(str(error) or "it does not answer") from error
-        self._stack.callback(link.close)
-        await self._stack.enter_async_context(running(link.keep_reading()))
-        await self._promptly(link.connect("", None, None, keepalive_s=0))
+        self._client = aiomqtt.Client(
+            url.hostname or "",
+            url.port or _MQTT_PORTS[url.scheme],
+            tls_context=tls,
+            max_inflight_messages=_MAX_OPEN_UPLINKS,
+        )
+        self._client.pending_calls_threshold = _MAX_OPEN_UPLINKS
+        await self._stack.enter_async_context(self._client)
 
-    async def take(self, reports: Sequence[Due]) -> None:
-        for report in reports:
-            await self._until_fewer_than(_MAX_OPEN_MESSAGES)
-            self._open.append((report.due_s, time.time()))
-            self._link.publish(f"application/0/device/{report.array}/event/up", report.body)
-
-    async def finish(self) -> None:
-        await self._until_fewer_than(1)
-
-    def _note(self) -> None:
-        self.sends.extend((*self._open.popleft(), time.time(), 1, 0))
-        self._acknowledged.set()
-
-    async def _until_fewer_than(self, num_open: int) -> None:
-        while len(self._open) >= num_open:
-            self._acknowledged.clear()
-            await self._promptly(self._acknowledged.wait())
-
-    @staticmethod
-    async def _promptly(answer: Awaitable[object]) -> None:
-        try:
-            await asyncio.wait_for(answer, _BROKER_TIMEOUT_S)
-        except TimeoutError:
-            raise BrokerError("it does not answer") from None
+    async def _send(self, report: Due) -> bool:
+        await self._client.publish(f"application/0/device/{report.array}/event/up", report.body, qos=1)
+        return True
 
 
 _SENDERS: dict[Way, type[Sender]] = {
@@ -252,10 +238,7 @@ async def sending(way: Way, destination: Destination) -> AsyncIterator[Sender]:
                 sender = _SENDERS[way](destination, tasks, stack)
                 await sender.open()
                 yield sender
-                await sender.finish()
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
-    except Refused as error:
-        raise InputError(f"the service refused the reports: {error}") from error
-    except BrokerError as error:
+    except aiomqtt.MqttError as error:
         raise InputError(f"the broker does not take the uplinks: {error}") from error

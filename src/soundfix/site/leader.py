@@ -44,7 +44,6 @@ from soundfix.site.health.regions import is_news
 from soundfix.site.jobs import Jobs
 from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.ground import Ground
-from soundfix.site.parts.shedding import Shedding
 from soundfix.site.parts.tracks import Track, Tracks
 from soundfix.site.storage.history import Batch
 from soundfix.site.storage.labels import Labels
@@ -101,7 +100,7 @@ class Leader:
         self.backfill = Backfill(jobs, arbiter, copies, labels, self._misreadings, tracks.whole_from_s)
         self._invalidations = Invalidations(jobs, self.backfill, self._misreadings, self._owns)
         self.narrowing = Narrowing(published, feed_writer, spans)
-        self._lone_pairs, self.shedding = LonePairs(), Shedding(tracks)
+        self._lone_pairs = LonePairs()
         self._unsettled = Unsettled(history, published, feed_writer)
         self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
         self._inherited: dict[int, Track] = {}
@@ -232,11 +231,6 @@ class Leader:
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
         self._live_arbiter = self._new_arbiter()
 
-    def owe_shed(self, next_report_id: int) -> None:
-        """Say that the live locator has given up more ground. What that reports from now on is owed too."""
-        arrays = np.flatnonzero(self._tracks.given_up)
-        self.backfill.owe(arrays[self._owns(arrays)], self._progress[0][1], next_report_id)
-
     def hand_over(self) -> None:
         """Have the next chores make a checkpoint that leaves the open tracks to the next owners' locators."""
         self._checkpoint_s, self._is_handing_over = -math.inf, True
@@ -276,7 +270,7 @@ class Leader:
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
         self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
-        self._progress.append((heard_s, self._tracks.reached_id(next_report_id)))
+        self._progress.append((heard_s, next_report_id))
         while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S:
@@ -307,7 +301,7 @@ class Leader:
 
     def _work_on_the_past(self, heard_s: float) -> None:
         self._invalidations.work(heard_s)
-        if not (self._invalidations.is_reading or len(self._tracks.waiting)):
+        if not self._invalidations.is_reading:
             self.backfill.work(heard_s)
         self._unsettled.work()
         # A correction gives up on an event that is revised meanwhile.
@@ -412,10 +406,7 @@ class Leader:
             self._dealer.deal(partial(self._live_arbiter.disown, self._disowned.pop()))
 
     def _inherit(self, track: Track) -> None:
-        if track.decided_s <= self._tracks.followed_s:
-            if not track.withdrawn:
-                self._dealer.deal(partial(self._live_arbiter.attach, track.proposal))
-        elif track.withdrawn:
+        if track.withdrawn:
             self._disowned.append(track.proposal)
         else:
             self._dealer.deal(partial(self._follow, track.proposal, track.solved), track.proposal.track)

@@ -13,8 +13,6 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from typing import ParamSpec, TypeVar
 
-import numpy as np
-
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.signs import Sign
 from soundfix.calibrate.workers import Workers
@@ -121,8 +119,9 @@ def replay(
 
 
 def _stride_end_s(cursor: Cursor, site: AllParts, now_s: float, quiet_s: float) -> float:
+    steady_until_s, awaited = site.outlook()
+    if steady_until_s <= now_s:
+        return now_s
     until_s = min(now_s + max(_STRIDE_S[0], min(quiet_s, _STRIDE_S[1])), cursor.end_s + LAST_WAIT_S)
-    coming = cursor.coming_before(until_s := min(until_s, cursor.next_sign_s()))
-    steady_until_s, awaited = site.outlook(coming)
-    is_awaited = np.append(awaited, False).take(coming["array"], mode="clip")
-    return float(coming["received_s"][is_awaited].min(initial=min(until_s, steady_until_s)))
+    until_s = min(until_s, steady_until_s, cursor.next_sign_s())
+    return cursor.next_receipt_s(awaited, until_s) if awaited.any() else until_s

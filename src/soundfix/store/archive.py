@@ -32,7 +32,7 @@ from soundfix.store.database import Database, as_json
 from soundfix.store.district_reader import DistrictReader
 from soundfix.store.epochs import TABLES, StoredEpoch, Tables, is_widened, unpack_calibration, unpack_tables
 from soundfix.store.mirrors import ESSENTIALS, check_mirror
-from soundfix.store.records import PAGE_PREFIX, DeviceHints
+from soundfix.store.records import DeviceHints
 from soundfix.store.retention import HORIZON_KEY, KEPT_PREFIX, Horizon, decode_horizon
 from soundfix.store.segments import reports as report_blocks
 from soundfix.store.segments.directory import END, Column, Directory, Series
@@ -42,7 +42,7 @@ from soundfix.store.segments.frozen import Frozen, has_frozen_tables
 from soundfix.store.segments.lines import CHUNK_LINES, last_before, read_lines
 from soundfix.store.segments.reader import BlockReader, Test
 from soundfix.store.segments.reports import CHUNK_REPORTS, showing_times
-from soundfix.store.state import STORED_MARK, Setting, State
+from soundfix.store.state import PAGE_PREFIX, STORED_MARK, Setting, State
 from soundfix.store.versions import check_format
 
 APPLICATION_ID = int.from_bytes(b"SFix", "big")

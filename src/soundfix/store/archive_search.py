@@ -117,11 +117,10 @@ class _Search:
             then = set(newest(lines.compress(lines["cursor"] <= self._cursor))["cursor"].tolist())
             now = {row.event: row for row in _listed(self._sifted(newest(lines)))}
             found = [row for row in _listed(rows) if row.cursor in then and row.event in now]
-            # A slice may hold several pages' events, so the rest are unpacked only if the page is not full.
-            for some in filter(None, (found[: self._query.limit + 1], found[self._query.limit + 1 :])):
-                stored = lines_at(self._archive, [now[row.event].cursor for row in some])
-                matching = zip(some, map(self._matching, stored), strict=True)
-                yield from ((row, line) for row, line in matching if line)
+            stored = lines_at(self._archive, [now[row.event].cursor for row in found])
+            yield from (
+                (row, line) for row, line in zip(found, map(self._matching, stored), strict=True) if line
+            )
 
     def incidents(self) -> Iterator[tuple[_Row, int]]:
         """Yield each incident with the first of its events that matched at the first page."""

@@ -20,8 +20,6 @@ _VERSION = b"\x01"
 _LEVEL = 3  # Zstandard's default
 # With fewer rows than this, a plane is too short to pay for an entropy table of its own.
 _MIN_PLANE_ROWS = 256
-# With a window of so many bits, Zstandard itself begins a block at each plane of a table of 4,096 rows.
-_CHUNK_BITS = 12
 _MIN_VIEWED_BYTES = 2**15  # A smaller table is copied sooner than NumPy makes a view of it.
 # Planes that lie a multiple of this apart evict each other from the CPU's cache, so they are spaced out.
 _ALIASING_BYTES = 1024
@@ -45,15 +43,11 @@ class _Compressors(threading.local):
 
     def __init__(self) -> None:
         self.usual = zstandard.ZstdCompressor(_LEVEL, write_checksum=True)
-        self.of_planes, self.of_chunks = _seeking_runs(), _seeking_runs(window_log=_CHUNK_BITS)
-
-
-def _seeking_runs(**more: int) -> zstandard.ZstdCompressor:
-    """A plane of measurements repeats nothing but long runs. Seeking short matches costs time and space."""
-    options = zstandard.ZstdCompressionParameters.from_level(
-        1, min_match=7, hash_log=10, write_checksum=True, **more
-    )
-    return zstandard.ZstdCompressor(compression_params=options)
+        # A plane of measurements repeats nothing but long runs. Seeking short matches costs time and space.
+        runs_only = zstandard.ZstdCompressionParameters.from_level(
+            1, min_match=7, hash_log=10, write_checksum=True
+        )
+        self.of_planes = zstandard.ZstdCompressor(compression_params=runs_only)
 
 
 _compressors = _Compressors()
@@ -92,12 +86,8 @@ def pack_table(table: Table, rising: Sequence[str] = (), base: Table | None = No
     _toggle(rows, base)
     planes = np.ascontiguousarray(_bytes_of(rows).T)
     header = msgspec.msgpack.encode(layout)
-    header = len(header).to_bytes(_LENGTH_BYTES, "little") + header
-    if rising and len(rows) == 2**_CHUNK_BITS:
-        # Most of a busy site's tables are such. Each part would take Python's lock from the event loop twice.
-        return _compress([header, planes.reshape(-1).data], _compressors.of_chunks)
     body = [plane.data for plane in planes] if len(rows) >= _MIN_PLANE_ROWS else [planes.tobytes()]
-    parts: list[bytes | memoryview] = [header, *body]
+    parts: list[bytes | memoryview] = [len(header).to_bytes(_LENGTH_BYTES, "little") + header, *body]
     return _compress(parts, _compressors.of_planes if rising and len(body) > 1 else _compressors.usual)
 
 

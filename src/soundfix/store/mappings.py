@@ -3,7 +3,6 @@
 Each lives in a private mapping, whose pages take no memory until they are written.
 """
 
-import contextlib
 import mmap
 from typing import Any
 
@@ -11,27 +10,16 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 
-_HUGE_PAGE_BYTES = 2 << 20  # This is their size on x86-64, and on most ARM systems.
-
 
 def _mapping(num_bytes: int) -> mmap.mmap:
     return mmap.mmap(-1, num_bytes, mmap.MAP_PRIVATE)
 
 
-def _ask_for_huge_pages(pages: mmap.mmap) -> None:
-    """One then costs one fault and one entry of the TLB. A kernel that was built without them refuses."""
-    with contextlib.suppress(OSError):
-        pages.madvise(mmap.MADV_HUGEPAGE)
-
-
 class Growing:
     """Rows that begin as zeros. The kernel makes room for more by moving pages, so nothing is copied."""
 
-    def __init__(self, dtype: np.dtype[Any], *, is_dense: bool = False) -> None:
-        """It `is_dense` if all its rows will soon be written."""
+    def __init__(self, dtype: np.dtype[Any]) -> None:
         self._dtype, self._pages = dtype, _mapping(dtype.itemsize)
-        if is_dense:
-            _ask_for_huge_pages(self._pages)
         self.rows: Table = np.frombuffer(self._pages, dtype)
         """No view of them may outlive the next `make_room`."""
 
@@ -48,7 +36,6 @@ class Ring:
 
     def __init__(self, dtype: np.dtype[Any], capacity: int) -> None:
         self._pages = _mapping(capacity * dtype.itemsize)
-        _ask_for_huge_pages(self._pages)
         self.rows: Table = np.frombuffer(self._pages, dtype)
 
     def write(self, first: int, data: bytes | bytearray) -> None:
@@ -65,7 +52,7 @@ class Ring:
     def release(self, first: int, stop: int) -> None:
         """Give back the pages that hold only rows with first <= number < stop."""
         for start, end in self._spans(first, stop):
-            start, end = start + -start % _HUGE_PAGE_BYTES, end - end % _HUGE_PAGE_BYTES
+            start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE
             if start < end:
                 self._pages.madvise(mmap.MADV_DONTNEED, start, end - start)
 

@@ -21,8 +21,6 @@ LEADER: SeatName = "leader"
 """The seat of part 0, which also has the site's duties. The other parts' seats are of its kind."""
 CALIBRATOR: SeatName = "calibrator"
 """The seat that plans and stitches the districts. Their seats are of its kind."""
-PAGE_PREFIX = "value/told/"
-"""Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 PARTS_PLAN_KEY = "parts-plan"
 """The setting that holds the last `PartsPlan`. Its version is the plan's number."""
 

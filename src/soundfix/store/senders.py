@@ -7,16 +7,13 @@ settings of the ledger, each under a key of its own, so that two admins never ov
 import hashlib
 import re
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple, TypeVar
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Meta
 
 from soundfix.model.report import MAX_ARRAYS
-
-# Every command imports this module, and the state's own imports take half a second.
-if TYPE_CHECKING:
-    from soundfix.store.state import Setting
+from soundfix.store.state import Setting
 
 SENDER_PREFIX = "sender/"
 """The ledger itself writes these: a sender's number, and its name."""
@@ -110,7 +107,7 @@ def permitted(arrays: Iterable[str]) -> frozenset[str]:
     )
 
 
-def read_all(settings: Mapping[str, "Setting"], prefix: str, kind: type[_Value]) -> list[_Value]:
+def read_all(settings: Mapping[str, Setting], prefix: str, kind: type[_Value]) -> list[_Value]:
     """Return the values of the settings whose keys begin so, in order of key."""
     values = (settings[key].value for key in sorted(key for key in settings if key.startswith(prefix)))
     return [msgspec.msgpack.decode(value, type=kind) for value in values if value is not None]

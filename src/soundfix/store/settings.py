@@ -12,8 +12,8 @@ from typing import Literal
 
 import msgspec
 
-from soundfix.store.records import PAGE_PREFIX
 from soundfix.store.senders import MAX_UNPLACED, Sender
+from soundfix.store.state import PAGE_PREFIX
 
 Role = Literal["device", "viewer", "admin"]
 

@@ -29,6 +29,8 @@ MOST_EPOCHS_BEHIND = 32
 """The lines of a writer that is further behind are void. A cut site makes so many in two minutes."""
 MOST_UNSEEN_LINES = 2**16
 """A batch that has missed more lines is void. The largest site publishes so many in 3 s."""
+PAGE_PREFIX = "value/told/"
+"""Settings with pages of what tools were told. They grow for ever, so only the archive has them."""
 
 MARK = np.dtype(
     [

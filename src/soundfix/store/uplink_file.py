@@ -24,7 +24,6 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS uplinks (block BLOB NOT NULL UNIQUE);
 """
 _CHECKSUM_BYTES = 4
-_STATEMENT_ROWS = 500  # Each statement waits for Python's lock, which a busy event loop is slow to give up.
 
 
 class Uplink(NamedTuple):
@@ -61,10 +60,8 @@ class UplinkFile:
         """Remove some and then add others, all safe from a power cut on return."""
         with _naming_faults(), self._connection() as db:
             db.execute("BEGIN IMMEDIATE")
-            for blocks in _batches(removed):
-                db.execute(f"DELETE FROM uplinks WHERE block IN ({','.join('?' * len(blocks))})", blocks)
-            for blocks in _batches(added):
-                db.execute(f"INSERT OR IGNORE INTO uplinks VALUES {','.join(['(?)'] * len(blocks))}", blocks)
+            db.executemany("DELETE FROM uplinks WHERE block = ?", map(_row, removed))
+            db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", map(_row, added))
 
     def close(self) -> None:
         """Release the file, until the next call."""
@@ -97,9 +94,8 @@ def _naming_faults() -> Iterator[None]:
         raise ArchiveDamaged(str(error)) from error
 
 
-def _batches(uplinks: Iterable[Uplink]) -> Iterator[list[bytes]]:
-    blocks = [_with_checksum(msgspec.msgpack.encode(uplink)) for uplink in uplinks]
-    return (blocks[first : first + _STATEMENT_ROWS] for first in range(0, len(blocks), _STATEMENT_ROWS))
+def _row(uplink: Uplink) -> tuple[bytes]:
+    return (_with_checksum(msgspec.msgpack.encode(uplink)),)
 
 
 def _with_checksum(data: bytes) -> bytes:

@@ -13,7 +13,7 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.districts.overview import Overview
 from soundfix.model.calibration import State
-from soundfix.model.kinds import ALERT_KINDS
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 from soundfix.web.siblings import ORIGINS

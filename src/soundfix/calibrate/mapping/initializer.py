@@ -12,7 +12,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.site_time.site_clock import anchor
-from soundfix.calibrate.link import MAX_SPAN_S, link_arrays, share_too_quiet
+from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
 from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay, rough_air
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
@@ -23,6 +23,7 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.rehanging import note_handling, rehang
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.working_map import PLACED, TRACKED, FrameState, WorkingMap
 from soundfix.calibrate.workers import Workers
@@ -64,7 +65,6 @@ _BORROWED_S = 7200.0
 # An array has stayed if the link puts it within this much, and so many sigmas, of its place among the others.
 _STAYED_M = 20.0
 _STAYED_SIGMAS = 3.0
-_PROBE_GROWTH = 1.2  # Quiet ground is tried again when its time of listening has grown by this factor.
 
 
 class Initializer:
@@ -78,8 +78,6 @@ class Initializer:
         """By array: its number of reports when linking was last tried."""
         self._num_live = 0
         """How many of the wanting arrays then delivered live."""
-        self._probed_s = 0.0
-        """How long they had waited when the quiet ones were last tried."""
 
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
@@ -90,7 +88,7 @@ class Initializer:
             wanting | (arrays["placement"] != NO_ROW)
         )
         # The quiet tracts of a large map are linked by themselves and merged, unless clocks are wanting too.
-        if self._working_map.is_large and self._working_map.frames():
+        if is_large(self._working_map) and self._working_map.frames():
             whole &= (wanting & (arrays["placement"] != NO_ROW)).sum() > _WHOLE_SITE_SHARE * wanting.sum()
         wanting &= whole | (arrays["placement"] == NO_ROW)
         if wanting.sum() < MIN_FRAME_ARRAYS:
@@ -104,8 +102,6 @@ class Initializer:
         if (num_live := int(leads.steady[wanting].sum())) > self._num_live + _TURNED_LIVE_SHARE * num_wanting:
             self._tried_at = self._tried_at[:0]
         if (most_fragments := self._fragments_due(wanting, waited_s)) == 0:
-            return []
-        if self._awaits_quiet_ground(wanting, first_id, waited_s, effort):
             return []
         self._tried_at, self._num_live = arrays["num_reports"].copy(), num_live
         reports = self._intake.of_present_runs(wanting | whole, first_id)
@@ -145,6 +141,16 @@ class Initializer:
         sent, tried = (
             (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
         )
+        is_first = (
+            is_large(self._working_map)
+            and not self._working_map.frames()
+            and waited_s < SAMPLING.longest_wait_s
+        )
+        if (
+            is_first
+            and (np.quantile(sent, [0.1, 0.5]) < (SAMPLING.quiet_reports, SAMPLING.most_wait_reports)).all()
+        ):
+            return 0
         _charge(cost := Effort(len(arrays)), len(sent))
         meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
         if np.median(sent) >= max(_FIRST_REPORTS + round(meanwhile), _next_try(np.median(tried), _PATIENCE)):
@@ -154,22 +160,6 @@ class Initializer:
             return 0
         due = _usual(sent) >= _SEED_REPORTS and sent.mean() >= _next_try(tried.mean(), _SEED_PATIENCE)
         return _SEED_FRAGMENTS if due else 0
-
-    def _awaits_quiet_ground(self, wanting: Mask, first_id: int, waited_s: float, effort: Effort) -> bool:
-        """Return whether a large site's first try should wait, since it would leave many arrays out."""
-        if (
-            self._working_map.frames()
-            or not self._working_map.is_large
-            or waited_s >= SAMPLING.longest_wait_s
-        ):
-            return False
-        is_early = np.median(self._working_map.arrays["num_reports"][wanting]) < SAMPLING.link_reports
-        if is_early or waited_s < _PROBE_GROWTH * self._probed_s:
-            return True
-        self._probed_s, leads = waited_s, self._intake.leads
-        effort.spend(Task.PROBE_ARRAY, wanting.sum())
-        reports = self._intake.of_present_runs(wanting, first_id)
-        return share_too_quiet(reports, leads.leads_s(leads.live)) > SAMPLING.quiet_share
 
     def _least_frame(self, largest: int, may_be_small: bool, wanting: Mask) -> float:
         """Return how many arrays a new frame needs, beside the largest from the same try."""

@@ -17,15 +17,16 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import (
+    dilution,
+    is_large,
     newest_by_ground,
-    note_shares,
-    shares_round,
     with_square_ends,
     worth_seeking_again,
 )
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.tracker import learn
+from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
@@ -55,6 +56,7 @@ _YOUNG_S = 3600.0
 _YOUNG_REPORTS = 400_000
 _MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
 _LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, which learns none in a surge
+_RESAMPLED_GROWTH = 1.5  # A sample that should be larger by less than this factor will do for one pass.
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -105,13 +107,15 @@ class Reassociator:
         intake: Intake,
         evidence: SoundReservoir,
         refiner: Refiner,
+        workers: Workers,
         witness: Callable[[Association, Association, Effort], None],
     ) -> None:
         """`witness` is given the reports that a frame's last pass has heard, and its trusted sounds."""
         self._witness = witness
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
-        self._refiner = refiner
+        self._refiner, self._workers = refiner, workers
         self._rested_s = -np.inf
+        self._dilution = 1.0
 
     @property
     def due(self) -> list[int]:
@@ -135,7 +139,7 @@ class Reassociator:
             if len(waiting) and frame_state.num_newcomers and self._is_young(frame):
                 grown |= now_s >= self._rested_s
             grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not registering
-            if working_map.is_large and self._may_rest(frame, len(members) - len(waiting)):
+            if is_large(working_map) and self._may_rest(frame, len(members) - len(waiting)):
                 continue
             if not frame_state.passes_due and (grown or (overdue and weak)):
                 working_map.call_for_passes(frame, 1, waiting)
@@ -157,7 +161,7 @@ class Reassociator:
             self._working_map.arrays["last_received_s"].max()
             - self._working_map.frame_states[frame].founded_s
         )
-        is_cheap = len(self._intake.reports) < _YOUNG_REPORTS and not self._working_map.is_large
+        is_cheap = len(self._intake.reports) < _YOUNG_REPORTS and not is_large(self._working_map)
         return bool(age_s < _YOUNG_S and is_cheap)
 
     def _begin_again(self, frame: int) -> None:
@@ -220,10 +224,11 @@ class Reassociator:
         frame_state = self._working_map.frame_states[frame]
         listeners = working_map.frame_of_arrays() == frame
         listeners[listeners] = area.hears(working_map.placements[working_map.members(frame)])
-        if working_map.is_large:
+        if is_large(working_map):
             first_id = frame_state.window_id
             first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S) if first_id is None else first_id
             count = SAMPLING.rough_reports if frame_state.rough else SAMPLING.sharp_reports
+            count = round(self._dilution * (SAMPLING.later_reports if frame_state.refined_reports else count))
             return newest_by_ground(intake.of(listeners, first_id), working_map, count)[-_MAX_PASS_REPORTS:]
         if frame_state.window_id is not None:
             return intake.of(listeners, frame_state.window_id, _MAX_PASS_REPORTS)
@@ -231,12 +236,25 @@ class Reassociator:
         first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S)
         return intake.of(listeners, first_id, min(count, _MAX_PASS_REPORTS))
 
+    def _associate(self, frame: int, area: Area, now_s: float, effort: Effort) -> Association:
+        """Hear a window. A large map's sample is taken again, and larger, if little of it was of use."""
+        working_map = self._working_map
+        heard = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
+        if not is_large(working_map) or frame != working_map.frames()[0]:
+            return heard
+        before, self._dilution = self._dilution, dilution(heard, working_map)
+        if self._dilution > _RESAMPLED_GROWTH * before:
+            reports = self._window(frame, area, now_s)
+            if len(reports) > _RESAMPLED_GROWTH * len(heard.reports):
+                return Association.of(reports, working_map, effort, self._workers)
+        return heard
+
     def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
         working_map = self._working_map
         frame_state = self._working_map.frame_states[frame]
         area = self._area(frame)
-        association = Association.of(self._window(frame, area, now_s), working_map, effort)
+        association = self._associate(frame, area, now_s, effort)
         heard = association = association.part(
             association.settled(settled_s) & (association.matches["clock"] != NO_ROW)
         )
@@ -245,7 +263,7 @@ class Reassociator:
         whole = area.hears(working_map.placements[working_map.members(frame)]).all()
         most = (
             SAMPLING.lesson_reports * len(working_map.members(frame))
-            if working_map.is_large
+            if is_large(working_map)
             else _MAX_LESSON_REPORTS
         )
         lesson = association.part(np.arange(len(association.reports))[::-1] < most)
@@ -253,28 +271,23 @@ class Reassociator:
             return np.zeros(0, np.int64)
         unlearned = frame_state.published is None or working_map.calibration.noise.evidence < _LEARNED_REPORTS
         if whole and unlearned and frame_state.window_id is not None:
-            learn(with_square_ends(lesson) if working_map.is_large else lesson, working_map, effort)
+            learn(with_square_ends(lesson) if is_large(working_map) else lesson, working_map, effort)
         matched = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
         inside = association.part(area.holds(association.sounds)[association.matches["sound"]])
         self._evidence.forget_span(frame, float(association.sounds["time_s"][0]) - _RETIMED_S, area.holds)
-        self._keep_evidence(inside, sent * working_map.placements["awaits_pass"])
+        self._keep_evidence(inside)
         if frame_state.passes_due == 1:
             self._witness(heard, inside, effort)
         members = working_map.members(frame)
-        usual = np.full(len(sent), matched.sum() / sent.sum())
-        if working_map.is_large:
-            usual[members] = shares_round(members, matched, sent, working_map).clip(None, usual[members])
-        outcast = matched < _OUTCAST_SHARE * usual * sent
+        outcast = matched < _OUTCAST_SHARE * matched.sum() / sent.sum() * sent
         return np.asarray(
             members[outcast[members] & (working_map.placements["num_observations"][members] == 0)]
         )
 
-    def _keep_evidence(self, inside: Association, sent: Ints) -> None:
+    def _keep_evidence(self, inside: Association) -> None:
         working_map, evidence = self._working_map, self._evidence
         landmarks = inside.landmarks(working_map)
         evidence.weigh(landmarks)
-        if working_map.is_large:
-            note_shares(sent, inside, landmarks["weight"], working_map)
         evidence.remember(landmarks, working_map)
         evidence.add(inside, landmarks, working_map, followed=False)
 

@@ -3,6 +3,7 @@
 import numpy as np
 
 from soundfix.calibrate.stage_options import SAMPLING, STAGES, SolveOptions
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import WorkingMap
 
 
@@ -47,8 +48,8 @@ class SolveScheduler:
         hinged = np.median(np.trace(bending_m2, axis1=1, axis2=2)) > options.hinged_m**2
         growth = options.hinged_growth if hinged else options.growth
         wanted = growth * working_map.frame_states[frame].refined_reports
-        if working_map.is_large:
+        if is_large(working_map):
             # Its passes took only a sample of the reports, so it goes by how many its last solve had.
             observed = np.median(working_map.placements["num_observations"][working_map.members(frame)])
-            wanted = wanted if observed > SAMPLING.ample_observations else min(wanted, SAMPLING.solve_reports)
+            wanted = wanted if observed > SAMPLING.later_reports else min(wanted, SAMPLING.solve_reports)
         return float(np.clip(wanted, options.fewest_reports, options.most_reports))

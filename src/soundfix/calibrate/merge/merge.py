@@ -21,6 +21,7 @@ from soundfix.calibrate.merge.overlap import TELLING_SOUNDS, coincide_often, sha
 from soundfix.calibrate.merge.rigid_fit import RigidFit
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
@@ -50,7 +51,6 @@ _SEED_SHARE = 0.3
 # After its very first pass a seam costs only one more, so the second share will do.
 _URGENT_GUEST_SHARE = 0.3
 _EARLY_GUEST_SHARE = 0.08
-_POCKET_ARRAYS = 100  # A smaller guest is all rim, so one pass of a large map closes its seam.
 
 
 class _Try(NamedTuple):
@@ -115,7 +115,7 @@ class Merger:
         )
         least_share = _EARLY_GUEST_SHARE if is_new else _URGENT_GUEST_SHARE
         is_slight = len(working_map.members(frame)) < least_share * len(working_map.members(host))
-        return bool(is_busy and is_slight and working_map.is_large)
+        return bool(is_busy and is_slight and is_large(working_map))
 
     def _is_due(self, frame: int) -> bool:
         sent, last = self._working_map.mean_reports(frame), self._tried.get(frame, _Try())
@@ -229,9 +229,7 @@ class Merger:
         rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * working_map.half_range_m]
         sigmas_m = np.zeros(len(working_map.placements))
         sigmas_m[rows] = np.hypot(found.sigmas_m(working_map.placements["position_m"][rows]), _BENT_RIM_M)
-        is_pocket = working_map.is_large and len(working_map.members(frame)) < _POCKET_ARRAYS
-        num_passes = max(working_map.frame_states[host].passes_due, 1) if is_pocket else NEW_FRAME_PASSES
-        working_map.call_for_passes(host, num_passes, rows)
+        working_map.call_for_passes(host, NEW_FRAME_PASSES, rows)
         sigmas_s = sigmas_m[working_map.clocks["placement"]] / working_map.speed_mps(host) / 2
         sigmas_s += working_map.clocks["offset_sigma_s"]
         sigmas_m += working_map.placements["position_sigma_m"]

@@ -23,6 +23,7 @@ from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import PLAIN_SPOTS, confirm
 from soundfix.calibrate.state.rehanging import is_turned
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.watch import DIRECTION_SYMPTOMS, MISFIT_ALARM, TIME_SYMPTOMS, leaning
 from soundfix.model.calibration import Reason, Refusal
@@ -59,7 +60,7 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
     examined = _Audit(sample, working_map, resector)
     support, expected = examined.support() if missing else (1.0, 0.0)
     # A large map's first solves take a sample, so its placements are young though they have ample sounds.
-    is_well = working_map.is_large and examined.is_confirmed and support > _WELL_SHARE * expected
+    is_well = is_large(working_map) and examined.is_confirmed and support > _WELL_SHARE * expected
     if (
         missing
         and examined.young

@@ -17,7 +17,7 @@ from soundfix.calibrate.stage_options import SAMPLING, STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import newest_by_ground, worth_seeking_again
+from soundfix.calibrate.state.sampling import is_large, worth_seeking_again
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
@@ -63,7 +63,7 @@ class Registrar:
         arrays = self._working_map.arrays
         # The few arrays that a large site's first map lacks must not hold up its epochs or its repairs.
         published = any(frame_state.published is not None for frame_state in self._working_map.frame_states)
-        published &= not self._working_map.is_large
+        published &= not is_large(self._working_map)
         stop_s = (
             effort.spent_s
             + self._options.budget_s
@@ -91,7 +91,9 @@ class Registrar:
         resector = Resector(due, working_map, self._intake, landmarks, effort, _SIFTED_REPORTS)
         self._shared_step = last_shared_step(working_map, self._intake)
         options = (
-            replace(self._options, patience=SAMPLING.search_growth) if working_map.is_large else self._options
+            replace(self._options, patience=SAMPLING.search_growth)
+            if is_large(working_map)
+            else self._options
         )
         due = np.roll(due, -np.searchsorted(due, self._next_array))
         for array in due.tolist():
@@ -102,9 +104,8 @@ class Registrar:
                 self._next_array = array + 1
         if (arrays["placement"][due] == NO_ROW).all():
             stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
-            least = SAMPLING.thorough_reports if working_map.is_large else _THOROUGH_REPORTS
             for array in due.tolist():
-                wanted = max(least, 2 * self._thorough_at.get(array, 0))
+                wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
                 if effort.spent_s < stop_s and sent[array] >= wanted:
                     self._thorough_at[array] = int(sent[array])
                     self._seek(array, resector, frames, thorough=True)
@@ -138,8 +139,6 @@ class Registrar:
             return
         first_id = self._intake.first_id_after(float(evidence.landmarks["time_s"][0]))
         reports = self._intake.of(working_map.arrays_near(newcomers, reach_m), first_id)
-        if working_map.is_large:
-            reports = newest_by_ground(reports, working_map, SAMPLING.sharp_reports)
         found = Association.of(reports, working_map, effort).trusted().landmarks(working_map)
         found = found[found["time_s"] < evidence.landmarks["time_s"][-1]]
         gap, known = KDTree(_keys(evidence.landmarks)).query(_keys(found), distance_upper_bound=1.0)

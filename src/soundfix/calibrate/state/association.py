@@ -12,6 +12,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.state.unrelated import are_unrelated
 from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.locate.batch import BATCH_OPTIONS
 from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -38,8 +39,6 @@ _OPTIONS = replace(
     aircraft_odds=np.inf,
     bearing_odds=-np.inf,
 )
-# On a large map only directions that agree start a sound. That saves a fifth, and loses one in a thousand.
-_LARGE_OPTIONS = replace(_OPTIONS, crowded_hz=-np.inf)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -59,12 +58,14 @@ class Association:
         reports: Table,
         working_map: WorkingMap,
         effort: Effort,
+        workers: Workers | None = None,
         earlier: Table = NO_RUNS,
     ) -> "Association":
         """`earlier` is the `sounding` of the association that this one carries on from."""
         effort.spend(Task.ASSOCIATE_REPORT, len(reports))
-        options = _LARGE_OPTIONS if working_map.is_large else _OPTIONS
-        found = associate_in_slices(reports, working_map.snapshot(), None, options=options, earlier=earlier)
+        found = associate_in_slices(
+            reports, working_map.snapshot(), workers or InProcess(), options=_OPTIONS, earlier=earlier
+        )
         return cls(reports, found.matches, found.sounds, found.sounding)._without_false_bangs(working_map)
 
     @classmethod

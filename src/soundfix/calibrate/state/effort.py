@@ -14,7 +14,6 @@ class Task(Enum):
     TRIAL = 1.5e-6
     JOINT_SOUND = 3e-3
     LINK_ARRAY = 7e-3
-    PROBE_ARRAY = 3e-4
     LINK_PAIR = 2.5e-7
     SOLVE_OBSERVATION = 3.1e-6  # for each iteration
     ASSESS_OBSERVATION = 1.2e-5

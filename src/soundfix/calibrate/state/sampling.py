@@ -1,8 +1,7 @@
 """Bounds the work on a large map by its arrays, and not by its traffic or by how slow its machine is.
 
-A report is useful if it is of a located sound, and a spot's repeats count for little. Each piece of ground
-gives its newest reports, until they hold enough useful ones. Busy ground then gives seconds. Quiet ground
-gives all that it has, since most of its reports are false, and so does ground with birds, rain or a camp.
+Each array gives only its newest reports. Neighbours report about as often, so they give the same sounds.
+Quiet ground is then heard over a long time, and busy ground over a short one.
 """
 
 import numpy as np
@@ -10,43 +9,37 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.sound_reservoir import spot_weights
 from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, Refusal
 from soundfix.model.tables import ranks
 
-_UNKNOWN_SHARE = 0.25  # So few of quiet ground's reports are useful, and most newcomers stand there.
-_LEAST_SHARE = 0.01  # This is that of the densest chorus.
-_LEAST_JUDGED_REPORTS = 10  # Fewer say too little of an array's share.
+_USEFUL_SHARE = 0.4  # At least this share of the reports are usually of located sounds from distinct spots.
+_MOST_DILUTION = 40.0  # This is that of the densest chorus.
 _NEIGHBOURS = 24  # About so many arrays hear one sound.
-_QUIET_QUANTILE = 0.15  # The quieter of them set the time, so that nearly all have enough.
+_QUIET_QUANTILE = (
+    0.25  # The quieter of them set the time, since the others' reports may be of a saw or a bird.
+)
+
+
+def is_large(working_map: WorkingMap) -> bool:
+    """Return whether a map has so many arrays that it samples their reports."""
+    return bool(np.count_nonzero(working_map.arrays["num_reports"]) >= SAMPLING.large_arrays)
 
 
 def worth_seeking_again(working_map: WorkingMap) -> Mask:
     """Return the unplaced arrays to seek when a map gains sounds. Most are far from a large map's rim."""
     arrays = working_map.arrays
-    is_far = working_map.is_large & (arrays["refusal"] == Refusal.NO_MATCH)
+    is_far = is_large(working_map) & (arrays["refusal"] == Refusal.NO_MATCH)
     return np.asarray((arrays["placement"] == NO_ROW) & ~is_far)
 
 
-def note_shares(sent: Ints, trusted: Association, weights: Floats, working_map: WorkingMap) -> None:
-    """Learn which shares of each array's reports are useful, and are strays.
-
-    `sent` is how many a pass has heard of each placement, and `weights` goes with its sounds.
-    """
-    rows, heard_by = np.flatnonzero(sent >= _LEAST_JUDGED_REPORTS), trusted.placements(working_map)
-    useful, matched = (
-        (np.bincount(heard_by, each, len(sent))[rows] + _UNKNOWN_SHARE) / (sent[rows] + 1)
-        for each in (weights[trusted.matches["sound"]], None)
-    )
-    working_map.restate_placements(rows, useful_share=useful)
-    working_map.note_stray_shares(working_map.placements["array"][rows], 1 - matched)
-
-
-def shares_round(rows: Ints, matched: Ints, sent: Ints, working_map: WorkingMap) -> Floats:
-    """Return the share of the reports that are matched round each of some placements of one frame."""
-    nearest = rows[_nearest(rows, working_map)]
-    return np.asarray(matched[nearest].sum(axis=1) / sent[nearest].sum(axis=1).clip(1))
+def dilution(heard: Association, working_map: WorkingMap) -> float:
+    """Return how many times the usual sample is needed, where birds, rain or a camp make most reports."""
+    landmarks = (trusted := heard.trusted()).landmarks(working_map)
+    num_useful = spot_weights(landmarks, landmarks) @ trusted.sounds["support"]
+    return float(np.clip(_USEFUL_SHARE * len(heard.reports) / (num_useful + 1), 1.0, _MOST_DILUTION))
 
 
 def with_square_ends(heard: Association) -> Association:
@@ -66,22 +59,15 @@ def with_square_ends(heard: Association) -> Association:
     return heard.part(~is_outside & ~np.isin(sound, sound[is_outside & (sound != NO_ROW)]))
 
 
-def newest_by_ground(reports: Table, working_map: WorkingMap, num_useful: int) -> Table:
+def newest_by_ground(reports: Table, working_map: WorkingMap, count: int) -> Table:
     """Return the `REPORT` rows of placed arrays from the time in which their ground made so many for each."""
     sent = np.bincount(reports["array"], minlength=1)
     if len(arrays := np.flatnonzero(sent)) < _NEIGHBOURS:
         return reports
-    rows, counts, first = working_map.arrays["placement"][arrays], np.zeros_like(sent), np.zeros(len(sent))
-    shares = working_map.placements["useful_share"][rows]
-    counts[arrays] = num_useful / np.where(shares > 0, shares, _UNKNOWN_SHARE).clip(_LEAST_SHARE)
-    oldest = np.flatnonzero(ranks(reports["array"][::-1])[::-1] == counts[reports["array"]])
+    xy_m = working_map.placements["position_m"][working_map.arrays["placement"][arrays], :2]
+    nearest = arrays[KDTree(xy_m).query(xy_m, _NEIGHBOURS)[1]]
+    oldest = np.flatnonzero(ranks(reports["array"][::-1])[::-1] == count)
+    first = np.zeros(len(sent))
     first[reports["array"][oldest]] = oldest
-    first[arrays] = np.quantile(first[arrays[_nearest(rows, working_map)]], _QUIET_QUANTILE, axis=1)
-    first = first.clip(max=len(reports) - SAMPLING.lesson_reports * len(arrays))
+    first[arrays] = np.quantile(first[nearest], _QUIET_QUANTILE, axis=1)
     return reports.compress(np.arange(len(reports)) >= first[reports["array"]])
-
-
-def _nearest(rows: Ints, working_map: WorkingMap) -> Ints:
-    """Return (rows, neighbours): indices of the nearest among some placements."""
-    xy_m = working_map.placements["position_m"][rows, :2]
-    return np.asarray(KDTree(xy_m).query(xy_m, range(1, min(_NEIGHBOURS, len(rows)) + 1))[1])

@@ -22,6 +22,7 @@ from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.calibrate.tracking.turns import Turns
 from soundfix.calibrate.tracking.watch import watch
 from soundfix.calibrate.tracking.weather import calm_part, without_chorus
+from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Ints, Mask, Table
@@ -40,10 +41,13 @@ _MAX_LESSON_REPORTS = 400_000
 class Tracker:
     """Reads the intake from where it left off."""
 
-    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+    def __init__(
+        self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir, workers: Workers
+    ) -> None:
         self._working_map = working_map
         self._intake = intake
         self._evidence = evidence
+        self._workers = workers
         self._filter_bank, self._joint_filter = FilterBank(working_map), JointClockFilter(working_map)
         self._turns = Turns(working_map, intake)
         self._next_id = 0
@@ -70,7 +74,7 @@ class Tracker:
         self._next_id = self._intake.last_id + 1
         if (first := self._turns.catch_up(reports["received_s"])) > 0:
             reports, self._unsettled, self._lesson = reports[first:], self._unsettled[:0], []
-        settled = list[Association]()
+        settled = []
         while True:
             received_s = reports["received_s"]
             self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert)
@@ -78,9 +82,6 @@ class Tracker:
             until_s = float(received_s[count]) if count < len(reports) else now_s
             if self._turns.is_resting:
                 self._rest(reports[:count], until_s, effort)
-            elif self._turns.may_wait(now_s, is_alert):
-                self._next_id, self.newest = int(reports["id"].min(initial=self._next_id)), self.newest[:0]
-                return settled
             else:
                 settled.append(self._stride(reports[:count], until_s, effort))
                 self._learn(settled[-1], effort)
@@ -123,7 +124,9 @@ class Tracker:
         # A report that comes after its sound was settled could only be a stray, or make a twin.
         live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
         timely, late = read_receipts(reports, working_map, 2 * self.wait_s, live)
-        association = Association.of(joined(self._unsettled, timely), working_map, effort, self._sounding)
+        association = Association.of(
+            joined(self._unsettled, timely), working_map, effort, self._workers, self._sounding
+        )
         self._sounding = association.sounding
         done = association.settled(now_s - self.wait_s)
         self._unsettled = association.reports[~done]

@@ -9,6 +9,7 @@ import numpy as np
 
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import PlacementState, WorkingMap
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask
@@ -20,7 +21,6 @@ _SEARCH_REPORTS = 80  # An array that so many have not repaired can wait for the
 _ALARM_S = 90.0  # So can one whose run of strays has gone unexplained for this long.
 _GROWING_SHARE = 0.03  # A map is still growing while this share of its arrays is not shown.
 _EARSHOT_HALF_RANGES = 1.2  # The arrays this near to a needy one locate the sounds that it hears.
-_TIMING_HALF_RANGES = 2.2  # These locate them from all sides, which a clock from a few sounds needs.
 
 
 class Turns:
@@ -29,8 +29,6 @@ class Turns:
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
         self.is_resting = self._is_doubled = False
-        self._is_busy = False
-        """Whether its last turn matched enough reports for a rest."""
         self.num_matched = 0
         """The tracker adds the reports that it matches with sounds. A spot's repeats count for little."""
         self.until_s = -np.inf
@@ -43,13 +41,12 @@ class Turns:
         was_resting, arrays = self.is_resting, self._working_map.arrays
         # An array that has been carried here may be anywhere.
         is_adrift = (arrays["placement"] == NO_ROW) & (arrays["reason"] == Reason.MOVED) & self._are_sought()
-        if is_adrift.any() or not self._working_map.is_large:
+        if is_adrift.any() or not is_large(self._working_map):
             self.is_resting, self.until_s = False, np.inf
         elif now_s >= self.until_s or self.until_s == np.inf:
             needed = SAMPLING.tracked_hz * SAMPLING.turn_s * max(np.sum(arrays["clock"] != NO_ROW), 1)
             excess, self.num_matched = float(self.num_matched / needed) - 1, 0
             self.is_resting = not was_resting and bool(np.isfinite(self.until_s)) and excess > 1 / 2
-            self._is_busy = was_resting or self.is_resting
             self._is_doubled = (
                 self.is_resting and is_alert and not self._is_doubled and not self._has_pass_due()
             )
@@ -59,20 +56,14 @@ class Turns:
         if was_resting and not self.is_resting:
             self.woke_s = now_s
 
-    def may_wait(self, now_s: float, is_alert: bool) -> bool:
-        """Return whether a turn can be heard at its end. Each stretch's last seconds are heard twice."""
-        return self._is_busy and now_s < self.until_s < np.inf and not (is_alert or self._are_untimed().any())
-
     def catch_up(self, received_s: Floats) -> int:
         """Given the receipts of the reports that are owed, return how many to pass over as a rest.
 
         On a slow machine, each long round would otherwise leave more to hear in the next.
         """
-        count, least_s = SAMPLING.owed_reports, SAMPLING.turn_s + SAMPLING.longest_rest_s
-        if self._has_pass_due() or self._is_growing():
-            count, least_s = SAMPLING.growing_reports, SAMPLING.longest_rest_s
+        count = SAMPLING.growing_reports if self._has_pass_due() else SAMPLING.owed_reports
         first = len(received_s) - count * len(self._working_map.arrays)
-        if first <= 0 or received_s[-1] - received_s[0] < least_s or not self._working_map.is_large:
+        if first <= 0 or received_s[-1] - received_s[0] < SAMPLING.turn_s or not is_large(self._working_map):
             return 0
         self.is_resting, self.num_matched = False, 0
         self.woke_s, self.until_s = received_s[first], np.nextafter(received_s[-1], np.inf)
@@ -85,28 +76,19 @@ class Turns:
         # Most of the reports of an array that is not shown may be strays, whether or not it has changed.
         is_alarmed = (arrays["misfit"] > MISFIT_ALARM) & (states > PlacementState.ROUGH)
         is_alarmed &= arrays["since_id"] >= self._intake.first_id_after(now_s - _ALARM_S)
-        placed = np.flatnonzero(arrays["placement"] != NO_ROW)
-        needy = is_alarmed | (untimed := self._are_untimed())
+        placed = np.flatnonzero(is_placed := arrays["placement"] != NO_ROW)
+        needy = is_alarmed | (is_placed & (arrays["clock"] == NO_ROW) & self._are_sought())
+        is_growing = np.mean(states[arrays["num_reports"] > 0] <= PlacementState.ROUGH) > _GROWING_SHARE
         # A pass that is due will hear the quiet ground anyway.
-        if self._is_growing() and not self._has_pass_due():
+        if is_growing and not self._has_pass_due():
             rates_hz = self._rates_hz(now_s)[working_map.nearest(placed, placed, _NEIGHBOURS)]
             needy[placed] |= np.median(rates_hz, axis=1) < SAMPLING.quiet_hz
-        heard = np.zeros(len(needy), bool)
-        for some, half_ranges in ((needy, _EARSHOT_HALF_RANGES), (untimed, _TIMING_HALF_RANGES)):
-            heard |= working_map.arrays_near(np.flatnonzero(some), half_ranges * working_map.half_range_m)
-        return needy, heard
-
-    def _is_growing(self) -> bool:
-        states = self._working_map.placement_states()[self._working_map.arrays["num_reports"] > 0]
-        return bool(np.sum(states <= PlacementState.ROUGH) > _GROWING_SHARE * len(states))
+        reach_m = _EARSHOT_HALF_RANGES * working_map.half_range_m
+        return needy, working_map.arrays_near(np.flatnonzero(needy), reach_m) if needy.any() else needy
 
     def _has_pass_due(self) -> bool:
         working_map = self._working_map
         return any(working_map.frame_states[frame].passes_due for frame in working_map.frames()[:1])
-
-    def _are_untimed(self) -> Mask:
-        arrays = self._working_map.arrays
-        return np.asarray((arrays["placement"] != NO_ROW) & (arrays["clock"] == NO_ROW) & self._are_sought())
 
     def _are_sought(self) -> Mask:
         arrays = self._working_map.arrays

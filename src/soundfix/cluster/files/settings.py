@@ -16,8 +16,8 @@ from msgspec import Meta, field
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
-from soundfix.model.kinds import ALERT_KINDS
 from soundfix.site.balancing.loads import PartOptions
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"

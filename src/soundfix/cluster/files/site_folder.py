@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 
 from soundfix.cluster.files.carried import named_files, note_edits, put_back_waiting
-from soundfix.cluster.files.cluster_file import CLUSTER_FILE, ClusterFile
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, certify, identity_of, save_first_tokens
 from soundfix.cluster.files.origin import ARCHIVE_FILE, ETCD_FOLDER, write_durably
 from soundfix.cluster.files.settings import (
@@ -24,12 +23,26 @@ from soundfix.cluster.files.settings import (
 from soundfix.model.errors import InputError
 from soundfix.store.settings import Role, new_secret
 
+CLUSTER_FILE = "cluster.json"
 MACHINES_FOLDER = "machines"
 FIRST_NODE = "n1"
 """In a site that has no settings yet, the folder of a restored history."""
 # Where `cluster.json` waits while `up` starts, so that nobody takes the last run's for a sign of readiness.
 _WITHDRAWN_FILE = "cluster.json.starting"
 _ROLES: tuple[Role, ...] = ("device", "viewer", "admin")
+
+
+class NodeEntry(msgspec.Struct, omit_defaults=True):
+    name: str
+    url: str
+    pid: int | None = None
+    dir: str | None = None
+    command: list[str] | None = None
+
+
+class ClusterFile(msgspec.Struct):
+    nodes: list[NodeEntry]
+    tokens: dict[Role, str]
 
 
 def count_replicas(num_nodes: int, asked: int | None) -> int:

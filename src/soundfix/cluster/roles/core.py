@@ -69,8 +69,6 @@ _SHED_S = 30.0
 _LATE_S = 2.0
 _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
-# A core that does a smaller share of its work than this mostly does chores, which say nothing of the rest.
-_LEAST_KEPT_SHARE = 0.1
 # Batches that wait longer than this are given up, which also bounds their memory.
 _LONGEST_COMMIT_S = 5.0
 # Records on their way at once, so that a sole writer's line does not wait for the commit of the one before.
@@ -132,8 +130,6 @@ class Core:
         self._unread: deque[_Sent] = deque()
         self._cpu_share = 1.0
         """The share of a processor that it has had while it was behind, lately."""
-        self.needed_cpu_s = 0.0
-        """The CPU time that it would have taken so far, had it shed nothing."""
         self._counted_s = self._begun_s
         self._term: int | None = None
         self._steps: deque[tuple[float, bytes]] = deque()
@@ -316,7 +312,6 @@ class Core:
 
     def _count_cpu(self, used_s: float) -> None:
         span_s, self._counted_s = self._pulsed_s - self._counted_s, self._pulsed_s
-        self.needed_cpu_s += used_s / max(self.pulse.kept_share, _LEAST_KEPT_SHARE)
         mean = (self._cpu_share * _READY_LAG_S + used_s) / (_READY_LAG_S + span_s)
         self._cpu_share = mean if self.lag_s > _READY_LAG_S else 1.0
         if self._term is not None and self.lag_s > _STRAINED_S and self._cpu_share < _STRAINED_SHARE:

@@ -28,8 +28,7 @@ from soundfix.cluster.roles.priorities import yield_to_node
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.site.parts.ground import Ground
-from soundfix.site.parts.prepared import Prepared
-from soundfix.site.site import Site
+from soundfix.site.site import Prepared, Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.feed.steps import encode_steps
@@ -44,7 +43,6 @@ _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
 _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
-_COUNT_S = 1.0  # How busy it is is judged over this long, which has one round of chores.
 _NEVER = 2**31 - 1
 
 
@@ -75,7 +73,6 @@ class CoreHost:
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
-        self._busy_s, self._counted_s = 0.0, time.monotonic()
         self._take(begin.exclude)
 
     @property
@@ -91,8 +88,6 @@ class CoreHost:
     @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
-        if self._site.located_id < self._site.next_report_id:
-            return 0.0
         active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
         if self._status.resting and not active:
             return LOOK_S
@@ -119,21 +114,10 @@ class CoreHost:
             site = self._site
             replies.append(
                 Pulse(
-                    site.located_id,
-                    site.take_ignored(),
-                    site.is_cold,
-                    site.is_ready,
-                    time.process_time(),
-                    site.kept_share,
+                    site.next_report_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time()
                 )
             )
-        self._count_time(started_s)
         return replies
-
-    def _count_time(self, started_s: float) -> None:
-        self._busy_s += (now_s := time.monotonic()) - started_s
-        if (span_s := now_s - self._counted_s) >= _COUNT_S:
-            self._site.busy_share, self._busy_s, self._counted_s = self._busy_s / span_s, 0.0, now_s
 
     def _now_s(self) -> float:
         return time.monotonic() + self._status.clock_offset_s

@@ -129,8 +129,8 @@ class CoreRole:
         return max((core.lag_s for seat, core in self.cores.items() if seat in holds), default=0.0)
 
     def cpu_s(self) -> dict[SeatName, float]:
-        """Return the CPU time that each core has needed so far."""
-        return {seat: core.needed_cpu_s for seat, core in self.cores.items()}
+        """Return the CPU time that each core has taken so far."""
+        return {seat: core.pulse.cpu_s for seat, core in self.cores.items()}
 
     async def run(self) -> None:
         """Keep the cores running until cancelled."""

@@ -158,8 +158,6 @@ class Pulse(_Message):
     """Whether it has followed the open sounds of its ground from their start."""
     cpu_s: float = 0.0
     """The CPU time that it has taken so far."""
-    kept_share: float = 1.0
-    """The share of its part's work that it does, and does not leave to the backfill."""
 
 
 class Decided(_Message):

@@ -62,10 +62,7 @@ class FeedTail:
         self._archive_turn = asyncio.Lock()
         """It keeps all but one of these reads out of the queue of the archive's other readers."""
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-        self._untold: list[PackedLines] = []
-        """The lines of the present entry. Listeners get those of all its records in one call."""
         replica.observers.append(self._observe)
-        replica.after_entry.append(self._tell_lines)
 
     def resolve(self, text: str) -> int:
         """Return the place in the feed that a client's cursor names."""
@@ -123,28 +120,20 @@ class FeedTail:
         return revisions[event][-1] if event in revisions else None
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
-        is_token = isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
-        if is_token or outcome.regions is not None:
-            self._tell_lines()
-        self.num_token_changes += is_token
+        self.num_token_changes += isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
         if outcome.regions is not None:
             for listener in list(self.listeners):
                 listener.regions(outcome.regions)
         if outcome.lines:
-            self._untold.append(outcome.lines)
-
-    def _tell_lines(self) -> None:
-        if not (untold := self._untold):
-            return
-        lines, self._untold = untold[0] if len(untold) == 1 else PackedLines.join(untold), []
-        stretch, statuses = self._stretch(lines), lines.statuses().tobytes()
-        for listener in list(self.listeners):
-            listener.lines(stretch)
-        if self._presence.ready:
-            self._metrics.delivery.observe(self._presence.now_s() - float(lines.heads["published_s"][0]))
-        for status in set(statuses):
-            self._metrics.lines.labels(STATUSES[status]).inc(statuses.count(status))
-        self._forget()
+            stretch, statuses = self._stretch(outcome.lines), outcome.lines.statuses().tobytes()
+            for listener in list(self.listeners):
+                listener.lines(stretch)
+            if self._presence.ready:
+                published_s = float(outcome.lines.heads["published_s"][0])
+                self._metrics.delivery.observe(self._presence.now_s() - published_s)
+            for status in set(statuses):
+                self._metrics.lines.labels(STATUSES[status]).inc(statuses.count(status))
+            self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:
         return Stretch(lines, self._feed.lines.with_earlier, self._array_names)

@@ -20,9 +20,6 @@ _LONGEST_EDGE_MARGINS = 1.2  # No two arrays this far apart share most of their 
 _SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
 _MARGIN_EDGES = 3  # A margin reaches so many edges out, where distances are unknown.
-# A random walk of so many edges must also have this chance to enter the district. Otherwise a margin would
-# widen with each screen, to over 2 km, as longer edges are found.
-_MARGIN_CHANCE = 0.02
 _MARGIN_MEMBERS = 2  # With so many of a group it takes the rest too, since a quiet border has few edges.
 # A margin stays as it is while its width is right to the first share, but for the second share of its arrays.
 _WIDTH_SLACK = 0.15
@@ -138,11 +135,8 @@ class Layout:
     def _linked(self, own: Ints) -> Ints:
         """Return the arrays within a few edges of these, and those known only to be in their groups."""
         graph, group = self._graph, self._groups[0]
-        home, chance = own, np.zeros(len(group))
         for _ in range(_MARGIN_EDGES):
-            chance[home], others = 1.0, np.setdiff1d(graph.adjacency[own].indices, home)
-            chance[others] = graph.adjacency[others] @ chance / graph.degrees[others]
-            inner, own = own, np.union1d(home, others[chance[others] >= _MARGIN_CHANCE])
+            inner, own = own, np.union1d(own, graph.adjacency[own].indices)
         is_near = np.bincount(group[inner], minlength=group.max() + 1) >= _MARGIN_MEMBERS
         return np.union1d(own, self._loosely_known[is_near[group[self._loosely_known]]])
 

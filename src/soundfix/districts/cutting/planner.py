@@ -36,7 +36,7 @@ _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
 # districts then get no margin but what they need to be stitched, and none of them has to begin again.
 _STARTED_SHARE = 0.93
 _LONGEST_START_S = 600.0
-_FIRST_HOUSED_SHARE = 0.93  # A first cut of fewer arrays gives ragged districts, so it waits a little.
+_FIRST_HOUSED_SHARE = 2 / 3  # A first cut of fewer arrays gives ragged districts, so it waits a little.
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.

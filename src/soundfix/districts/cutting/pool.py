@@ -21,14 +21,12 @@ from soundfix.model.tables import widened
 # that is left out of the first cut makes the districts ragged, and they could not map it any sooner.
 _FIRST_REPORTS = 28
 _FIRST_UNHINTED_REPORTS = 38
-_FIRST_WAIT_S = 160.0
+_FIRST_WAIT_S = 140.0
 _FEWEST_REPORTS = 12  # An array with fewer seldom shows an edge.
 # An array is due again at the first growth if it is lost, is apart from the main body, or had few reports.
 # Any other is probably in the right district, whose calibrator is given time to place it.
 _APART_GROWTH = 1.5
 _HOUSED_GROWTH = 4.0
-# A first screen finds under half of each margin. So another is made while the districts still wait.
-_UNMAPPED_GROWTH = 1.8
 _AMPLE_REPORTS = 24
 _LOST_REPORTS = 16  # An array has sent about so many from its new place by when it is known to be lost.
 _LEAST_WAIT_S = 30.0  # Any screen reads the whole site, which takes the largest about this long on one core.
@@ -97,8 +95,7 @@ class Pool:
         """Screen the pool if it is time to. Return about how long that takes one core."""
         rows, counts = self._rows, self._rows["count"]
         is_apart = homeless | was_placed | (rows["times_apart"] > 0)
-        housed_growth = _HOUSED_GROWTH if np.median(was_placed) else _UNMAPPED_GROWTH
-        growth = np.where(is_apart | (rows["screened_at"] < _AMPLE_REPORTS), _APART_GROWTH, housed_growth)
+        growth = np.where(is_apart | (rows["screened_at"] < _AMPLE_REPORTS), _APART_GROWTH, _HOUSED_GROWTH)
         due = ~settled & (counts >= np.maximum(_FEWEST_REPORTS, growth * rows["screened_at"]))
         if self.is_young(now_s):
             first = _FIRST_UNHINTED_REPORTS if np.median(hints) == NO_LABEL else _FIRST_REPORTS

@@ -2,11 +2,9 @@
 
 A pivot is an array that is compared with the whole site. The first pass has a few pivots of each gateway, and
 every array that has no hint. The second has more of those that are still apart from the site's main body.
-Every array that has never had a place is then compared with just the groups round its own. That is
-repeated for the groups that have found a new neighbour.
+Every array that has never had a place is then compared with just the groups round its own.
 """
 
-import itertools
 import math
 from typing import NamedTuple
 
@@ -35,8 +33,6 @@ _FALSE_RATE = 0.003  # of the fits of false partners, which pass for edges
 _LEAST_NATS = 17.0  # No site's decoys have asked for less, and a small pool has too few of them to tell.
 _SURE_NATS = 6.0  # So much more evidence makes a false edge about a hundred times rarer.
 _ARRAYS_A_SEARCH = 5000  # A search then takes a few seconds.
-_PIVOTS_A_SEARCH = 7000  # With no hints, a park then has a search for each of its twelve cores.
-_NEARBY_PASSES = 3  # Each carries a border that is known at one end about two groups further.
 _MOST_SEARCHES = 16  # Each must read the pivots again.
 # Seconds of one core, as bench/cutting.py measures them.
 _STREAM_S = 2e-4
@@ -76,9 +72,6 @@ class Screen:
         # An array may hang upside down. While many are sought, those that hang alike find each other.
         waiting, num_sides = pool.copy(), 1 + (pool.mean() < _FEW_SHARE)
         graph = self._graph()
-        # Before there is a map, the arrays of a main body need only be compared with the groups round them.
-        if np.median(is_joined := in_main_body(graph, settled)) and not np.median(was_placed):
-            waiting &= ~is_joined | (graph.hints != NO_LABEL)
         for most in _PIVOTS_A_GATEWAY:
             # A gateway says nothing of an array that may have been carried away from it.
             hints = np.where(was_placed, NO_LABEL, graph.hints)
@@ -93,12 +86,7 @@ class Screen:
                 graph = self._graph()
                 waiting[pivots] &= (graph.hints[pivots] == NO_LABEL) & (depth == 1)
                 waiting &= ~in_main_body(graph, settled)
-        sought = pool & ~was_placed
-        for _ in range(_NEARBY_PASSES):
-            self._seek_nearby(before := graph, sought)
-            graph = self._graph()
-            if not (sought := _have_new_borders(before, graph) & ~was_placed).any():
-                break
+        self._seek_nearby(graph, pool & ~was_placed)
         edges = self._edges[np.lexsort((self._edges["found"], ~self._edges["is_sure"]))]
         return Graph(edges[first_of_each_pair(edges["first"], edges["second"])], self._hints).borne_out()
 
@@ -116,12 +104,11 @@ class Screen:
         """Each search has a scattered share of the site, and so about that share of each pivot's partners."""
         num_arrays, num_partners = len(self._hints), depth * _PARTNERS
         count, num_decoys = _count_searches(num_arrays), _DECOY_FITS // num_partners
-        shares = [np.arange(first, num_arrays, count) for first in range(count)]
-        batches = np.array_split(pivots, math.ceil(depth * len(pivots) / _PIVOTS_A_SEARCH))
+        shares = (np.arange(first, num_arrays, count) for first in range(count))
         found = self._ask(
             [
-                Search(*self._of(some), among, num_partners // count, num_sides, num_decoys // len(batches))
-                for some, among in itertools.product(batches, shares)
+                Search(*self._of(pivots), among, num_partners // count, num_sides, num_decoys)
+                for among in shares
             ]
         )
         self.work_s += _PAIR_S * num_sides * len(pivots) * num_arrays
@@ -166,13 +153,6 @@ class Screen:
         edges["is_sure"] = found["evidence"] > least_nats + _SURE_NATS
         edges["found"] = np.where(np.isnan(found["evidence"]), Found.ALIKE, how)
         self._edges = np.concatenate([self._edges, edges])
-
-
-def _have_new_borders(before: Graph, after: Graph) -> Mask:
-    """Return the arrays whose groups have come to touch a group that they did not."""
-    group = before.groups()
-    gained = np.diff(after.between(group).indptr) > np.diff(before.between(group).indptr)
-    return np.asarray(gained[group])
 
 
 def _count_searches(num_arrays: int) -> int:

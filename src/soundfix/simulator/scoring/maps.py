@@ -113,12 +113,6 @@ def load_maps(path: Path, world: World, frames: Names, regions: Names) -> list[M
     return [_map(world, arrays, arrays["published_s"][0]) for arrays in blocks]
 
 
-def with_untied(maps: list[Map], result: Path, world: World, frames: Names) -> list[Map]:
-    """Add the maps of any `untied.jsonl`, which has single frames of epochs that were not fetched whole."""
-    more = load_maps(path, world, frames, Names()) if (path := result / "untied.jsonl").exists() else []
-    return sorted(maps + more, key=lambda each: each.epoch)
-
-
 def num_arrays(world: World) -> int:
     """The names that can be calibrated: those of exactly one device."""
     return len(np.setdiff1d(world.placements["array"], world.namesakes))

@@ -14,14 +14,7 @@ from soundfix.simulator.scoring.areas import area_figures, judge_areas
 from soundfix.simulator.scoring.borders import border_figures, homes_of
 from soundfix.simulator.scoring.feed import Feed, load_feed
 from soundfix.simulator.scoring.figures import Figures, share
-from soundfix.simulator.scoring.maps import (
-    Map,
-    cold_start_end_s,
-    load_maps,
-    map_figures,
-    step_figures,
-    with_untied,
-)
+from soundfix.simulator.scoring.maps import Map, cold_start_end_s, load_maps, map_figures, step_figures
 from soundfix.simulator.scoring.order import order_figures
 from soundfix.simulator.scoring.regions import region_figures
 from soundfix.simulator.scoring.verdicts import Verdicts, judge
@@ -46,7 +39,7 @@ def score_result(world: World, result: Path) -> Score:
         raise InputError("no array heard a sound in this world, so there is nothing to score")
     feed, regions = load_feed(result / "locations.jsonl", world), Names()
     maps = load_maps(result / "calibration.jsonl", world, feed.frames, regions)
-    verdicts = judge(world, feed, with_untied(maps, result, world, feed.frames))
+    verdicts = judge(world, feed, maps)
     since_s = cold_start_end_s(world, maps)
     counted = world.events["time_s"] >= since_s
     figures = {

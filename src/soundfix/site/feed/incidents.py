@@ -14,6 +14,9 @@ import numpy as np
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.feed.places import SAW
 
+ALERT_KINDS = ("gunshot", "chainsaw")
+"""Other kinds calibrate the site but alert no one by default."""
+
 # Sounds of one incident cross the same paths, whose errors repeat. So a summary's ellipse is that of
 # a typical good event: the one at this quantile of size, as the very smallest is a lucky draw.
 _TYPICAL_QUANTILE = 0.25

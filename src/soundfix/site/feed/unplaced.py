@@ -10,13 +10,13 @@ from functools import partial
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.kinds import ALERT_KINDS
 from soundfix.model.report import Roster
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
 from soundfix.site.feed.bursts import LONGEST_WAY_S, Burst, Bursts
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
 from soundfix.site.feed.followed import NEVER
+from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawals
 from soundfix.site.health.regions import UNPLACED

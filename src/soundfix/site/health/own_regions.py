@@ -27,11 +27,11 @@ def keepers(calibration: Calibration) -> dict[str, int]:
     return dict(zip(names, placed[firsts].tolist(), strict=True))
 
 
-def overloaded(states: list[RegionState], regions: Set[str]) -> list[RegionState]:
-    """Return the states, given the regions with skipped reports. Those would pass for deafening noise."""
+def overloaded(states: list[RegionState]) -> list[RegionState]:
+    """Return the states of a part that has lately skipped reports. Those would pass for deafening noise."""
     return [
         msgspec.structs.replace(state, state="degraded", reason=RegionReason.OVERLOADED.value)
-        if state.region in regions and (state.state != "degraded" or state.reason == RegionReason.DEAFENED)
+        if state.frame and (state.state != "degraded" or state.reason == RegionReason.DEAFENED)
         else state
         for state in states
     ]

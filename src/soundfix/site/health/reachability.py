@@ -174,19 +174,16 @@ class Reachability:
             np.packbits(self.overdue).tobytes().rstrip(b"\0"),
         )
 
-    def outlook(self, coming: Table) -> tuple[float, Mask]:
+    def outlook(self) -> tuple[float, Mask]:
         """Return the earliest time by which silence can change the verdicts on many arrays.
 
-        The `coming` reports are all that will arrive up to some time, in order, as a replay knows them.
         Return also the arrays whose next report may do so: those that send no heartbeats, and those that are
         unreachable now. Either count only if they are many, since fewer change no region's state.
         """
         rows, site = self._rows, self._site
         many = min(math.ceil(_MANY_SHARE * len(rows)), _MANY_ARRAYS)
         beatless, cut_off = np.isnan(rows["beat_gap_s"]), rows["unreachable"]
-        missed_s = np.sort(
-            np.append(self._first_missed_s(coming)[~cut_off & ~beatless], np.full(many + 1, np.inf))
-        )
+        missed_s = np.sort(np.append(self._missed_s()[~cut_off & ~beatless], np.full(many + 1, np.inf)))
         until_s, awaited = float(missed_s[max(many - 1, 0)]), cut_off & (cut_off.sum() >= many)
         if beatless.sum() < many:
             return until_s, awaited
@@ -243,12 +240,6 @@ class Reachability:
         """Return, by array, when it will have missed its heartbeats; NaN if it sends none."""
         return np.asarray(self._rows["heard_s"] + _MISSED_BEATS * self._rows["beat_gap_s"] + _BEAT_SLACK_S)
 
-    def _first_missed_s(self, coming: Table) -> Floats:
-        """Return `_missed_s`, put off by each of some further reports that comes before it."""
-        missed_s = self._missed_s()
-        _put_off(missed_s, missed_s - self._rows["heard_s"], coming)
-        return missed_s
-
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
             new = _new_rows(num_arrays - len(self._rows), now_s)
@@ -302,14 +293,6 @@ class Reachability:
             _, patches = connected_components(links, directed=False)
             caught |= np.isin(patches, patches[witnesses])
         self._rows["unreachable"][epoch.placed[caught]] = True
-
-
-@compiled
-def _put_off(missed_s: Floats, patiences_s: Floats, reports: Table) -> None:
-    for row in range(len(reports)):
-        array, received_s = reports[row]["array"], reports[row]["received_s"]
-        if array < len(missed_s) and received_s <= missed_s[array]:
-            missed_s[array] = received_s + patiences_s[array]
 
 
 def _new_rows(count: int, now_s: float) -> Table:

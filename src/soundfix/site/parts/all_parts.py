@@ -74,9 +74,9 @@ class AllParts:
         """As for a core."""
         return all(core.settled for core in self._cores.values())
 
-    def outlook(self, coming: Table) -> tuple[float, Mask]:
+    def outlook(self) -> tuple[float, Mask]:
         """As for a core."""
-        times_s, masks = zip(*(core.outlook(coming) for core in self._cores.values()), strict=True)
+        times_s, masks = zip(*(core.outlook() for core in self._cores.values()), strict=True)
         return min(times_s), np.logical_or.reduce([widened(each, max(map(len, masks))) for each in masks])
 
     def adopt(self, epoch: int, calibration: Calibration) -> None:

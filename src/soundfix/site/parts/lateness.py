@@ -9,12 +9,9 @@ import math
 LONGEST_LAG_S = 3.0
 """A core may be this far behind the reports that its node could give it."""
 _CATCHING_UP_S = 8.0  # It may be further behind if, at its present pace, that will end within this.
-LOOK_S = 1.0
-"""Its pace is judged over this long."""
-CAUGHT_UP_S = 0.3
-"""Reports that are no later than this are fresh."""
-MARKED_S = 30.0
-"""The backfill makes up for a gap after about this long."""
+_LOOK_S = 1.0  # Its pace is judged over this long.
+_CAUGHT_UP_S = 0.3  # Reports that are no later than this are fresh.
+_MARKED_S = 30.0  # The backfill makes up for a gap after about this long.
 
 
 class Lateness:
@@ -30,21 +27,21 @@ class Lateness:
 
     def has_skipped(self, now_s: float) -> bool:
         """Return whether sounds that it has lately skipped may still be missing from the feed."""
-        return now_s < self._skipped_s + MARKED_S
+        return now_s < self._skipped_s + _MARKED_S
 
     def must_skip(self, now_s: float, received_s: float) -> bool:
         """Return whether to skip the next reports, of which the first was received at this time."""
         lag_s = now_s - received_s
         self._least_s = max(min(self._least_s, lag_s), 0.0)
-        if lag_s <= self._least_s + (CAUGHT_UP_S if self._is_skipping else LONGEST_LAG_S):
+        if lag_s <= self._least_s + (_CAUGHT_UP_S if self._is_skipping else LONGEST_LAG_S):
             self._is_skipping, self._look = False, None
         elif self._look is None:
             self._look = now_s, lag_s
-        elif (span_s := now_s - self._look[0]) >= LOOK_S:
+        elif (span_s := now_s - self._look[0]) >= _LOOK_S:
             gained_s, self._look = self._look[1] - lag_s, (now_s, lag_s)
             if not self._is_skipping:
                 self._is_skipping = gained_s / span_s * _CATCHING_UP_S < lag_s - self._least_s
-            elif gained_s < CAUGHT_UP_S:
+            elif gained_s < _CAUGHT_UP_S:
                 self._is_skipping, self._least_s = False, lag_s
         self._skipped_s = now_s if self._is_skipping else self._skipped_s
         return self._is_skipping

@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from soundfix.calibrate.signs import SIGN, Sign, Signs
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.report import Names, Roster
 from soundfix.site.recording import Recording
 from soundfix.site.storage.memory import MemoryHistory, Shelf
@@ -59,10 +59,12 @@ class Cursor:
                 self._coming = np.append(self._coming, np.array((self.end_s, Sign.SOUND, self.end_s), SIGN))
         return float(self._coming["received_s"][0]) if len(self._coming) else math.inf
 
-    def coming_before(self, until_s: float) -> Table:
-        """Return the further reports that will be received before this time."""
+    def next_receipt_s(self, arrays: Mask, until_s: float) -> float:
+        """Return when the next report of any of these arrays comes, or `until_s` if that is sooner."""
         reports = self._recording.reports
-        return reports[self._next_id : bisect.bisect_left(reports["received_s"], until_s, self._next_id)]
+        coming = reports[self._next_id : bisect.bisect_left(reports["received_s"], until_s, self._next_id)]
+        wanted = np.append(arrays, False).take(coming["array"], mode="clip")
+        return float(coming["received_s"][wanted].min(initial=until_s))
 
 
 def _reveal(names: Names, all_names: Names, used: Ints) -> None:

@@ -28,8 +28,7 @@ _KEPT = 64
 # The n-th kept reports of so many arrays lie together, so one that has reported once takes little memory.
 _BLOCK_ARRAYS = 256
 _AHEAD = 6  # So many rows take about as long as one miss of the cache.
-# A key `is_latest` if no report before it has a later time, so a search for a later one can end there.
-_KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4"), ("is_latest", "?")])
+_KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
 _ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8")])
 
 
@@ -38,8 +37,7 @@ class Repeats:
 
     def __init__(self, marks: Table | None = None) -> None:
         """Start afresh, or from the `marks()` of an earlier one."""
-        self._arrays = Growing(_ARRAY, is_dense=True)
-        self._kept = Growing(np.dtype((_KEY, (_KEPT, _BLOCK_ARRAYS))))
+        self._arrays, self._kept = Growing(_ARRAY), Growing(np.dtype((_KEY, (_KEPT, _BLOCK_ARRAYS))))
         self._num_arrays = 0
         if marks is not None:
             self._make_room(len(marks))
@@ -109,8 +107,6 @@ def _sift(
                     is_own = report["sender"] == 0 or report["sender"] == key["sender"]
                     verdicts[i] = REPEAT if is_own else COPIED
                     break
-                if key["is_latest"] and key["array_time_s"] < time_s:
-                    break
         if remember and (verdicts[i] == NEW or verdicts[i] == UNSURE):
             key = kept[block, num_noted % _KEPT, column]
             if num_noted >= _KEPT:
@@ -118,7 +114,6 @@ def _sift(
             key["array_time_s"], key["boot"], key["seq"], key["sender"] = time_s, boot, seq, report["sender"]
             own["num_noted"] += 1
             _raise_mark(own["everything"], boot, time_s)
-            key["is_latest"] = time_s == own["everything"]["time_s"]
 
 
 @inlined

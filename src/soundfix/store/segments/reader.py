@@ -13,7 +13,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.arrays import Mask, Table
-from soundfix.store.blocks import ArchiveDamaged, Columns, join
+from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.database import Database
 from soundfix.store.segments.directory import ENTRY, Directory, Series, Unit
 from soundfix.store.segments.files import (
@@ -139,10 +139,12 @@ class BlockReader:
         """Return a block unpacked. The caller must not change it."""
         return self.cached((unpack, unit.first, unit.stop, unit.crc), lambda: unpack(segment.read(unit)))
 
-    def keys(self, segment: Segment, unit: Unit, make: Callable[[Columns], Table]) -> Table:
-        """Return what `make` gives of a block's columns. It is kept where no block crowds it out."""
+    def keys(
+        self, segment: Segment, unit: Unit, unpack: Callable[[bytes], Table], make: Callable[[Table], Table]
+    ) -> Table:
+        """Return what `make` gives of a block's `table`. It is kept where no block crowds it out."""
         if (keys := self._keys.get(name := (make, unit.first, unit.stop, unit.crc))) is None:
-            keys = self._keys[name] = make(Columns(segment.read(unit)))
+            keys = self._keys[name] = make(self.table(segment, unit, unpack))
         return keys
 
     def cached(self, key: Hashable, make: Callable[[], Table]) -> Table:

@@ -15,7 +15,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import recast
-from soundfix.store.blocks import Columns, join, pack_table, seal, unpack_table, unseal
+from soundfix.store.blocks import join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,
@@ -97,7 +97,7 @@ def _unpack_cells(block: bytes) -> Cells:
 
 def _tiles(reports: Table, cells: Cells) -> Iterator[NewBlock]:
     first, own = int(reports["id"][0]), cell_of(cells, reports["array"])
-    for rows in np.split(np.argsort(own, kind="stable"), range(CHUNK_REPORTS, len(reports), CHUNK_REPORTS)):
+    for rows in np.array_split(np.argsort(own, kind="stable"), math.ceil(len(reports) / CHUNK_REPORTS)):
         block = _pack(first, reports.take(np.sort(rows)))
         ranges = {**block.ranges, Column.CELL: one_range(own[rows[0]], own[rows[-1]])}
         yield block._replace(role=Role.TILE, stop=first + len(reports), ranges=ranges)
@@ -133,8 +133,7 @@ def index_of_late(segment: Segment) -> list[NewBlock]:
     """Return the block that says between which ids each array's late reports of a boot and a period are."""
     directory, parts = segment.directory, []
     for unit in (units := directory.chosen(directory.meeting(Column.LATE_TIME_S, [-np.inf], [np.inf]))):
-        keys = _keys_of(_late_in(Columns(segment.read(unit))))
-        parts.append(part := np.zeros(len(keys), _LATE_KEY))
+        parts.append(part := np.zeros(len(keys := _late_keys_in(segment.read(unit))), _LATE_KEY))
         part["key"], part["first"], part["stop"] = keys, unit.first, unit.stop
     if not parts:
         return []
@@ -150,23 +149,15 @@ def _keys_of(reports: Table) -> Table:
     return np.unique(hashes_of(reports["array"], reports["boot"], periods) >> np.uint64(32))
 
 
-def _late_in(columns: Columns) -> Table:
-    is_late = columns.column("received_s") > columns.column("array_time_s") + _LATE_S
-    return recast(columns.rows(np.flatnonzero(is_late)), REPORT)
+def _late_keys_in(block: bytes) -> Table:
+    rows = unpack_reports(block)
+    return _keys_of(rows.compress(rows["received_s"] > rows["array_time_s"] + _LATE_S))
 
 
-def _time_keys(column: Callable[[str], Table]) -> Table:
-    """A reader can keep 20 times as many of these as of reports, and resends come many at a time."""
+def _time_keys(reports: Table) -> Table:
+    """A reader can keep 20 times as many of these as of tiles, and resends come many at a time."""
     # Adding zero makes the bits of -0.0 those of 0.0, which equals it.
-    return np.sort(hashes_of(column("array"), column("boot"), column("array_time_s") + 0.0).astype(np.uint32))
-
-
-def _time_keys_in(columns: Columns) -> Table:
-    return _time_keys(columns.column)
-
-
-def _late_time_keys_in(columns: Columns) -> Table:
-    return _time_keys(_late_in(columns).__getitem__)
+    return np.sort(hashes_of(reports["array"], reports["array_time_s"] + 0.0).astype(np.uint32))
 
 
 def read_blocks(
@@ -221,24 +212,24 @@ def showing_times(lows_s: Floats, highs_s: Floats, directory: Directory) -> Mask
 def read_possible_originals(reader: BlockReader, reports: Table) -> Iterator[Table]:
     """Yield each block that may have a report which one of these repeats."""
     times_s, keys = np.unique(reports["array_time_s"]), _keys_of(reports)
-    on_their_ground = with_arrays(reader, reports["array"])
-    time_keys = _time_keys(reports.__getitem__)
+    on_their_ground, time_keys = with_arrays(reader, reports["array"]), _time_keys(reports)
 
     def narrow(segment: Segment, passed: Mask) -> Mask:
         directory, passed = segment.directory, on_their_ground(segment, passed)
-        on_time = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s) & passed
-        late = directory.meeting(Column.LATE_TIME_S, times_s, times_s) & passed
-        for unit in directory.chosen(directory.of_role(Role.INDEX) & late.any()):
-            index, indexed = reader.table(segment, unit, unpack_table), np.zeros_like(late)
+        wanted = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s) & passed
+        # The clocks of a tile's many arrays differ, so its ranges hold far more times than it has.
+        for row in np.flatnonzero(wanted & directory.of_role(Role.TILE)).tolist():
+            own = reader.keys(segment, Unit._make(directory.units[row].item()), unpack_reports, _time_keys)
+            wanted[row] = (own.take(own.searchsorted(time_keys), mode="clip") == time_keys).any()
+        for unit in directory.chosen(directory.of_role(Role.INDEX)):
+            index = reader.table(segment, unit, unpack_table)
             for _, first, stop in index[np.isin(index["key"], keys)].tolist():
-                indexed |= directory.between(first, stop)
-            late &= indexed
-        # The clocks of a block's many arrays differ, so its ranges hold far more times than it has.
-        wanted = np.zeros_like(passed)
-        for chosen, keys_in in ((on_time, _time_keys_in), (late & ~on_time, _late_time_keys_in)):
-            for row in np.flatnonzero(chosen).tolist():
-                if len(own := reader.keys(segment, Unit._make(directory.units[row].item()), keys_in)):
-                    wanted[row] = (own.take(own.searchsorted(time_keys), mode="clip") == time_keys).any()
+                wanted |= directory.between(first, stop)
+            return np.asarray(wanted & passed)
+        # Open blocks have no index yet, so each reader works out their keys once.
+        for unit in directory.chosen(passed & ~wanted):
+            if np.isin(keys, reader.table(segment, unit, _late_keys_in)).any():
+                wanted |= directory.units["place"] == unit.place
         return wanted
 
     return read_blocks(reader, lambda directory: showing_times(times_s, times_s, directory), narrow)

@@ -80,10 +80,6 @@ class ArrayRecords(MapView):
     def cancel_review(self, arrays: Rows) -> None:
         self.arrays["review_reports"][arrays] = 0
 
-    def note_stray_shares(self, arrays: Ints, shares: Floats) -> None:
-        """Take the shares of these arrays' reports that no sound usually explains."""
-        self.arrays["stray_share"][arrays] = shares
-
     def suspect(self, arrays: Ints, misfit: float, since_ids: Ints) -> None:
         """Give these arrays this much evidence of a change, from these reports on, to have them audited."""
         self.arrays["misfit"][arrays], self.arrays["since_id"][arrays] = misfit, since_ids

@@ -8,7 +8,6 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.receipts.radio import Radio
-from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.calibrate.state.gaps import Gaps
 from soundfix.calibrate.state.working_map.tables import (
@@ -159,11 +158,6 @@ class MapView:
         return int(
             members[np.square(self.placements["position_m"][members] - position_m).sum(axis=1).argmin()]
         )
-
-    @property
-    def is_large(self) -> bool:
-        """Whether it has so many arrays that it reads only a sample of their reports."""
-        return bool(np.count_nonzero(self.arrays["num_reports"]) >= SAMPLING.large_arrays)
 
     def arrays_near(self, arrays: Ints, range_m: float) -> Mask:
         """Return, by array, whether it is within range of any of these placed arrays, in its own frame."""

@@ -10,7 +10,6 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
-from soundfix.site.feed.packed.citing import with_labels
 from soundfix.site.feed.packed.concerns import rows_concerning
 from soundfix.site.feed.packed.integers import (
     MOST_VARINT_BYTES,
@@ -104,11 +103,13 @@ class PackedLines:
 
     def json(self, array_names: Sequence[str]) -> list[bytes]:
         """Return each line as published, given the names in the site's roster."""
-        edges, labels = read_labels(self.heads, self.bodies)
-        names = _encode_json(list(map(array_names.__getitem__, labels[:, 0].tolist())))
-        field, listed = (np.frombuffer(each, np.uint8) for each in (REPORTS_FIELD, names))
-        text = with_labels(render(self.heads, self.bodies, True), field, listed, edges, labels)
-        return text.tobytes().split(b"\n")[:-1]
+        text, *rests = render(self.heads, self.bodies, True).tobytes().split(LABELS_MARK)
+        edges, rows = read_labels(self.heads, self.bodies)
+        arrays, boots, seqs = rows.T.tolist()
+        labels, parts = list(zip(map(array_names.__getitem__, arrays), boots, seqs, strict=True)), [text]
+        for (first, stop), rest in zip(itertools.pairwise(dict.fromkeys(edges.tolist())), rests, strict=True):
+            parts += REPORTS_FIELD, _encode_json(labels[first:stop]), rest
+        return b"".join(parts).split(b"\n")[:-1]
 
     def locations(self) -> list[Location]:
         """Return the lines decoded, without their `reports`."""

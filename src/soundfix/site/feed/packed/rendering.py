@@ -91,7 +91,7 @@ def _put_digits(text: Bytes, at: int, value: int, base: int, least: int) -> int:
 
 
 @kernel
-def put_number(text: Bytes, at: int, value: int, decimals: int) -> int:
+def _put_number(text: Bytes, at: int, value: int, decimals: int) -> int:
     """Write value / 10**decimals. With any decimals, at least one follows the point."""
     if value < 0:
         text[at], at, value = MINUS, at + 1, -value
@@ -112,7 +112,7 @@ def _put_published(text: Bytes, at: int, time_s: float) -> int:
     whole, decimals, scale = math.floor(time_s), 1, 10
     while decimals < _PUBLISHED_DECIMALS and whole + round((time_s - whole) * scale) / scale != time_s:
         decimals, scale = decimals + 1, scale * 10
-    return put_number(text, at, whole * scale + round((time_s - whole) * scale), decimals)
+    return _put_number(text, at, whole * scale + round((time_s - whole) * scale), decimals)
 
 
 @kernel
@@ -136,7 +136,7 @@ def put_pieces(text: Bytes, at: int, head: Record, bodies: Bytes, values: Ints, 
             at = _put_from_head(text, at, head, form)
         elif form in (layout.NUMBER, layout.TIME, layout.COUNT):
             value = skip_ids(head, bodies)[0] if form == layout.COUNT else values[piece]
-            at = put_number(text, at, value, DECIMALS[piece])
+            at = _put_number(text, at, value, DECIMALS[piece])
         elif form == layout.TEXT:
             size, start = get_varint(bodies, values[piece])
             at = put_bytes(text, at, bodies, start, start + size)

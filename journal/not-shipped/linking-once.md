@@ -1,5 +1,7 @@
 # Linking a district once
 
+**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2.
+
 ## The problem
 
 A province's district gets about an eighth of one of our cores once sounds are being located, and it had not mapped nine arrays in ten after 600 s.

@@ -1,5 +1,7 @@
 # A part that cannot keep up sheds its busiest ground
 
+**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2. Only the rule that a district stays divided is shipped.
+
 **Problem.** When nine tenths of the sounds move into a twentieth of a site, a report there costs about 150 µs. Its whole part was late until it had split.
 One of several parts then skipped everything, and published nothing for the next 3 s.
 

@@ -1,5 +1,7 @@
 # The slowest commands
 
+**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2.
+
 `python -m bench.commands` times the commands and every read, on 60, 800 and 5,000 arrays. Two costs were waste. Times are CPU time, on a busy machine.
 
 | Problem | Cause | Before | After |

@@ -1,5 +1,7 @@
 # What a node's own process costs
 
+**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2.
+
 ## The problem
 
 On the province a node's process took 0.6 to 0.9 of a slow core. The aim was to halve that, and it was missed.
