@@ -20,7 +20,6 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
 from bench.promises.distant import distant_running
