@@ -13,7 +13,6 @@ from pathlib import Path
 
 from aetcd import rpc
 
-from soundfix.cluster.backup.generations import take_up
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.settings import LOOPBACK, LogSettings, NodeSettings, Settings
@@ -21,7 +20,6 @@ from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.interface import Backing
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.cluster.quorum.replica_tracker import NewGeneration
 from soundfix.store.log import Log
 
 # Where scripts/get-etcd puts it.
@@ -55,8 +53,7 @@ class Replicas:
 
     def signal(self, name: str, number: int) -> None:
         """Signals the node's etcd member, if it has one."""
-        voter = self.backings[name]._voter
-        process = voter and voter._member._process
+        process = self.backings[name]._voter._member._process
         if process is not None:
             process.send_signal(number)
 
@@ -107,41 +104,33 @@ class Replicas:
     async def _run(self, name: str, archived: int, opened: asyncio.Event) -> None:
         node = self.settings.node(name)
         node.dir.mkdir(exist_ok=True)
-        folder = NodeFolder(node.dir, archived)
         try:
-            while True:
-                try:
-                    async with open_backing(self.settings, node, folder) as backing:
-                        self.backings[name] = backing
-                        opened.set()
-                        await asyncio.Event().wait()
-                except NewGeneration as word:
-                    folder = take_up(node.dir, word.replicas)
+            async with open_backing(self.settings, node, NodeFolder(node.dir, archived)) as backing:
+                self.backings[name] = backing
+                opened.set()
+                await asyncio.Event().wait()
         finally:
             opened.set()
 
 
 @contextlib.asynccontextmanager
-async def replicas(
-    folder: Path, count: int = 3, election_timeout_ms: int = 200, spares: int = 0, **log_settings: float
-) -> AsyncIterator[Replicas]:
-    """Yields a new cluster in which every member votes, with so many further nodes that are no replicas."""
+async def replicas(folder: Path, count: int = 3, election_timeout_ms: int = 200) -> AsyncIterator[Replicas]:
+    """Yields a new cluster in which every member votes."""
     with Ports() as ports:
         candidates = private_ports()
         nodes = [
             NodeSettings(
                 name=f"n{number}",
                 dir=folder / f"n{number}",
-                replica=number <= count,
                 port=number,
                 peer_port=ports.claim_first(LOOPBACK, candidates),
                 etcd_port=ports.claim_first(LOOPBACK, candidates),
                 etcd_peer_port=ports.claim_first(LOOPBACK, candidates),
             )
-            for number in range(1, count + spares + 1)
+            for number in range(1, count + 1)
         ]
         etcd = shutil.which("etcd", path=tools_path()) or "etcd"
-        log = LogSettings(etcd=etcd, election_timeout_ms=election_timeout_ms, **log_settings)
+        log = LogSettings(etcd=etcd, election_timeout_ms=election_timeout_ms)
         cluster = Replicas(Settings(nodes=nodes, keys=folder / "keys", log=log))
         certify(cluster.settings.keys, nodes)
         try:

@@ -122,7 +122,6 @@ def main() -> None:
     either.add_argument("--small", action="store_true", help="have small parts and districts")
     either.add_argument("--round-trip", type=float, help="seconds between any two nodes, after `far:all`")
     parser.add_argument("--far", action="store_true", help="have that round trip from the start")
-    parser.add_argument("--spares", action="store_true", help="with --apart: three replicas, soon replaced")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times_s = range(args.first_fault, int(args.duration) - args.fault_every + 1, args.fault_every)
@@ -130,7 +129,7 @@ def main() -> None:
     load = Load.of(args)
     site = args.record.absolute() / "site"
     together = site_running(site, args.nodes, args.broken, args.small)
-    running = rack_running(site, args.nodes, spares=args.spares) if args.apart else together
+    running = rack_running(site, args.nodes) if args.apart else together
     if args.round_trip:
         running = distant_running(site, args.nodes, args.round_trip, args.far)
     record_locally(site.parent, load, plan, running)

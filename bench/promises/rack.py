@@ -15,7 +15,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from bench.promises.faults import REPLACE_AFTER_S, Machine, fill_disk
+from bench.promises.faults import Machine, fill_disk
 from bench.promises.site import Site
 
 _DISK_MB = 1500
@@ -95,10 +95,8 @@ class RackMachine(Machine):
 
 
 @contextlib.contextmanager
-def rack_running(
-    folder: Path, num_nodes: int, tables: str = "", spares: bool = False
-) -> Iterator[tuple[Site, dict[str, Machine]]]:
-    """`tables` are added to the settings. With `spares` there are three replicas, which are soon replaced."""
+def rack_running(folder: Path, num_nodes: int, tables: str = "") -> Iterator[tuple[Site, dict[str, Machine]]]:
+    """`tables` are added to the settings."""
     if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("--apart needs namespaces of its own: run it under `unshare --net --mount`")
     cores = sorted(os.sched_getaffinity(0))
@@ -115,13 +113,10 @@ def rack_running(
         "--listen=0.0.0.0",
         "--plain-http",
         "--data=disk",
-        *["--replicas=3"] * spares,
     ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     settings = folder / "soundfix.toml"
     text = settings.read_text().replace("\n[calibration]\n", "\n")
-    if spares:
-        text = re.sub(r"# replace_after_s = .*", f"replace_after_s = {REPLACE_AFTER_S}", text)
     settings.write_text(re.sub(r'"disk/(\w+)"', r'"\1/data"', text) + tables)
     _run("ip link set lo up")
     site, machines = Site.load(folder), {}

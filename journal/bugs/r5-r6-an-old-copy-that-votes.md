@@ -16,6 +16,5 @@
 
 ## Also open
 
-- After most replicas were given up, one may have been the only replica for a while. A snapshot of its whole disk from that time, started where it reaches no other node, serves alone. A copy of its files waits.
 - Rare damage to [etcd's applied index](wrong-count-in-etcd.md) is not caught.
 - The order of syncs has not been tested on a disk that drops writes, and etcd 3.6 has not been run.

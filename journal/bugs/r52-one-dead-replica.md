@@ -1,4 +1,4 @@
-# After a power cut, two sound replicas of three wait for the dead one (open for its first ten minutes)
+# After a power cut, two sound replicas of three wait for the dead one (open)
 
 - **Found by** an independent test of the operator's tools (by a model), and known before.
 - **How it shows.** n3 dies, n1 and n2 go on, and then lose power. Started again, they wait until n3 answers or the operator
@@ -7,9 +7,7 @@
   answer, each disk has that same list with no change pending, and a majority of the list is more disks than can be old. Any
   later change would then be on a sound one of them. That covers a replica that was removed, or was between two places, as with a
   full disk. The message and `deploy/alerts.yml` say what to do otherwise.
-- **Fixed further.** A replica that has been away for ten minutes is now [removed](../replacing-replicas.md), and no restart waits for it.
-  `recover --without` removes it at once, so it is said only once. What is left is a replica that dies in the cut, or less than ten minutes before.
-- **Tests.** `tests/cluster/test_replacing.py`, `test_after_a_power_cut_nobody_waits_for_a_replica_that_had_no_vote`,
+- **Tests.** `test_after_a_power_cut_nobody_waits_for_a_replica_that_had_no_vote`,
   `test_a_silent_replica_is_passed_over_only_on_proof_that_it_has_no_vote`. The rest is
   `test_after_a_power_cut_two_sound_replicas_go_on_without_a_dead_one`, which is expected to fail.
 
@@ -26,6 +24,6 @@ n1 and n2 see the same bytes and the same silence in both, so they must act alik
 lose an acknowledged report. Nothing that they write before T helps, whether terms, times or a note that n3 was away, as B has
 it too.
 
-Only forbidding B's first step helps, by taking the vote from a replica that has been silent for a while. That is now done, and it has a cost.
-n1 and n2 cannot tell dead from cut off. If n3 is cut off for over ten minutes, and n1 fails for good before n3 has its vote again, then
-n2 and n3 need `recover --without n1 --accept-loss`, where they once went on unasked. Nothing is lost then, since n2 took every write.
+Only forbidding B's first step would: n1 and n2 could take the vote from a replica that has been silent for a while. But they cannot
+tell dead from paused or cut off. If n1 then failed after n3 was back in reach, and before it had its vote again, one failure
+would stop the site, with no lossless command to go on. And a power cut within that while would still need the operator.

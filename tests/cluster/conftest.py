@@ -25,9 +25,9 @@ def site(tmp_path):
 
 @pytest.fixture
 def check(tmp_path):
-    def run(test, count=3, **options):
+    def run(test, count=3):
         async def with_cluster():
-            async with replicas(tmp_path, count, **options) as cluster:
+            async with replicas(tmp_path, count) as cluster:
                 await test(cluster)
 
         uvloop.run(within_deadline(with_cluster()))

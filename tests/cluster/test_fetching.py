@@ -13,7 +13,6 @@ import pytest
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.cluster.files.replica_set import Cause
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.tasks import running
@@ -92,23 +91,6 @@ def test_a_segment_that_no_other_node_has_counts_again_once_its_file_is_put_back
         assert not folder.lacking
 
     check(test)
-
-
-def test_a_node_fetches_all_of_history_once_it_becomes_a_replica(check, tmp_path):
-    async def test(cluster):
-        own = folder_of(archive := add_sealed_days(tmp_path / "spare", range(3)))
-        whole = names_in(own.rename(cluster.folder("n1") / "all"))
-        shutil.copytree(cluster.folder("n1") / "all", cluster.folder("n1") / own.name, dirs_exist_ok=True)
-        (folder := NodeFolder(archive.parent, has_peers=True)).survey_segments()
-        fetcher = Fetcher(cluster.settings, cluster.settings.node("n4"), folder)
-        assert folder.lacking and fetcher._next() is None
-        with fetcher.running():
-            folder.learn(folder.replica_set.changed("n4", Cause.ADDED, 0.0))
-            while folder.lacking:
-                await asyncio.sleep(0.05)
-        assert names_in(own) == whole
-
-    check(test, spares=1)
 
 
 def test_a_refilling_replica_vouches_for_the_log_once_it_lacks_nothing_that_the_log_holds(check, monkeypatch):

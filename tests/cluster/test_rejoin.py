@@ -11,6 +11,7 @@ from soundfix.cluster.quorum.rejoin import (
     Holding,
     Start,
     Wait,
+    can_be_spared,
     choose_origin,
     decide,
     is_twin,
@@ -159,3 +160,20 @@ def test_a_disk_is_another_sites_if_a_majority_says_so(sites, found):
     disks = {name: replace(LIVE, site=int(site)) for name, site in zip("abc", sites, strict=True)}
     answer = strangers(disks, Origin())
     assert isinstance(answer, Wait) if found is None else answer == found
+
+
+def test_an_old_disk_that_counts_three_voters_of_five_never_resumes():
+    """It and one other old disk would be a majority by its count."""
+    holdings = {name: replace(kept(ENDS[2]), num_voters=5) for name in "123"}
+    holdings |= {"4": replace(kept(ENDS[1]), num_voters=3), "5": replace(kept(ENDS[0]), num_voters=5)}
+    assert [name for name in holdings if decide(name, holdings) is Start.RESUME] == list("1235")
+    assert can_be_spared(4, 5, has_log=True) and not can_be_spared(3, 5, has_log=True)
+
+
+@pytest.mark.parametrize(
+    ("count", "num_left", "options"),
+    [(3, 2, "--without n3"), (5, 3, "--without n4 --without n5"), (3, 1, "--from-archive n1")],
+)
+def test_a_waiting_replica_names_a_command_that_is_not_refused(count, num_left, options):
+    holdings = {f"n{number + 1}": kept(ENDS[0]) if number < num_left else None for number in range(count)}
+    assert f"`soundfix recover {options}`" in decide("n1", holdings).reason

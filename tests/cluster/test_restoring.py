@@ -25,7 +25,6 @@ from soundfix.cluster.files.origin import (
     load_origin,
     set_aside,
 )
-from soundfix.cluster.files.replica_set import Cause, ReplicaSet, load_replica_set
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.backing import open_backing
@@ -211,16 +210,6 @@ def test_damaged_copies_do_not_fill_the_disk_or_push_out_a_history(one):
 def test_a_node_that_is_no_replica_cannot_begin_a_log(four):
     assert "n4 is no replica" in refusal(*four.restore, "--replace", "--name", "n4")
     assert "n4 is no replica" in refusal(*four.recover, "n4")
-
-
-def test_a_new_log_keeps_the_replicas_that_the_site_had_chosen(four):
-    chosen = ReplicaSet(floor=(3, 50)).changed("n1", Cause.ABSENT, 0.0).changed("n4", Cause.ADDED, 0.0)
-    chosen.save(four.dir / "n2")
-    assert "n1 is no replica" in refusal(*four.recover, "n1")
-    soundfix(*four.recover, "n4")
-    replicas = load_replica_set(four.dir / "n4")
-    assert replicas.names(load_settings(four.dir / SETTINGS_FILE)) == ["n2", "n3", "n4"]
-    assert replicas.origin.generation and not any(replicas.floor)
 
 
 def test_a_restore_to_one_node_heeds_the_histories_of_the_others(four):

@@ -7,9 +7,7 @@ import click
 
 from soundfix.cluster import recovery
 from soundfix.cluster.backup.restoring import begin_from_archive
-from soundfix.cluster.files.settings import Settings, load_settings
-
-_REMOVAL_S = 60.0  # The others resume and remove a replica in seconds, unless something else holds them up.
+from soundfix.cluster.files.settings import load_settings
 
 
 @click.command()
@@ -20,12 +18,10 @@ _REMOVAL_S = 60.0  # The others resume and remove a replica in seconds, unless s
     "--without",
     metavar="NAME",
     multiple=True,
-    help="Give up this replica, for as long as it stays away. Name each that is lost. The rest must run.",
+    help="Tell the waiting nodes to go on without this one. It is refused beside a disk that is a copy.",
 )
 @click.option(
-    "--accept-loss",
-    is_flag=True,
-    help="With --without: go on though most replicas are lost, or a disk that is left is an old copy.",
+    "--accept-loss", is_flag=True, help="With --without: go on though a disk that is left may be an old copy."
 )
 @click.option(
     "--from-archive",
@@ -56,28 +52,5 @@ def recover(
         asyncio.run(recovery.remove_replica(settings, remove))
         click.echo(f"{remove} no longer has a vote.")
     else:
-        _go_on_without(settings, without, accept_loss)
-
-
-def _go_on_without(settings: Settings, lost: tuple[str, ...], accept_loss: bool) -> None:
-    went_on = asyncio.run(recovery.go_on_without(settings, lost, accept_loss))
-    left = [name for name in went_on.replicas.names(settings) if name not in lost]
-    click.echo(f"{', '.join(left)} will go on without {', '.join(lost)}.")
-    if went_on.is_new and went_on.replicas.recovery:
-        click.echo(f"{went_on.replicas.recovery.describe()}.")
-        for cause in went_on.passed_over:
-            click.echo(f"A node that may have more could not be used, and sets its history aside. {cause}")
-        if len(left) == 1:
-            click.echo(
-                f"Until another node joins, only the disk of {left[0]} has the site's data: back it up."
-            )
-        click.echo("Do not start a lost node where it cannot reach these. Once it can, it rejoins by itself.")
-        return
-    try:
-        asyncio.run(asyncio.wait_for(recovery.until_removed(settings, lost), _REMOVAL_S))
-    except TimeoutError:
-        raise click.ClickException(
-            "they have not recorded that yet, and would forget it in a restart. Each node's /readyz says "
-            "what it waits for. A replica that is running keeps its vote"
-        ) from None
-    click.echo("That is on their disks, so it holds through restarts and power cuts.")
+        told = asyncio.run(recovery.go_on_without(settings, without, accept_loss))
+        click.echo(f"{', '.join(told)} will go on without {', '.join(without)}.")

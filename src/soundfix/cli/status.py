@@ -53,11 +53,6 @@ def _print(site: dict[str, Any]) -> None:
             for node in site["nodes"]
         ],
     )
-    if (replicas := site["replicas"])["wanted"]:
-        names = replicas["names"]
-        click.echo(f"\nReplicas, {len(names)} of {replicas['wanted']}: {', '.join(names)}.")
-        for note in replicas["notes"]:
-            click.echo(f"{note}.")
     click.echo()
     _print_regions(site["regions"])
     if summary := site.get("needs", {}).get("summary"):

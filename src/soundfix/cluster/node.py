@@ -11,7 +11,7 @@ import logging
 import socket
 import sqlite3
 import ssl
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Protocol
 
@@ -19,7 +19,6 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from soundfix.cluster.backup.flushing import answer_flushes
-from soundfix.cluster.backup.generations import take_up
 from soundfix.cluster.backup.restore_peers import FolderHistories
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
@@ -29,7 +28,6 @@ from soundfix.cluster.files.tls import Renewable, server_context
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.interface import Backing
-from soundfix.cluster.quorum.replica_tracker import NewGeneration
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
@@ -46,8 +44,6 @@ from soundfix.store.versions import NewerFormat
 _RESTART_S = 1.0
 # A node is out of service while it copies, so one that can serve does not try again at once.
 _COPY_AGAIN_S = 3600.0
-_RESTING_LOOK_EVERY_S = 60.0  # A node that joins wakes the site.
-_SWITCHING = "changing to the history that the operator has chosen"
 _FORESEEN = (Trimmed, ArchiveDamaged, SyncFailed, SegmentAwaited)
 
 _logger = logging.getLogger(__name__)
@@ -55,10 +51,6 @@ _logger = logging.getLogger(__name__)
 
 class _Replaceable(ArchiveDamaged):
     """The service was working, and was ended only to take a copy."""
-
-
-class _Resized(Exception):
-    """The service was made for another number of replicas than the site now has."""
 
 
 class Front(Protocol):
@@ -87,51 +79,34 @@ async def run_node(
         async with front.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
+                num_replicas=len(settings.replicas),
                 nodes=[each.name for each in settings.nodes],
                 calibrator=settings.calibration.options(),
                 calibrator_processes=settings.calibration.processes,
                 districts=settings.calibration.districts(),
                 start_worker=start_worker,
                 parts=settings.parts.options(),
+                hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),
             )
             folder = NodeFolder(node.dir, has_peers=not settings.embedded)
-            while True:
-                try:
-                    await _run_generation(settings, node, folder, options, port, front)
-                except NewGeneration as word:
-                    async with port.serving(front.waiting_app(first_tokens, _not_ready(lambda: _SWITCHING))):
-                        folder = await asyncio.to_thread(take_up, node.dir, word.replicas)
-
-
-async def _run_generation(
-    settings: Settings,
-    node: NodeSettings,
-    folder: NodeFolder,
-    options: ServiceOptions,
-    port: Port,
-    front: Front,
-) -> None:
-    """Raises `NewGeneration` once the operator has given up the folder's."""
-    folder.check_log(node.name, alone=settings.embedded)
-    # A full disk must not silence the node: after a power cut the others wait for its answer.
-    with contextlib.suppress(sqlite3.Error, OSError):
-        folder.inspect_archive()
-    async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
-        options = replace(
-            options,
-            rest=backing.rest,
-            relay=backing.relay,
-            searches=backing.searches,
-            hardware=ThisMachine(runs_etcd=folder.replica_set.has(node) and not settings.embedded),
-            vote_fault=backing.vote_fault,
-            replicas=backing.replica_status,
-            confirm_history=backing.confirm_history,
-            damage=lambda: folder.damage,
-            keeps_all=lambda: folder.replica_set.has(node),
-            num_lacking=lambda: len(folder.lacking),
-            ask_clocks=backing.ask_clocks,
-        )
-        await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
+            folder.check_log(node.name, alone=settings.embedded)
+            # A full disk must not silence the node: after a power cut the others wait for its answer.
+            with contextlib.suppress(sqlite3.Error, OSError):
+                folder.inspect_archive()
+            async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
+                options = replace(
+                    options,
+                    rest=backing.rest,
+                    relay=backing.relay,
+                    searches=backing.searches,
+                    vote_fault=backing.vote_fault,
+                    unlisted_voters=backing.unlisted_voters,
+                    damage=lambda: folder.damage,
+                    keeps_all=node.replica,
+                    num_lacking=lambda: len(folder.lacking),
+                    ask_clocks=backing.ask_clocks,
+                )
+                await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 
 
 @dataclass
@@ -156,15 +131,11 @@ class _Node:
         failure: Exception | None = None
         while True:
             async with contextlib.AsyncExitStack() as not_ready:
-                waiting = self.front.waiting_app(
-                    self.options.first_tokens, _not_ready(lambda: self.waiting_for)
-                )
+                waiting = self.front.waiting_app(self.options.first_tokens, self._answer_not_ready)
                 await not_ready.enter_async_context(self.port.serving(waiting))
                 await self._recover(failure)
                 try:
                     await self._serve(not_ready)
-                except _Resized:
-                    failure = None
                 except (InputError, NewerFormat):
                     raise
                 except Exception as error:
@@ -176,16 +147,13 @@ class _Node:
         self.trouble = "bringing its archive to this release's format"
         await asyncio.to_thread(upgrade_archive, self.folder.archive)
         self.trouble = None
-        log = await self.backing.log()
-        options = replace(self.options, num_replicas=self._num_clocks())
-        service = Service(self.name, log, self.folder.archive, options)
+        service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
         app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
-            chores = flushes, keep_scrubbing(self.folder), self._watch_size(options.num_replicas)
-            async with running(service.run(), *chores), self.port.serving(app):
+            async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
                 await not_ready.aclose()
                 try:
                     await asyncio.sleep(self.copy_after_s)
@@ -194,23 +162,18 @@ class _Node:
                     await self._hand_over(service)
         raise _Replaceable(self.folder.damage)
 
-    def _num_clocks(self) -> int:
-        """Returns `ServiceOptions.num_replicas`. A site that has lost most replicas must do with fewer."""
-        replicas = self.options.replicas()
-        is_minority = 2 * len(replicas.names) <= replicas.wanted
-        return len({*replicas.names, self.name}) if is_minority else replicas.wanted
-
-    async def _watch_size(self, num_clocks: int) -> None:
-        while self._num_clocks() == num_clocks:
-            await self.options.rest.sleep(_RESTART_S, _RESTING_LOOK_EVERY_S)
-        raise _Resized
-
     async def _hand_over(self, service: Service) -> None:
         # A failure here must not take the place of a cancellation, or a stopped node would start again.
         try:
             await asyncio.gather(self.backing.step_back(), service.hand_over())
         except Exception:
             _logger.exception("its seats could not be handed over")
+
+    async def _answer_not_ready(self, request: web.Request) -> web.Response:
+        if request.path == "/healthz":
+            return web.json_response({"alive": True})
+        error = {"error": f"not ready: {self.waiting_for}"}
+        return web.json_response(error, status=503, headers={"Retry-After": "1"})
 
     async def _recover(self, failure: Exception | None) -> None:
         """Returns once the archive is fit to be opened. Only a sound copy ever takes its place."""
@@ -255,16 +218,6 @@ class _Node:
             _logger.warning("waiting: %s", trouble)
         self.trouble = trouble
         await asyncio.sleep(_RESTART_S)
-
-
-def _not_ready(waiting_for: Callable[[], str]) -> Handler:
-    async def answer(request: web.Request) -> web.Response:
-        if request.path == "/healthz":
-            return web.json_response({"alive": True})
-        error = {"error": f"not ready: {waiting_for()}"}
-        return web.json_response(error, status=503, headers={"Retry-After": "1"})
-
-    return answer
 
 
 def _client_tls(http: HttpSettings) -> Renewable[ssl.SSLContext] | None:

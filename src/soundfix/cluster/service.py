@@ -16,7 +16,6 @@ from typing import NoReturn
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
-from soundfix.cluster.files.replica_set import ReplicaStatus
 from soundfix.cluster.gathering import gather
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
@@ -112,11 +111,10 @@ class ServiceOptions:
     start_worker: StartWorker = start_process
     vote_fault: Callable[[], str | None] = lambda: None
     """Why this node does not count toward the majority, while it should."""
-    replicas: Callable[[], ReplicaStatus] = ReplicaStatus
-    confirm_history: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    unlisted_voters: Callable[[], list[str]] = list
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
-    keeps_all: Callable[[], bool] = lambda: True
+    keeps_all: bool = True
     """Whether this node is to have every segment, as a replica is."""
     num_lacking: Callable[[], int] = int
     """How many segments it has no sound file of."""
@@ -130,7 +128,7 @@ class Service(SendersDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
-        self.rest, self.replicas = options.rest, options.replicas
+        self.rest = options.rest
         metrics = Metrics()
         self.registry = metrics.registry
         """This node's metrics; others may add theirs."""
@@ -219,9 +217,9 @@ class Service(SendersDesk):
         """Return what on this node does not work."""
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
         damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
-        count = self._options.num_lacking() * self._options.keeps_all()
+        count = self._options.num_lacking() * self._options.keeps_all
         lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
-        filling = self.retention.fault() if self._options.keeps_all() else None
+        filling = self.retention.fault() if self._options.keeps_all else None
         parts = (
             damage,
             lacking,
@@ -230,7 +228,10 @@ class Service(SendersDesk):
             self._core.fault(),
             self._calibrator.fault(),
         )
-        votes = self.vote_fault, namesake, *self.replicas().faults()
+        unlisted = [
+            f"{name} has a vote, but is not in its settings" for name in self._options.unlisted_voters()
+        ]
+        votes = self.vote_fault, namesake, *unlisted
         return list(filter(None, (*votes, *parts, self.intake.throttle.fault())))
 
     @property
@@ -444,7 +445,6 @@ class Service(SendersDesk):
             ready = self._presence.current and self._core.has_run and not self._archiver.failure
             if ready and not self.ready:
                 try:
-                    await self._options.confirm_history()
                     await self._add_first_tokens(self._options.first_tokens)
                     # It is made now, so that every backup has it.
                     await self.evidence_secret()

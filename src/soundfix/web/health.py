@@ -8,7 +8,6 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Gauge, generate_latest
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.files.replica_set import ReplicaStatus
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.districts.overview import Overview
@@ -43,7 +42,6 @@ class Status(msgspec.Struct):
     hearing_range_m: float
     """Half the arrays at this range report a gunshot or a chainsaw, whichever carries less far."""
     nodes: list[NodeHealth]
-    replicas: ReplicaStatus
     urls: list[str]
     """Those of all the nodes, as the settings give them, if there are several."""
 
@@ -109,7 +107,6 @@ async def get_status(request: web.Request) -> web.Response:
         arrays=_count_states(epoch, service),
         hearing_range_m=round(float(epoch.noise.half_range_m[alert_kinds].min())),
         nodes=service.health(),
-        replicas=service.replicas(),
         urls=request.app[ORIGINS],
     )
     return reply(status)

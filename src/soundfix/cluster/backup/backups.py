@@ -16,7 +16,6 @@ from pathlib import Path
 from soundfix.cluster.backup.flushing import first_to_flush
 from soundfix.cluster.backup.stopped import (
     UNREADABLE,
-    known_replicas,
     local_folders,
     read_survivors,
     rest_of_log,
@@ -196,10 +195,10 @@ def _rest_of_stopped(
         return rest, None
     if any(load_origin(each) > load_origin(folder) for each in local_folders(settings)):
         return rest, "the site has been restored or recovered without that node"
-    known = known_replicas(settings)
-    needed = majority(len(known.names(settings)))
-    folders = {node.dir.resolve() for node in known.nodes(settings)}
-    replicas = [each for each in stopped if each.resolve() in folders]
+    needed = majority(len(settings.replicas))
+    replicas = [
+        each for each in stopped if each.resolve() in {node.dir.resolve() for node in settings.replicas}
+    ]
     if len(set(voters) & set(replicas)) >= needed:
         return rest, None
     # Nothing has been acknowledged since a restore, if a majority of the replicas have not served since.

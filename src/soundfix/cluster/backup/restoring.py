@@ -23,7 +23,6 @@ from soundfix.cluster.backup.stopped import (
     TRIAL_KEY,
     UNREADABLE,
     History,
-    known_replicas,
     local_folders,
     read_history,
     read_set_aside,
@@ -47,7 +46,6 @@ from soundfix.cluster.files.origin import (
     load_untried,
     machine_uptime,
 )
-from soundfix.cluster.files.replica_set import ReplicaSet
 from soundfix.cluster.files.settings import SETTINGS_FILE, NodeSettings, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.quorum.channel import Peers
@@ -104,8 +102,6 @@ class _StoppedSite:
     folders: list[Path]
     present: list[History]
     set_aside: list[History]
-    replicas: ReplicaSet
-    """Those of the log that is to begin."""
 
     @contextlib.contextmanager
     def beginning_from(
@@ -148,11 +144,6 @@ class _StoppedSite:
                 uptime=uptime,
                 from_trial=source.is_trial(),
             )
-            if (replicas := self.replicas).recovery:
-                recovery = msgspec.structs.replace(replicas.recovery, kept_until_s=source.state.active_s)
-                replicas = msgspec.structs.replace(replicas, recovery=recovery)
-            if replicas.number:
-                replicas.save(path.parent)
             declare_origin(self.target, position, after=after, untried=untried)
         for folder in self.folders:
             if not folder.samefile(self.target):
@@ -251,37 +242,25 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
     if not (path := folder / ARCHIVE_FILE).exists():
         raise InputError(f"there is no archive at {path}: run this on the machine of {name}")
     with _stopped(settings, folder) as site:
-        return _begin_from_target(site, trust_clock)
-
-
-def begin_in_place(folder: Path, replicas: ReplicaSet) -> None:
-    """Do the same for the node that has this folder locked, and has closed its log and its archive."""
-    site = _StoppedSite(folder, [folder], read_survivors([folder]), read_set_aside([folder]), replicas)
-    # The counters jump from the history's own times if the clock is behind them.
-    _begin_from_target(site, trust_clock=True)
-
-
-def _begin_from_target(site: _StoppedSite, trust_clock: bool) -> int:
-    folder, path = site.target, site.target / ARCHIVE_FILE
-    try:
-        source = _furthest_from(folder, site.folders)
-        if not trust_clock:
-            _check_clock(path, source.state.active_s)
-        if not source.state.position:
-            raise InputError(f"{path} is empty: use another node's, or a backup")
-        for other in site.present:
-            if _has_more(other, source) and _is_sound(other):
-                raise InputError(
-                    f"{other.path} has records that {path} lacks: begin from that node's archive, "
-                    "or move its folder away"
-                )
-        same_log = [each for each in site.present if each.shares_log(source)]
-        kept = outlast(source, same_log, [], keep_tokens=True)
-        position = source.state.position
-        with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
-            return state.position
-    except ArchiveDamaged as error:
-        raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
+        try:
+            source = _furthest_from(folder, site.folders)
+            if not trust_clock:
+                _check_clock(path, source.state.active_s)
+            if not source.state.position:
+                raise InputError(f"{path} is empty: use another node's, or a backup")
+            for other in site.present:
+                if _has_more(other, source) and _is_sound(other):
+                    raise InputError(
+                        f"{other.path} has records that {path} lacks: begin from that node's archive, "
+                        "or move its folder away"
+                    )
+            same_log = [each for each in site.present if each.shares_log(source)]
+            kept = outlast(source, same_log, [], keep_tokens=True)
+            position = source.state.position
+            with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
+                return state.position
+        except ArchiveDamaged as error:
+            raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
 
 
 def _furthest_from(folder: Path, folders: list[Path]) -> History:
@@ -340,8 +319,7 @@ def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
         for folder in others:
             locks.enter_context(locked(folder))
         folders = [target, *others]
-        replicas = known_replicas(settings).carried_over(settings) if settings else ReplicaSet()
-        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders), replicas)
+        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders))
 
 
 def _check_user(folders: list[Path]) -> None:
@@ -359,12 +337,8 @@ async def _running_nodes(settings: Settings) -> list[str]:
         return [name for name, answer in (await peers.progress(settings.nodes)).items() if answer]
 
 
-def _replicas(settings: Settings) -> list[NodeSettings]:
-    return known_replicas(settings).carried_over(settings).nodes(settings)
-
-
 def _replica(settings: Settings, name: str) -> NodeSettings:
-    if (node := settings.node(name)) not in _replicas(settings):
+    if (node := settings.node(name)) not in settings.replicas:
         raise InputError(
             f"{name} is no replica, and a log can begin only on one. To go on from its archive, run "
             f"`soundfix backup FILE --name {name} --incomplete`, and restore that file to a replica"
@@ -374,7 +348,7 @@ def _replica(settings: Settings, name: str) -> NodeSettings:
 
 def _replica_here(settings: Settings, name: str | None) -> NodeSettings:
     """A history in the folder of a node that never runs here would leave the site to start empty."""
-    nodes = [_replica(settings, name)] if name else _replicas(settings)
+    nodes = [_replica(settings, name)] if name else settings.replicas
     if settings.embedded:
         return nodes[0]
     if not (here := [node for node in nodes if _can_run_here(settings, node)]):

@@ -19,7 +19,6 @@ from soundfix.cluster.files.origin import (
     load_untried,
     resumed_s,
 )
-from soundfix.cluster.files.replica_set import ReplicaSet, latest, load_replica_set
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
 from soundfix.model.errors import InputError
@@ -105,11 +104,6 @@ class History:
 def local_folders(settings: Settings) -> list[Path]:
     """Return the data folders that are on this machine. Nodes on different machines may name the same one."""
     return list({node.dir.resolve(): node.dir for node in settings.nodes if node.dir.is_dir()}.values())
-
-
-def known_replicas(settings: Settings) -> ReplicaSet:
-    """Return the latest set of replicas that any folder on this machine has."""
-    return latest([load_replica_set(folder) for folder in local_folders(settings)])
 
 
 def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:

@@ -25,7 +25,6 @@ from soundfix.cluster.files.origin import (
     Origin,
     adopt_origin,
     finish_adoption,
-    incoming_archive,
     last_generation,
     load_origin,
     load_untried,
@@ -34,7 +33,6 @@ from soundfix.cluster.files.origin import (
     set_aside,
     write_durably,
 )
-from soundfix.cluster.files.replica_set import ReplicaSet, latest, load_replica_set
 from soundfix.model.errors import InputError
 from soundfix.store.archive_checks import take_over
 from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state
@@ -98,11 +96,6 @@ class NodeFolder:
         self.archive = path / ARCHIVE_FILE
         self.origin = load_origin(path)
         self.untried = load_untried(path, archived)
-        self.replica_set = load_replica_set(path)
-        self.on_new_replica_set: Callable[[], None] = lambda: None
-        self.recovery_failure: str | None = None
-        """Why its archive could not begin a new generation, when the operator last asked for that."""
-        self._later_sets: dict[Origin, ReplicaSet] = {}
         self._earlier = origins_set_aside(path)
         self.lacks_only_old_blocks = False
         """Whether the damage that the last inspection found can make no answer wrong."""
@@ -194,24 +187,6 @@ class NodeFolder:
             return self.archive.stat().st_size
         except FileNotFoundError:
             return 0
-
-    def measure(self) -> tuple[int, int, int]:
-        """Returns the bytes that are free on its disk, in its archive's file, and in segments. It blocks."""
-        segments, segment_bytes = folder_of(self.archive), 0
-        for name in names_in(segments):
-            with contextlib.suppress(FileNotFoundError):
-                segment_bytes += (segments / name).stat().st_size
-        return shutil.disk_usage(self.path).free, self.archive_bytes, segment_bytes
-
-    def learn(self, replicas: ReplicaSet) -> None:
-        """Stores a later set of replicas than its own. One of a later generation waits for `join`."""
-        if replicas.origin > self.origin:
-            known = self._later_sets.get(replicas.origin, replicas)
-            self._later_sets[replicas.origin] = latest([known, replicas])
-        elif replicas.origin == self.origin and replicas.number > self.replica_set.number:
-            replicas.save(self.path)
-            self.replica_set = replicas
-            self.on_new_replica_set()
 
     @contextlib.contextmanager
     def archiving(self, synced: Callable[[], int]) -> Iterator[None]:
@@ -320,8 +295,7 @@ class NodeFolder:
             raise InputError(
                 f"{self.path} was restored or recovered, but other nodes have a history that this has not "
                 "replaced. To replace it, stop every node, and run `soundfix restore --replace` or "
-                "`soundfix recover` here again, or on a replica if this node is none now. "
-                "To keep it, move this folder away"
+                "`soundfix recover` here again. To keep it, move this folder away"
             )
         if origin < self.origin:
             raise InputError(
@@ -335,14 +309,10 @@ class NodeFolder:
         if origin > self.origin:
             _logger.info("taking up the log that begins after position %d", origin.base)
             self.note_refill(0)
-            with self._replacing, incoming_archive(self.path) as incoming:
-                if replicas := self._later_sets.get(origin):
-                    replicas.save(incoming.parent)
+            with self._replacing:
                 adopt_origin(self.path, origin)
                 self.lacking = {}
             self.origin, self._earlier, self.log_end = origin, origins_set_aside(self.path), LogEnd()
-            self.replica_set = load_replica_set(self.path)
-            self.on_new_replica_set()
         if for_good:
             self.forget_untried()
         self._origin_is_fixed |= for_good

@@ -28,7 +28,6 @@ EMBEDDED_LOG_FILE = "log.sqlite"
 LOG_END_FILE = "log-end"
 _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"
-REPLICA_SET_FILE = "replica-set"
 SITE_FILE = "site-id"
 """Which site of several nodes the folder belongs to, for when its archive cannot say."""
 _INCOMING_FOLDER = "history.incoming"
@@ -202,7 +201,7 @@ def finish_adoption(node_dir: Path) -> None:
     incoming = node_dir / _INCOMING_FOLDER
     if (incoming / _ORIGIN_FILE).exists():
         if (outgoing := incoming / _OUTGOING_FOLDER).exists():
-            marks = (UNTRIED_FILE, REPLICA_SET_FILE, SITE_FILE, _RESUMED_FILE, _ORIGIN_FILE)
+            marks = (UNTRIED_FILE, SITE_FILE, _RESUMED_FILE, _ORIGIN_FILE)
             _move(node_dir, (ARCHIVE_FILE, ETCD_FOLDER, EMBEDDED_LOG_FILE, LOG_END_FILE, *marks), outgoing)
             if any(outgoing.iterdir()):
                 outgoing.rename(_next_aside(node_dir, _REPLACED))
@@ -210,7 +209,7 @@ def finish_adoption(node_dir: Path) -> None:
             else:
                 outgoing.rmdir()
             sync_path(incoming)
-        _move(incoming, (ARCHIVE_FILE, UNTRIED_FILE, REPLICA_SET_FILE), node_dir)
+        _move(incoming, (ARCHIVE_FILE, UNTRIED_FILE), node_dir)
         _move(incoming, (_ORIGIN_FILE,), node_dir)
     shutil.rmtree(incoming, ignore_errors=True)
 

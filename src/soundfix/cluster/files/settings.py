@@ -43,7 +43,6 @@ class NodeSettings(Section, frozen=True, kw_only=True):
     dir: Path
     host: Host = LOOPBACK
     replica: bool = True
-    zone: str = ""
     port: Port = 8401
     peer_port: Port = 8501
     etcd_port: Port = 8601
@@ -93,7 +92,6 @@ class LogSettings(Section, frozen=True):
     election_timeout_ms: Annotated[int, Meta(ge=100, le=10_000)] = 200
     keep_s: Annotated[float, Meta(gt=0, le=86_400)] = 60.0
     hold_s: Annotated[float, Meta(gt=0, le=86_400)] = 600.0
-    replace_after_s: Annotated[float, Meta(ge=1)] = 600.0
 
     @property
     def election_timeout_s(self) -> float:
@@ -322,8 +320,6 @@ listen = {_toml(http.listen)}
 # keep_s = {log.keep_s}
 # How much it keeps for a node that is alive but behind, on top of the time that copying an archive takes.
 # hold_s = {log.hold_s}
-# How long a replica may be away before it loses its vote to another node. A reboot must take less.
-# replace_after_s = {log.replace_after_s}
 
 [calibration]
 # Processes among which the calibrating node shares its regions. By default, 1 to 4 by the site's size.
@@ -367,14 +363,11 @@ listen = {_toml(http.listen)}
 
 # One node, or three or five replicas with any number of further nodes that only work and serve.
 # `host` is where the other nodes reach it, and `dir` holds its data. Clients use `port`.
-# The other three ports carry only mutual TLS between nodes. Nodes that can fail together, as in one
-# data centre, should have the same `zone`.
+# The other three ports carry only mutual TLS between nodes.
 """
     tables = (
         "[[nodes]]\n"
-        + "".join(
-            f"{key} = {_toml(value)}\n" for key, value in msgspec.structs.asdict(n).items() if value != ""
-        )
+        + "".join(f"{key} = {_toml(value)}\n" for key, value in msgspec.structs.asdict(n).items())
         for n in nodes
     )
     return head + "\n".join(tables)

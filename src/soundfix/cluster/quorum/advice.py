@@ -1,32 +1,27 @@
 """What a replica tells the operator, when other nodes' answers show that it cannot go on by itself."""
 
-from collections.abc import Collection
-
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.rejoin import (
-    Holding,
     Wait,
     majority,
-    may_have_forgotten,
-    wait_for_substitutes,
     way_on_without,
 )
-from soundfix.cluster.quorum.replica_tracker import ReplicaTracker
+from soundfix.cluster.quorum.roster import Roster
 
 
-async def explain_isolation(node: NodeSettings, replicas: ReplicaTracker) -> str:
+async def explain_isolation(node: NodeSettings, replicas: Roster) -> str:
     """Returns what to do about a member that has voted, and now finds no majority."""
     names, reason = replicas.names, "its etcd member is paused, or cut off from a majority"
     silent = set(names) - {node.name, *await replicas.ask(replicas.others)}
     if len(names) - len(silent) >= majority(len(names)):
         return reason
-    return f"{reason}. Start or reconnect the others if you can. {way_on_without(silent, len(names))}"
+    return f"{reason}. Start or reconnect the others if you can. {way_on_without(silent, names)}"
 
 
-async def explain_move(node: NodeSettings, replicas: ReplicaTracker, peers: Peers) -> str | None:
+async def explain_move(node: NodeSettings, replicas: Roster, peers: Peers) -> str | None:
     """etcd calls the addresses that it has stored, and only a majority can change them."""
     members = await peers.etcd.members([raft_url(node)])
     moved = [url for url in members if url not in replicas.urls.values()]
@@ -41,7 +36,7 @@ async def explain_move(node: NodeSettings, replicas: ReplicaTracker, peers: Peer
     )
 
 
-async def with_workers(wait: Wait, replicas: ReplicaTracker, origin: Origin) -> Wait:
+async def with_workers(wait: Wait, replicas: Roster, origin: Origin) -> Wait:
     """A node that is no replica may have a better archive than the one that the operator is sent to."""
     if wait.reach is None or (best := await _worker_past(replicas, origin, wait.reach)) is None:
         return wait
@@ -51,20 +46,7 @@ async def with_workers(wait: Wait, replicas: ReplicaTracker, origin: Origin) -> 
     )
 
 
-async def beside_spares(
-    replicas: ReplicaTracker, holdings: Collection[Holding], given_up: set[str]
-) -> Wait | None:
-    """Asks the spares whether they have become the replicas, if the replicas' own disks cannot tell."""
-    if not may_have_forgotten(holdings):
-        return None
-    names, spares = replicas.names, replicas.workers
-    answers = await replicas.ask(spares)
-    if replicas.successor.done() or replicas.names != names:
-        return Wait("the replicas have changed")
-    return wait_for_substitutes({node.name for node in spares} - answers.keys() - given_up, len(names))
-
-
-async def beside_workers(replicas: ReplicaTracker, origin: Origin) -> Wait | None:
+async def beside_workers(replicas: Roster, origin: Origin) -> Wait | None:
     """A worker that has stayed up would take a new log for the rest of its own."""
     if (best := await _worker_past(replicas, origin, origin.base)) is None:
         return None
@@ -75,7 +57,7 @@ async def beside_workers(replicas: ReplicaTracker, origin: Origin) -> Wait | Non
     )
 
 
-async def _worker_past(replicas: ReplicaTracker, origin: Origin, position: int) -> str | None:
+async def _worker_past(replicas: Roster, origin: Origin, position: int) -> str | None:
     """Returns the running worker whose archive is furthest, if that is past a position of this log."""
     ends = {
         name: (each.origin, each.archived)

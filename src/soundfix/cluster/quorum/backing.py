@@ -5,7 +5,6 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 import sqlite3
 import time
@@ -17,8 +16,7 @@ from aetcd import rpc
 
 from soundfix.cluster.files.folder import REFILL_PATIENCE_S, NodeFolder
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, ETCD_FOLDER
-from soundfix.cluster.files.replica_set import ReplicaSet, ReplicaStatus
+from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
 from soundfix.cluster.quorum.election_timer import ElectionTimer
@@ -28,9 +26,7 @@ from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
-from soundfix.cluster.quorum.replacer import Replacer
-from soundfix.cluster.quorum.replica_tracker import NewGeneration, ReplicaTracker
-from soundfix.cluster.quorum.succession import Room
+from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
 from soundfix.cluster.serving.relay import Relay
@@ -116,19 +112,19 @@ class Replicated:
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
-        self._replicas = replicas = ReplicaTracker(settings, node, folder, members, peers)
-        self._replacer = Replacer(settings, node.name, folder, replicas, peers)
-        self._new_voter = functools.partial(
-            Voter, settings, node, folder, replicas, peers, histories, self.rest
+        self._replicas = replicas = Roster(settings, node.name, members, peers)
+        self._voter = (
+            Voter(settings, node, folder, replicas, peers, histories, self.rest) if node.replica else None
         )
-        # A node that stopped just as it ceased to be a replica has still to retire its member.
-        was_replica = node.name in folder.replica_set.changes and (node.dir / ETCD_FOLDER).exists()
-        self._voter = self._new_voter() if replicas.is_replica or was_replica else None
-        self._must_stop, self._has_stopped = asyncio.Event(), asyncio.Event()
-        self._is_listed = node.replica
-        self._home = replicas.own_member
-        self._members = replicas.members
-        self._log: asyncio.Future[EtcdLog] = asyncio.get_running_loop().create_future()
+        self._home = members.get(node.name)
+        # A replica starts with its own member, and the other nodes share the members out.
+        first = (
+            list(members).index(node.name)
+            if node.replica
+            else settings.nodes.index(settings.node(node.name)) % len(members)
+        )
+        self._members = [*members.values()][first:] + [*members.values()][:first]
+        self._log: asyncio.Future[Log] = asyncio.get_running_loop().create_future()
         # Where the archive being fetched ends, at the least.
         self._fetching: int | None = None
         self._copy: Path | None = None
@@ -148,17 +144,7 @@ class Replicated:
         return "starting" if self._log.done() else "looking for a majority of the replicas"
 
     def vote_fault(self) -> str | None:
-        if self._voter is not None:
-            return self._voter.waiting_for
-        is_vacant = len(self._replicas.names) < len(self._settings.replicas)
-        is_wanted = self._replicas.is_replica or (self._is_listed and is_vacant)
-        return "waiting to be made a replica again, which needs room on its disk" if is_wanted else None
-
-    def replica_status(self) -> ReplicaStatus:
-        return self._replicas.status(self.unlisted_voters())
-
-    async def confirm_history(self) -> None:
-        await self._replicas.confirm()
+        return None if self._voter is None else self._voter.waiting_for
 
     def unlisted_voters(self) -> list[str]:
         return [] if self._voter is None else self._voter.unlisted
@@ -243,16 +229,10 @@ class Replicated:
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
-        known = self._folder.taken_up, [node.name for node in self._settings.replicas], served, *self._lacks()
+        known = self._folder.taken_up, list(self._named_members), served, *self._lacks()
         return Progress(
             *(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known),
-            is_complete=archived > 0 and not self._folder.lacking,
             voting=self._voter is not None and self._voter.waiting_for is None,
-            following=self._log.done() and self._log.result().connected,
-            replica_set=self._folder.replica_set,
-            nodes=[node.name for node in self._settings.nodes],
-            is_giving_way=self._replicas.successor.done(),
-            recovery_failure=self._folder.recovery_failure,
             sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,
         )
 
@@ -265,8 +245,7 @@ class Replicated:
 
     async def holding(self) -> Holding:
         if self._voter is None:
-            folder = self._folder
-            return Holding(folder.origin, folder.archived, site=folder.site, replica_set=folder.replica_set)
+            return Holding(self._folder.origin, self._folder.archived)
         return await self._voter.holding()
 
     async def histories(self) -> bytes:
@@ -285,73 +264,26 @@ class Replicated:
     def go_on_without(self, names: Sequence[str]) -> None:
         if self._voter is not None:
             self._voter.go_on_without(names)
-            self._replacer.given_up.update(names)
-            self.rest.wake()
-
-    async def room(self) -> Room:
-        return await self._replacer.room()
-
-    async def stop_member(self) -> None:
-        """It starts again only as it would after a restart of the node."""
-        if self._voter is not None:
-            self._must_stop.set()
-            await self._has_stopped.wait()
-
-    def begin_generation(self, replicas: ReplicaSet) -> None:
-        self._folder.recovery_failure = None
-        self._replicas.give_way_to(replicas)
 
     async def read_log_end(self) -> None:
         if self._voter is not None:
             await self._voter.read_log_end()
 
     async def keep_member(self) -> None:
-        """Runs an etcd member for as long as this node is a replica."""
-        replicas = self._replicas
+        if (voter := self._voter) is not None:
+            timer = ElectionTimer(
+                self._name, voter.member, self._replicas, self._peers.links, self._pass_lead
+            )
+            async with running(timer.run(self._disk, self.rest)):
+                await voter.run()
 
-        async def stop_once_removed() -> None:
-            await replicas.until(lambda: not replicas.is_replica)
-            self._must_stop.set()
-
-        while True:
-            if self._voter is not None and not replicas.is_replica:
-                with contextlib.suppress(OSError):  # What is left of its log is below the set's floor.
-                    await self._voter.retire()
-                self._voter = None
-            self._must_stop.clear()
-            self._has_stopped.set()
-            self._has_stopped.clear()
-            await replicas.until(lambda: replicas.is_replica)
-            if self._voter is None:
-                self._voter = self._new_voter()
-                if replicas.is_just_added:
-                    await self._voter.note_no_place()
-            async with running(self._voter.run(), self._do_chores(self._voter), stop_once_removed()):
-                await self._must_stop.wait()
-
-    async def keep_replicas(self) -> None:
-        """Raises `NewGeneration` once the operator has given up this one."""
-        timing = self._peers.links.run(lambda: self._replicas.others, self.rest)
-        async with running(timing, self._replacer.run(self.progress, self._leads, self.rest)):
-            replicas = await asyncio.shield(self._replicas.successor)
-        raise NewGeneration(replicas)
-
-    def _leads(self) -> bool:
-        return self.relay.gatherer() == self._name
-
-    async def _do_chores(self, voter: Voter) -> None:
-        timer = ElectionTimer(self._name, voter.member, self._replicas, self._peers.links, self._pass_lead)
-        async with running(timer.run(self._disk, self.rest)):
-            log = await asyncio.shield(self._log)
-            async with running(self._keep_trimming(log)):
-                await self._keep_placing(log)
+    async def time_links(self) -> None:
+        await self._peers.links.run(lambda: self._replicas.others, self.rest)
 
     async def keep_log(self) -> None:
         links, timeout_s = self._peers.links, self._settings.log.election_timeout_s
         while not (live := await find_majority(self._members, links.patience_s)) or live.origin is None:
             await asyncio.sleep(_RETRY_S)
-        if live.origin != self._folder.origin:
-            await self._replicas.ask()  # The generation is taken up with its set of replicas.
         while self._voter and await self._voter.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
@@ -364,7 +296,9 @@ class Replicated:
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
             await self._check_last_entry(log)
             self._log.set_result(log)
-            await asyncio.Event().wait()
+            chores = (self._keep_trimming(log), self._keep_placing(log)) if self._voter else ()
+            async with running(*chores):
+                await asyncio.Event().wait()
         finally:
             await log.close()
 
@@ -392,11 +326,11 @@ class Replicated:
         base, live = self._folder.origin.base, peers | {self._name: own}
         copies = sum(
             live[node.name].archived >= base and not live[node.name].lacks_base
-            for node in self._replicas.nodes
+            for node in self._settings.replicas
             if node.name in live
         )
-        self._lacks_copies = base > 0 and copies < majority(len(self._replicas.names))
-        return not (self._lacks_copies or self._replicas.successor.done())
+        self._lacks_copies = base > 0 and copies < majority(len(self._settings.replicas))
+        return not self._lacks_copies
 
     def _fit_home(self) -> Member | None:
         stays = self._voter and not self._peers.links.is_too_long(self._voter.member.election_timeout_s)
@@ -415,8 +349,10 @@ class Replicated:
                 for node in self._settings.nodes
             )
             archived = [
-                max(live[name].archived, everywhere) if name in live and not live[name].lacks_logged else 0
-                for name in self._replicas.names
+                max(live[node.name].archived, everywhere)
+                if node.name in live and not live[node.name].lacks_logged
+                else 0
+                for node in self._settings.replicas
             ]
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())
@@ -443,7 +379,7 @@ class Replicated:
                 await self._pass_lead()
 
     async def _pass_lead(self) -> None:
-        if self._leads() and (name := better_place(LEAVING, await self._burdens())):
+        if self.relay.gatherer() == self._name and (name := better_place(LEAVING, await self._burdens())):
             await self._hand_lead_to(name)
             # The other nodes relay their records through this one until they have learned of it.
             await asyncio.sleep(2 * self._settings.log.election_timeout_s)
@@ -457,13 +393,13 @@ class Replicated:
         with contextlib.suppress(rpc.AioRpcError):
             # etcd takes no write while it waits for a member that is behind, as a ready node's may be.
             await self._named_members[name].catch_up(timeout_s)
-            live = await find_majority([self._home], timeout_s)
+            live = await find_majority(self._members[:1], timeout_s)
             if live is not None and await live.hand_lead_to(name):
                 _logger.info("handed etcd's lead to %s", name)
 
     async def _live_peers(self) -> dict[str, Progress]:
-        answers = await self._replicas.ask()
-        return {name: peer for name, peer in answers.items() if peer.origin == self._folder.origin}
+        answers = await self._peers.progress(self._others)
+        return {name: peer for name, peer in answers.items() if peer and peer.origin == self._folder.origin}
 
 
 @contextlib.asynccontextmanager
@@ -478,7 +414,7 @@ async def _replicated(
         with Fetcher(settings, node, folder).running():
             async with (
                 answering(node, identity, backing),
-                running(backing.keep_member(), backing.keep_log(), backing.keep_replicas()),
+                running(backing.time_links(), backing.keep_member(), backing.keep_log()),
             ):
                 yield backing
 

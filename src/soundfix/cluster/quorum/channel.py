@@ -18,13 +18,11 @@ from aiohttp import web
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin, Untried
-from soundfix.cluster.files.replica_set import ReplicaSet
 from soundfix.cluster.files.settings import LogSettings, NodeSettings
 from soundfix.cluster.quorum.links import SATELLITE_S, Links
 from soundfix.cluster.quorum.placing import Burden
 from soundfix.cluster.quorum.raft_port import RaftPorts
 from soundfix.cluster.quorum.rejoin import Holding
-from soundfix.cluster.quorum.succession import Room
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.serving.search_port import SEARCH_PATH, SearchPort
 from soundfix.cluster.tasks import running
@@ -75,25 +73,10 @@ class Progress(msgspec.Struct, frozen=True):
     lacks_logged: bool = False
     # Whether it lacks a segment from before the log began.
     lacks_base: bool = False
-    # Whether it has a sound archive and every segment.
-    is_complete: bool = False
     # Whether its etcd member is a voter in a majority.
     voting: bool = False
-    # Whether it is in touch with a majority, through any member.
-    following: bool = False
-    # The set that is on its disk.
-    replica_set: ReplicaSet = ReplicaSet()
-    # The names of all nodes in its settings.
-    nodes: list[str] = []
-    # Whether it is about to leave its generation for another.
-    is_giving_way: bool = False
-    # As `NodeFolder.recovery_failure`.
-    recovery_failure: str | None = None
     # How long its disk takes to make a write durable. None unless it has an etcd member.
     sync_s: float | None = None
-
-    def has_set(self, replicas: ReplicaSet) -> bool:
-        return (self.origin, self.replica_set.number) == (replicas.origin, replicas.number)
 
 
 class Histories(Protocol):
@@ -120,13 +103,7 @@ class Answers(Protocol):
 
     def segment_file(self, name: str) -> Path | None: ...
 
-    async def room(self) -> Room: ...
-
     def go_on_without(self, names: Sequence[str]) -> None: ...
-
-    async def stop_member(self) -> None: ...
-
-    def begin_generation(self, replicas: ReplicaSet) -> None: ...
 
 
 @contextlib.asynccontextmanager
@@ -162,21 +139,6 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         answers.go_on_without(msgspec.json.decode(await request.read(), type=list[str]))
         return web.Response()
 
-    async def room(_: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(await answers.room()))
-
-    async def stopped(_: web.Request) -> web.Response:
-        await answers.stop_member()
-        return web.Response()
-
-    async def generation(request: web.Request) -> web.StreamResponse:
-        replicas, response = msgspec.json.decode(await request.read(), type=ReplicaSet), web.Response()
-        # The answer goes first, because the node closes this port at once.
-        await response.prepare(request)
-        await response.write_eof()
-        answers.begin_generation(replicas)
-        return response
-
     app = web.Application()
     app.add_routes(
         [
@@ -185,10 +147,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/histories", histories),
             web.get("/v1/archive", archive),
             web.get(SEGMENTS_PATH + "/{name}", segment),
-            web.get("/v1/room", room),
             web.put("/v1/without", without),
-            web.put("/v1/stopped", stopped),
-            web.put("/v1/generation", generation),
             web.get(RELAY_PATH, answers.relay.answer),
             web.post(SEARCH_PATH, answers.searches.answer),
         ]
@@ -241,9 +200,6 @@ class Peers:
     async def histories(self, nodes: Sequence[NodeSettings]) -> dict[str, bytes | None]:
         return await self._ask_all(nodes, "histories", bytes, _HISTORIES_TIMEOUT_S)
 
-    async def rooms(self, nodes: Sequence[NodeSettings]) -> dict[str, Room | None]:
-        return await self._ask_all(nodes, "room", Room, _HOLDING_TIMEOUT_S)
-
     async def fetch_archive(self, node: NodeSettings, path: Path) -> None:
         """Raises aiohttp.ClientError or OSError."""
         timeout = aiohttp.ClientTimeout(
@@ -259,14 +215,10 @@ class Peers:
                 await asyncio.to_thread(os.fsync, file.fileno())
 
     async def tell_to_go_on(self, node: NodeSettings, without: Sequence[str]) -> None:
-        """Raises aiohttp.ClientError or OSError, as the next two do."""
-        await self._put(_url(node, "without"), list(without))
-
-    async def tell_to_stop_member(self, node: NodeSettings) -> None:
-        await self._put(_url(node, "stopped"), None)
-
-    async def tell_to_begin(self, node: NodeSettings, replicas: ReplicaSet) -> None:
-        await self._put(_url(node, "generation"), replicas)
+        """Raises aiohttp.ClientError or OSError."""
+        timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
+        async with self._session.put(_url(node, "without"), json=list(without), timeout=timeout):
+            pass
 
     async def aclose(self) -> None:
         await self._session.close()
@@ -276,11 +228,6 @@ class Peers:
     ) -> dict[str, _T | None]:
         answers = await asyncio.gather(*(self._get(_url(node, question), kind, timeout_s) for node in nodes))
         return {node.name: answer for node, answer in zip(nodes, answers, strict=True)}
-
-    async def _put(self, url: str, body: object) -> None:
-        timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
-        async with self._session.put(url, data=msgspec.json.encode(body), timeout=timeout):
-            pass
 
     async def _get(self, url: str, kind: type[_T], timeout_s: float) -> _T | None:
         allow_s = self.links.allow_s

@@ -18,7 +18,7 @@ from aetcd import rpc
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.placing import DiskTimer
-from soundfix.cluster.quorum.replica_tracker import ReplicaTracker
+from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.tasks import running
 from soundfix.store.rest import Rest
 
@@ -39,7 +39,7 @@ class ElectionTimer:
         self,
         name: str,
         member: EtcdMember,
-        replicas: ReplicaTracker,
+        replicas: Roster,
         links: Links,
         pass_lead: Callable[[], Awaitable[None]],
     ) -> None:

@@ -267,12 +267,6 @@ class EtcdMember:
         sync_path(self._folder)
         shutil.rmtree(self._folder / "member", ignore_errors=True)
 
-    def discard(self) -> None:
-        """Deletes the folder of a member that has been removed."""
-        if self.has_folder:
-            self.wipe(Mark.LEARNER)
-            shutil.rmtree(self._folder)
-
     @contextlib.contextmanager
     def held_still(self) -> Iterator[None]:
         """Keeps the running member from acknowledging anything."""

@@ -58,13 +58,9 @@ class Fetcher:
         self._files, self._wanted = folder_of(folder.archive), wanted_folder(folder.archive)
         self._tls = tls_context(identity_of(settings.keys, node.name), ssl.Purpose.SERVER_AUTH)
         others = [each for each in settings.nodes if each.name != node.name]
-        self._peers = sorted(others, key=lambda each: not folder.replica_set.has(each))
+        self._peers = sorted(others, key=lambda each: not each.replica)
         self._retry_s: dict[str, float] = {}
         self._stopping = threading.Event()
-
-    @property
-    def _is_replica(self) -> bool:
-        return self._folder.replica_set.has(self._node)
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
@@ -105,7 +101,7 @@ class Fetcher:
 
     def _next(self) -> str | None:
         now_s = time.monotonic()
-        for names in (names_in(self._wanted), list(self._folder.lacking) if self._is_replica else ()):
+        for names in (names_in(self._wanted), list(self._folder.lacking) if self._node.replica else ()):
             for name in names:
                 if self._retry_s.get(name, now_s) <= now_s:
                     return name
@@ -156,9 +152,9 @@ class Fetcher:
 
     def _evict(self) -> None:
         """A node that is no replica deletes the files that it has had longest, until it has room."""
-        if self._is_replica or self._has_room():
+        if self._node.replica or self._has_room():
             return
-        replicas = self._folder.replica_set.nodes(self._settings)
+        replicas = list(self._settings.replicas)
         by_series = itertools.groupby(
             sorted(names_in(self._files), key=span_of), lambda name: span_of(name)[0]
         )

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from typing import Protocol
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.replica_set import ReplicaStatus
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.store.log import Log
@@ -37,7 +36,8 @@ class Backing(Protocol):
     def vote_fault(self) -> str | None:
         """Returns why this node does not count toward the majority, if it is meant to."""
 
-    def replica_status(self) -> ReplicaStatus: ...
+    def unlisted_voters(self) -> list[str]:
+        """Returns the replicas that count toward the majority, though the settings lack them."""
 
     async def ask_clocks(self) -> dict[str, float]:
         """See `AskClocks`."""
@@ -50,9 +50,6 @@ class Backing(Protocol):
 
     async def until_replaceable(self) -> None:
         """Returns once the archive is known to be damaged, and a sound copy is at hand for `refill`."""
-
-    async def confirm_history(self) -> None:
-        """Raises `Unavailable` if other nodes show that the operator has given up this node's history."""
 
     async def step_back(self) -> None:
         """Sees to it that the log's writes no longer pass through this node, which is about to stop."""
@@ -71,8 +68,8 @@ class Embedded:
     def vote_fault(self) -> str | None:
         return None
 
-    def replica_status(self) -> ReplicaStatus:
-        return ReplicaStatus()
+    def unlisted_voters(self) -> list[str]:
+        return []
 
     async def ask_clocks(self) -> dict[str, float]:
         return {}
@@ -86,9 +83,6 @@ class Embedded:
 
     async def until_replaceable(self) -> None:
         await asyncio.Event().wait()
-
-    async def confirm_history(self) -> None:
-        """There is no other history."""
 
     async def step_back(self) -> None:
         """There is no other node."""

@@ -18,10 +18,6 @@ _SEARCH_TIMEOUT = 4
 _CHANGE_TIMEOUT = 10
 # The longest lease that etcd grants.
 _FOR_EVER_S = 9_000_000_000
-# The leases of changes to the set of replicas are numbered from here, which is past those of addresses.
-_FIRST_CHANGE_LEASE = 1 << 60
-NUM_CHANGE_CODES = 1_000_000_000
-"""A change's code is taken off the length of its lease, which leaves over two centuries."""
 
 
 @dataclass(frozen=True)
@@ -76,27 +72,6 @@ class Majority:
     async def readmit(self, url: str) -> None:
         await self.via.lease.LeaseRevoke(rpc.LeaseRevokeRequest(ID=_lease_of(url)), timeout=self.timeout_s)
 
-    async def decide_change(self, number: int, code: int) -> None:
-        """Records a change to the set of replicas. etcd refuses a second lease with the same number."""
-        request = rpc.LeaseGrantRequest(ID=_FIRST_CHANGE_LEASE + number, TTL=_FOR_EVER_S - code)
-        await self.via.lease.LeaseGrant(request, timeout=self.timeout_s)
-
-    async def last_change(self) -> int:
-        """Returns the highest number that has been recorded, or 0. It is as fresh as the last `places`."""
-        answer = await self.via.lease.LeaseLeases(rpc.LeaseLeasesRequest(), timeout=self.timeout_s)
-        return max([0, *(int(lease.ID) - _FIRST_CHANGE_LEASE for lease in answer.leases)])
-
-    async def change_code(self, number: int) -> int:
-        request = rpc.LeaseTimeToLiveRequest(ID=_FIRST_CHANGE_LEASE + number)
-        answer = await self.via.lease.LeaseTimeToLive(request, timeout=self.timeout_s)
-        return _FOR_EVER_S - int(answer.grantedTTL)
-
-    async def stored_by_majority(self) -> tuple[int, int]:
-        """Returns a Raft term and index from after the last `places`, which most voters' logs reach."""
-        status = await self.via.maintenance.Status(rpc.StatusRequest(), timeout=self.timeout_s)
-        await self.via.catch_up(self.timeout_s)
-        return int(status.raftTerm), int(status.raftIndex)
-
     async def add_learner(self, url: str) -> None:
         request = rpc.MemberAddRequest(peerURLs=[url], isLearner=True)
         await self.via.cluster.MemberAdd(request, timeout=self.timeout_s)
@@ -124,8 +99,8 @@ def _lease_of(url: str) -> int:
 
 @contextlib.asynccontextmanager
 async def connect(settings: Settings, identity: Identity) -> AsyncIterator[dict[str, Member]]:
-    """Yields a connection to the member that each node may run, by name. None is opened until it is used."""
-    members = {node.name: Member(node.address(node.etcd_port), identity) for node in settings.nodes}
+    """Yields a connection to each replica's member, by the node's name."""
+    members = {node.name: Member(node.address(node.etcd_port), identity) for node in settings.replicas}
     try:
         yield members
     finally:

@@ -17,7 +17,6 @@ from dataclasses import dataclass
 import msgspec
 
 from soundfix.cluster.files.origin import Origin, Untried
-from soundfix.cluster.files.replica_set import ReplicaSet
 from soundfix.cluster.quorum.etcd_wal import FOUNDING_TERM, RaftEnd
 
 _NOTHING = RaftEnd(0, 0)
@@ -49,18 +48,12 @@ class Holding(msgspec.Struct, frozen=True):
     logged: int = 0
     # Its etcd folder was put back from a copy, and has not caught up since.
     copied: bool = False
-    replica_set: ReplicaSet = ReplicaSet()
     # How many voters its member would count in an election. 0 if that is unknown.
     num_voters: int = 0
 
     def needs_votes(self, count: int) -> bool:
         """Returns whether its member could not be elected by fewer than so many."""
         return not self.num_voters or majority(self.num_voters) >= count
-
-    def under(self, replicas: ReplicaSet) -> "Holding":
-        """Returns it with no usable log, if that is from before a removal and could side with the removed."""
-        is_outdated = self.end is not None and self.origin == replicas.origin and self.end < replicas.floor
-        return msgspec.structs.replace(self, end=None, members=None) if is_outdated else self
 
     @property
     def reach(self) -> int:
@@ -87,14 +80,14 @@ def majority(num_replicas: int) -> int:
     return num_replicas // 2 + 1
 
 
-def can_be_spared(num_others: int, num_replicas: int, num_leaving: int, has_log: bool) -> bool:
+def can_be_spared(num_others: int, num_replicas: int, has_log: bool) -> bool:
     """Returns whether a voter that has restarted beside a majority may give up its place, to join afresh.
 
     If it may not, then that majority is all of the other voters, and it can safely resume from a usable log.
     It does so wherever its leaving would put records on fewer disks than a majority of the replicas.
     """
     if has_log and majority(num_others + 1) == num_others:
-        return majority(num_others - num_leaving) >= majority(num_replicas)
+        return majority(num_others) >= majority(num_replicas)
     return num_others >= majority(num_replicas)
 
 
@@ -181,44 +174,15 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     return set()
 
 
-def way_on_without(silent: Collection[str], num_replicas: int) -> str:
-    """Returns the sentence that names the command for going on without these replicas."""
-    command = "soundfix recover" + "".join(f" --without {name}" for name in sorted(silent))
-    if num_replicas - len(silent) >= majority(num_replicas):
-        return f"To go on without {', '.join(sorted(silent))}, run `{command}`"
-    return f"To give up what only {', '.join(sorted(silent))} had, run `{command} --accept-loss`"
-
-
-def wait_for_former(former: Mapping[str, Holding | None]) -> Wait | None:
-    """Returns why no member may vote with an empty disk. `former` has the nodes that were once replicas.
-
-    One that was removed while it was cut off may still run its member, and an empty disk would vote for it.
-    """
-    if names := sorted(name for name, each in former.items() if each is None or each.running):
-        return Wait(
-            f"its log is lost or old, and {', '.join(names)} may still count on its vote. Start that node, "
-            f"or if it is switched off for good, run `soundfix recover --without {names[0]}`"
-        )
-    return None
-
-
-def may_have_forgotten(holdings: Collection[Holding]) -> bool:
-    """Returns whether these replicas may have been replaced, though none of their disks says so.
-
-    Each change is on most of their disks, so most must be empty or old. A restore is the operator's word.
-    """
-    num_doubtful = sum(each.copied or _is_unused(each) for each in holdings)
-    return num_doubtful >= majority(len(holdings)) and not any(each.untried for each in holdings)
-
-
-def wait_for_substitutes(silent: Collection[str], num_replicas: int) -> Wait | None:
-    """Returns why such replicas may not start: the `silent` spares could be most of the present replicas."""
-    if len(silent) < majority(num_replicas):
-        return None
-    command = "soundfix recover" + "".join(f" --without {name}" for name in sorted(silent))
-    return Wait(
-        f"most replicas' disks are empty or old, and {', '.join(sorted(silent))} may have taken their "
-        f"places. Start those nodes. If they have never run, or are lost for good, run `{command}`"
+def way_on_without(silent: Collection[str], names: Collection[str]) -> str:
+    """Returns the sentence that names the command for going on without some of these replicas."""
+    lost, left = ", ".join(sorted(silent)), sorted(set(names) - set(silent))
+    if len(left) >= majority(len(names)):
+        options = " ".join(f"--without {name}" for name in sorted(silent))
+        return f"To go on without {lost}, run `soundfix recover {options}`"
+    return (
+        f"Only if {lost} are lost for good, give them new machines, stop every node, and run "
+        f"`soundfix recover --from-archive {left[0] if len(left) == 1 else 'NAME'}`"
     )
 
 
@@ -227,7 +191,7 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
     if silent := sorted(other for other, holding in holdings.items() if holding is None):
         return Wait(
             f"no majority is running, and {', '.join(silent)} may hold the newest records. "
-            f"Start every replica, even with an empty disk. {way_on_without(silent, len(holdings))}"
+            f"Start every replica, even with an empty disk. {way_on_without(silent, holdings)}"
         )
     answers = {other: holding for other, holding in holdings.items() if holding is not None}
     origin = max(holding.origin for holding in answers.values())

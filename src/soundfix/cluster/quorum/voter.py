@@ -16,13 +16,11 @@ import time
 from collections.abc import Sequence
 
 from aetcd import rpc
-from msgspec.structs import replace
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.advice import (
-    beside_spares,
     beside_workers,
     explain_isolation,
     explain_move,
@@ -46,14 +44,12 @@ from soundfix.cluster.quorum.rejoin import (
     proved_outside,
     served_since,
     strangers,
-    wait_for_former,
 )
-from soundfix.cluster.quorum.replica_tracker import ReplicaTracker
+from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
-from soundfix.store.etcd_quorum import Member
 from soundfix.store.log import Trimmed
 from soundfix.store.rest import Rest
 
@@ -71,7 +67,6 @@ _CHECK_EVERY_S = 1.0
 _RESTING_CHECK_EVERY_S = 30.0  # A member in use that fails wakes the node.
 _CATCHING_UP = "catching up with the other replicas"
 _STILL_CATCHING_UP = f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"
-_CHANGED = "the replicas have changed"
 
 _logger = logging.getLogger(__name__)
 
@@ -82,13 +77,13 @@ class Voter:
         settings: Settings,
         node: NodeSettings,
         folder: NodeFolder,
-        replicas: ReplicaTracker,
+        replicas: Roster,
         peers: Peers,
         histories: Histories | None,
         rest: Rest,
     ) -> None:
         self.joining = False
-        # The voters that it does not know as replicas, as last seen.
+        # The voters that the settings do not list as replicas, as last seen.
         self.unlisted: list[str] = []
         # None while it votes.
         self.waiting_for: str | None = "starting"
@@ -102,15 +97,11 @@ class Voter:
         self._rest = rest
         self.member = self._member = EtcdMember(settings, node, peers.links)
         self._replicas = replicas
-        self._own = replicas.own_member
+        self._own, self._others = replicas.own_member, replicas.other_members
         # The member was killed under this process, so its disk cannot have been swapped for another.
         self._interrupted = False
         self._failed_until_s = 0.0
         self._given_up: set[str] = set()
-
-    @property
-    def _others(self) -> list[Member]:
-        return [member for member in self._replicas.members if member is not self._own]
 
     async def run(self) -> None:
         try:
@@ -120,20 +111,7 @@ class Voter:
                     code = await self._member.until_exit(self._rest)
                 await self._after_exit(code)
         finally:
-            self.waiting_for, self._waiting_since_s = "its etcd member has stopped", time.monotonic()
-            self.joining = self._interrupted = False
             await self._member.stop()
-
-    async def retire(self) -> None:
-        """Deletes the stopped member of a node that has ceased to be a replica. Raises OSError."""
-        self._folder.keep_log_end()
-        await asyncio.to_thread(self._member.discard)
-
-    async def note_no_place(self) -> None:
-        """Marks the disk of a replica that is known to have no vote, so that it does not count as lost."""
-        with contextlib.suppress(OSError):
-            self._folder.keep_log_end()
-            await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
 
     async def read_log_end(self) -> None:
         """Tells the folder what the stopped member's log has past the archive, if that can be relied on."""
@@ -164,9 +142,8 @@ class Voter:
             wall_s=now_s,
             logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
             copied=is_copy(folder.path / ETCD_FOLDER),
-            replica_set=folder.replica_set,
             num_voters=stored.num_voters,
-        ).under(folder.replica_set)
+        )
 
     def go_on_without(self, names: Sequence[str]) -> None:
         """Takes the operator's word that these nodes' disks are lost, until there is a majority again."""
@@ -187,11 +164,6 @@ class Voter:
         if -code in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             await asyncio.sleep(_GROUP_STOP_S)
         _logger.warning("etcd exited with status %d", code)
-        if code == 0:
-            # etcd exits cleanly when another member says that it was removed.
-            listed = await self._peers.etcd.members(map(raft_url, self._replicas.others))
-            if listed and raft_url(self._node) not in listed:
-                await self.note_no_place()
         if not self._interrupted:
             self._failed_until_s = time.monotonic() + _FAILED_S
             await asyncio.sleep(_RESTART_S)
@@ -215,7 +187,6 @@ class Voter:
             self._given_up.clear()
             if wait := await self.join(live.origin):
                 return wait
-            leaving = await self._replicas.settle(live)
             places = await live.places()
             voters = [place for place in places if not place.learner]
             others = [place.url for place in places if not self._is_mine(place)]
@@ -223,11 +194,9 @@ class Voter:
                 return wait
             dismissed = await live.dismissed(self._replicas.urls.values())
             await self._check_right_to_join(live, places, dismissed)
-            if not await self._replicas.is_widely_known(voters) or not self._may_vote(leaving):
-                return Wait("the other replicas have yet to confirm that it is one of them")
             own = await self.holding()
             has_log = own.end is not None and own.needs_votes(majority(len(voters)))
-            if self._gives_up_place(voters, dismissed, leaving, has_log):
+            if self._gives_up_place(voters, dismissed, has_log):
                 return await self._start_as_learner(live, places)
             # Listing the places was a write that all the other voters took, so only this one can be behind.
             if has_log and (wait := await self._wait_for_removed(voters, own)):
@@ -245,14 +214,12 @@ class Voter:
     async def join(self, origin: Origin) -> Wait | None:
         """Takes up a generation. A new log has no record of removals, so the others are asked."""
         folder = self._folder
-        peers = (await self._replicas.ask(self._replicas.others)).values() if origin > folder.origin else ()
-        if self._replicas.successor.done():
-            return Wait(_CHANGED)
         if origin > folder.origin and (folder.untried or self._member.has_folder):
+            peers = (await self._replicas.ask(self._replicas.others)).values()
             if not (lists := [each.replicas for each in peers if each.origin == origin]):
                 return Wait("no replica of the restored site answers")
             is_listed = any(self._node.name in each for each in lists)
-            if self._member.has_folder and self._node.replica and not is_listed:
+            if self._member.has_folder and not is_listed:
                 raise self._removed()
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
@@ -270,9 +237,6 @@ class Voter:
             f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
         )
 
-    def _may_vote(self, leaving: set[str]) -> bool:
-        return self._replicas.is_replica and self._node.name not in leaving
-
     def _is_mine(self, place: Place) -> bool:
         return place.name == self._node.name or place.url == raft_url(self._node)
 
@@ -281,8 +245,7 @@ class Voter:
         is_dismissed = own_url in dismissed and not any(place.url == own_url for place in places)
         # A disk that joined at the node's later address is that node's own, which has moved back.
         later = {place.url for place in places if place.name == name}
-        was_member = self._node.replica and self._member.has_folder
-        if is_dismissed and was_member and self._member.joined_at not in later:
+        if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
             raise self._removed()
         for url in [place.url for place in places if place.name == name and place.url != own_url]:
             if await self._peers.etcd.members([url]):
@@ -291,13 +254,11 @@ class Voter:
         if own_url in dismissed:
             await live.readmit(own_url)
 
-    def _gives_up_place(
-        self, voters: list[Place], dismissed: set[str], leaving: set[str], has_log: bool
-    ) -> bool:
+    def _gives_up_place(self, voters: list[Place], dismissed: set[str], has_log: bool) -> bool:
         others = [place.name for place in voters if not self._is_mine(place)]
         gone = dismissed - {raft_url(self._node), *(place.url for place in voters)}
-        num_replicas, num_leaving = len(self._replicas.urls) - len(gone), len(leaving.intersection(others))
-        return len(others) == len(voters) or can_be_spared(len(others), num_replicas, num_leaving, has_log)
+        num_replicas = len(self._replicas.urls) - len(gone)
+        return len(others) == len(voters) or can_be_spared(len(others), num_replicas, has_log)
 
     async def _start_as_learner(self, live: Majority, places: list[Place]) -> Wait | None:
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
@@ -340,10 +301,8 @@ class Voter:
         version = version or await self._peers.etcd.cluster_version(map(raft_url, self._replicas.others))
         if wait := self._wait_for_version(version):
             return wait
-        urls, replicas = self._replicas.urls, self._folder.replica_set
+        urls = self._replicas.urls
         if step is Start.STAND_IN:
-            if wait := await self._wait_for_former():
-                return wait
             listed = await self._peers.etcd.members(map(raft_url, self._replicas.others))
             if raft_url(self._node) not in listed:
                 return Wait("replicas with newer logs go first")
@@ -353,25 +312,15 @@ class Voter:
             self._member.wipe(Mark.STAND_IN)
         elif not self._member.has_data:
             assert step is Start.FOUND
-            if any(replicas.floor):  # It is a place in a log that is gone.
-                self._folder.learn(replace(replicas, number=replicas.number + 1, floor=(0, 0)))
             self._member.wipe(None)
         self._member.start(self._folder.origin, "new" if step is Start.FOUND else "existing", urls)
         _logger.info("starting etcd to %s", step.value)
         return None
 
     async def _compare_disks(self) -> Start | Wait:
-        replicas, others = self._folder.replica_set, self._replicas.others
-        holdings: dict[str, Holding | None] = dict.fromkeys(self._replicas.names)
-        holdings |= await self._peers.holdings(others)
+        others = self._replicas.others
+        holdings = await self._peers.holdings(others)
         holdings[self._node.name] = await self.holding()
-        if wait := await self._ask_beyond_minority(holdings):
-            return wait
-        # A disk that knows of a change is the only sign that other replicas may have gone on without these.
-        self._replicas.hear(filter(None, holdings.values()))
-        if self._folder.replica_set != replicas or self._replicas.successor.done():
-            return Wait(_CHANGED)
-        holdings = {name: each and each.under(replicas) for name, each in holdings.items()}
         heard = [node for node in others if holdings[node.name] is not None]
         for name in proved_outside(holdings, self._replicas.urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
@@ -402,8 +351,6 @@ class Voter:
             return Wait("the other replicas have a history that this node's does not replace")
         if wait := await self.join(origin):
             return wait
-        if set(self._replicas.names) != answers.keys():
-            return Wait(_CHANGED)
         if own.origin != origin:
             answers[self._node.name] = await self.holding()
         if any(is_twin(each, answers, origin) for each in answers.values()):
@@ -413,21 +360,11 @@ class Voter:
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
-        if isinstance(step, Start):
-            step = await beside_spares(self._replicas, answers.values(), self._given_up) or step
         if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
             return wait
         if len(heard) < len(others) and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return await with_workers(step, self._replicas, origin) if isinstance(step, Wait) else step
-
-    async def _ask_beyond_minority(self, holdings: dict[str, Holding | None]) -> Wait | None:
-        """So few replicas may all have old disks, from before others were added."""
-        if len(holdings) >= majority(len(self._settings.replicas)):
-            return None
-        answers = await self._replicas.ask()
-        is_in_doubt = not answers and any(each and each.copied for each in holdings.values())
-        return await self._wait_for_former() if is_in_doubt else None
 
     async def _wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
         """A replica whose member runs on without a place could be elected by this one's old log."""
@@ -435,13 +372,11 @@ class Voter:
             node for node in self._replicas.others if node.name not in {place.name for place in voters}
         ]
         answers = (await self._peers.holdings(outside)).items()
-        return wait_for_former({n: each for n, each in answers if (not each.learner if each else own.copied)})
-
-    async def _wait_for_former(self) -> Wait | None:
-        former = self._folder.replica_set.former(self._settings)
-        return wait_for_former(
-            await self._peers.holdings([n for n in former if n.name not in self._given_up])
-        )
+        if names := [n for n, each in answers if (each.running and not each.learner if each else own.copied)]:
+            return Wait(
+                f"its log may be old, and {', '.join(names)} may still count on its vote: start that node"
+            )
+        return None
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""
@@ -486,9 +421,6 @@ class Voter:
             await self._member.stop()
             return False
         if place.learner:
-            # A removal that is decided after this look finds the place, and takes it away.
-            if not self._may_vote(await self._replicas.settle(live)):
-                return False
             # etcd's own test is nine tenths of the leader's index, which can pass with minutes missing.
             if not await self._member.reaches(await live.committed()):
                 return False

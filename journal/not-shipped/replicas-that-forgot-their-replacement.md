@@ -1,5 +1,7 @@
 # Replicas that had forgotten their replacement served an old history
 
+**Not shipped.** This work is not part of any release. Its code and tests are in commit ed1d72f2.
+
 An independent check (by a model) found this by reading the rules of a restart, and showed it on five real nodes.
 
 n3 and n2 died in turn, and the spares n4 and n5 took their places beside n1. After a power cut n1's disk was an old copy,

@@ -1,5 +1,7 @@
 # Replacing replicas with no operator
 
+**Not shipped.** This work is not part of any release. Its code and tests are in commit ed1d72f2.
+
 ## The problem
 
 An independent test of release 0.5.0 (by a model) found three failures that needed a person.
@@ -32,7 +34,7 @@ A restart asks every replica of the latest set that it knows, takes any later se
 | A substitute joins only once most voters have the change on disk. | The one disk that knew goes back, and the substitute's records are overlooked. | Real etcd loses records, in `test_replacing.py`. The model never found it. |
 | A log from before the last removal never runs. | It elects a removed member that is still running behind a partition. | Real etcd loses records, in `test_replacing.py`. Model: 2 of 2,400 with an earlier mix of faults, and none with the present one. |
 | An empty disk votes only if each former replica is known to have stopped. | The same. | Model: 1 of 2,400 with that earlier mix. |
-| A log that is behind runs only if it [counts enough voters](bugs/a-disk-that-counts-three-voters.md). | Two of five elect it. | Model: 31 of 4,000. |
+| A log that is behind runs only if it [counts enough voters](../bugs/a-disk-that-counts-three-voters.md). | Two of five elect it. | Model: 31 of 4,000. |
 
 The model is `tests/cluster/simulated_replicas.py`. It calls the product's functions for each decision, but the steps between them are written again, and
 Raft is one atomic step. A run has 3,000 steps. With every rule on, none of 16,000 runs on fresh seeds lost a record or let two sides serve.
@@ -60,11 +62,11 @@ up stops within 5 s, or 90 s if it is idle, and its history is kept in `set-asid
 - `python -m bench.replacing_soak` twice left three real members waiting for `--from-archive`, with nothing lost. Once the only record of a removal was on a disk
   that went back. Once a disk was emptied before the substitute had joined. Both times a node with no place was counted as a lost disk. Such a node now marks its disk.
 - A third stall came when the soak sent the same records in every round, and no log passed its check after a power cut. That fits the
-  [known limit for repeated records](bugs/late-copies-hide-a-sound-member.md), but the disks were not kept. It has not recurred with distinct records.
+  [known limit for repeated records](../bugs/late-copies-hide-a-sound-member.md), but the disks were not kept. It has not recurred with distinct records.
 
 ## Left
 
-- A replica that dies in a power cut, or less than ten minutes before, still needs the command once: see [r52](bugs/r52-one-dead-replica.md).
+- A replica that dies in a power cut, or less than ten minutes before, still needs the command once: see [r52](../bugs/r52-one-dead-replica.md).
 - On five replicas with one place empty, another whose log is unusable leaves three voters while it rejoins. Records are then on two disks, and the model lets at most one of those go bad.
 - Beside three voters of five, a snapshot of a whole old disk can resume and elect a removed member that runs where no node reaches it. A copy of the files waits.
 - A node that becomes a replica counts etcd's share of its CPU only from its next restart.
