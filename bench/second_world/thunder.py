@@ -25,6 +25,11 @@ def storm(forest: Forest, rng: Generator) -> Heard:
     flashes_s = rng.uniform(from_s, until_s, max(1, round(hz * (until_s - from_s))))
     aside_m = rng.uniform(0, 4000) * heading(np.array(rng.uniform(0, 2 * np.pi)))
     xy_m = forest.ground.scatter(len(flashes_s), rng) + aside_m + rng.normal(0, 1200, (len(flashes_s), 2))
+    return flashes(forest, flashes_s, xy_m, rng)
+
+
+def flashes(forest: Forest, flashes_s: Floats, xy_m: Floats, rng: Generator) -> Heard:
+    """The thunder of flashes that begin at these times, over these spots."""
     channels = [_channel(forest, *flash, rng) for flash in zip(flashes_s, xy_m, strict=True)]
     rays = Rays.join(*(_rays(forest, event, channel, rng) for event, channel in enumerate(channels)))
     heard = forest.carry(forest.audible(rays))

@@ -57,18 +57,25 @@ def generate(scenario: Scenario, seed: int) -> World:
         fleet = quiet.dropped(fleet, scenario, scenario.stream(seed, "drop"))
     fleet = faults.with_clock_steps(fleet, scenario, seed)
     fleet = faults.with_namesakes(fleet, scenario, seed)
-    hardware = faults.Hardware.draw(scenario, seed)
     rain = Rain(scenario, ground, scenario.stream(seed, "rain"))
     forest = Forest(scenario, character, ground, air, fleet, rng, rain.masking_db)
     horns = quiet.horn_walk(scenario, ground, fleet, scenario.stream(seed, "horn"))
-    events, arrivals, spells = _soundscape(forest, rain, horns, seed)
+    return record(forest, *_soundscape(forest, rain, horns, seed), horns, seed)
+
+
+def record(
+    forest: Forest, events: Events, arrivals: Arrivals, spells: list[Spell], horns: Sounds, seed: int
+) -> World:
+    """The world in which the forest's arrays detect these arrivals, and send their reports."""
+    scenario, character, fleet, rng = forest.scenario, forest.character, forest.fleet, forest.rng
+    ground, air, hardware = forest.ground, forest.air, faults.Hardware.draw(scenario, seed)
     if character.heartbeat_s is not None:
         beats = device.heartbeats(fleet, character.heartbeat_s, scenario.end_s, rng)
         arrivals = Arrivals.join(arrivals, beats)
     heard = device.detect(arrivals, fleet, character.deafness, rng)
     array, count = fleet.array[heard.placement], len(heard.time_s)
     at_m = fleet.xyz_m[heard.placement]
-    over_quiet_db = heard.margin_db + rain.masking_db(at_m, heard.time_s)
+    over_quiet_db = heard.margin_db + forest.masking_db(at_m, heard.time_s)
     gain_db = rng.normal(0, 3, scenario.arrays)
     phone = quiet.Phone(scenario.stream(seed, "phone"))
     world = World(
