@@ -16,11 +16,13 @@ from soundfix.cluster.files.settings import (
     WebhookSettings,
 )
 from soundfix.cluster.service import Service
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.cot import CotTool
 from soundfix.connectors.dispatch import Dispatch
 from soundfix.connectors.earthranger import EarthRangerTool
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.mqtt import Place, Subscription, sender_of
+from soundfix.connectors.mqtt_sessions import Sessions
 from soundfix.connectors.tables import Table, destinations_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
@@ -66,7 +68,7 @@ class Radios:
     def __init__(
         self, node: str, folder: Path, brokers: Sequence[MqttSettings], place: Place | None = None
     ) -> None:
-        self.registry = CollectorRegistry()
+        self._node, self.registry = node, CollectorRegistry()
         senders = {sender.name: sender for sender in map(sender_of, brokers)}
         self.uplinks = Uplinks(folder, senders, self.registry)
         self._connected = connected = Gauge(
@@ -88,4 +90,11 @@ class Radios:
         async with self.uplinks.hold.running(), contextlib.AsyncExitStack() as subscriptions:
             for subscription in self._subscriptions:
                 await subscriptions.enter_async_context(subscription.running())
+            yield
+
+    @contextlib.asynccontextmanager
+    async def storing(self, service: Service) -> AsyncIterator[None]:
+        """Store through this service until the block ends, also what brokers keep for absent nodes."""
+        sessions = Sessions(service, self._node, self._subscriptions)
+        async with self.uplinks.storing(service), running(keep_running(sessions.run)):
             yield

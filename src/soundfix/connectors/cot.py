@@ -7,12 +7,14 @@ the server has read the alert. A server that answers no pings shows it by closin
 
 import asyncio
 import contextlib
+import functools
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from soundfix.cluster.files.settings import CotSettings, join_address
 from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Traits, Undelivered
+from soundfix.connectors.resolver import Resolver
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
@@ -44,6 +46,7 @@ class CotTool:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
         self.address = join_address(self._host, self._port)
         self._tls = client_tls(settings) if settings.tls else None
+        self._resolver = Resolver()
         self.traits = Traits(last_write_wins=True, shown_for_s=settings.stale_s)
 
     def can_show(self, incident: Incident) -> bool:
@@ -66,7 +69,13 @@ class CotTool:
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 tls = self._tls() if self._tls else None
-                reader, writer = await asyncio.open_connection(self._host, self._port, ssl=tls)
+                connect = functools.partial(
+                    asyncio.open_connection,
+                    port=self._port,
+                    ssl=tls,
+                    server_hostname=self._host if tls else None,
+                )
+                reader, writer = await self._resolver.reach(self._host, self._port, connect)
                 with contextlib.closing(writer):
                     writer.write(events)
                     await writer.drain()

@@ -12,6 +12,7 @@ from soundfix.cluster.files.settings import TlsSettings
 from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Undelivered
+from soundfix.connectors.resolver import Resolver
 
 _MAX_ANSWER_BYTES = 8 << 20
 _QUOTED_CHARACTERS = 200
@@ -52,7 +53,7 @@ class HttpTool:
     """A tool's own connections, so that it can use up nobody else's."""
 
     def __init__(self, settings: TlsSettings) -> None:
-        self._tls = client_tls(settings)
+        self._tls, self._resolver = client_tls(settings), Resolver()
         self._session: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
@@ -63,6 +64,7 @@ class HttpTool:
 
     async def _call(self, method: str, url: str, headers: Mapping[str, str], body: bytes | None) -> Answer:
         self._session = self._session or aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(resolver=self._resolver),
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
             headers={hdrs.CONTENT_TYPE: "application/json", hdrs.ACCEPT: "application/json"},
         )

@@ -16,11 +16,14 @@ import functools
 import itertools
 import logging
 import math
+import re
 import time
+import zlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import NamedTuple, NoReturn
 
+import msgspec
 from cachetools import TTLCache
 from prometheus_client import Gauge
 
@@ -30,8 +33,10 @@ from soundfix.cluster.files.tls import explain
 from soundfix.cluster.serving.flood_gate import BURST_REPORTS
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, renewable_secret
+from soundfix.connectors.envelopes import Opened, read_uplink
 from soundfix.connectors.hold import Held
-from soundfix.connectors.mqtt_link import BrokerError, Link, Message, pattern_of
+from soundfix.connectors.mqtt_link import BrokerError, Link, Message, NotAdmitted, pattern_of
+from soundfix.connectors.resolver import Resolver
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
@@ -40,6 +45,8 @@ _TOPICS: dict[RadioServer, str] = {
     "chirpstack": "application/+/device/+/event/up",
     "things-stack": "v3/+/devices/+/up",
 }
+# A broker delivers a shared subscription's messages under their plain topics. `$queue` is EMQX's.
+_SHARING = re.compile(r"\A(\$share/[^/]+|\$queue)/")
 # A broker hangs up after one and a half times this, and uplinks at QoS 0 that are on their way are then lost.
 _KEEPALIVE_S = 120
 _PING_EVERY_S = 3.0  # A connection that brings nothing between two pings gets a spare.
@@ -49,7 +56,7 @@ _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
 # The most that MQTT 5 allows. With a broker's usual 20, the wait for the disk would overflow its queue.
 _MAX_UNACKNOWLEDGED = 65_535
-_NEVER_EXPIRES = 0xFFFFFFFF
+_DRAINED_S = 2.0  # A session is empty once its broker has answered a ping, and sent nothing for this long.
 _FULL_RETRY_S = 0.2
 _CONNECT_S = 10.0
 _SLICE_MESSAGES = 100  # About 2 ms of work, after which the node's other work has its turn.
@@ -70,6 +77,16 @@ class Place(NamedTuple):
     number: int = 0
     num_nodes: int = 1
     num_replicas: int = 1
+    suffix: str = ""
+    """It ends the groups' names. Other nodes give another, so a removed node is in no present group."""
+
+    @classmethod
+    def among(cls, node: str, nodes: Iterable[str], num_replicas: int) -> "Place":
+        """Return a node's place, given the names of all."""
+        names = sorted(nodes)
+        return cls(
+            names.index(node), len(names), num_replicas, f"-{zlib.crc32(' '.join(names).encode()):08x}"
+        )
 
     def group(self, settings: MqttSettings) -> int | None:
         """Return the group with which it shares a broker's uplinks, or None if it takes them all."""
@@ -79,6 +96,31 @@ class Place(NamedTuple):
             num_groups = max(2, (self.num_replicas + 1) // 2)
         group = self.number % num_groups
         return group if group + num_groups < self.num_nodes else None
+
+
+class Session(msgspec.Struct, frozen=True):
+    """What a node asks a broker to keep for it."""
+
+    name: str
+    """The broker's, in the settings."""
+    address: tuple[str, int]
+    topic: str
+    filters: tuple[str, ...]
+    """It subscribes to the first of these that the broker allows."""
+    is_shared: bool
+
+    @classmethod
+    def of(cls, settings: MqttSettings, place: Place) -> "Session":
+        """A group in `topic` is the last resort, since one failed node would take its share with it."""
+        given, group = settings.topic or _TOPICS[settings.server], place.group(settings)
+        topic = _SHARING.sub("", given)
+        shared = [] if group is None else [f"$share/soundfix-{settings.name}-{group}{place.suffix}/{topic}"]
+        address = settings.host, settings.port or (8883 if settings.tls else 1883)
+        filters = tuple(dict.fromkeys([*shared, topic, given]))
+        return cls(settings.name, address, topic, filters, len(filters) > 1)
+
+    def client_id(self, node: str) -> str:
+        return f"soundfix-{self.name}-{node}"
 
 
 class Subscription:
@@ -91,13 +133,32 @@ class Subscription:
         self._uplinks = uplinks
         self._batches = asyncio.Queue[list[Message]]()
         self._connection = _Connection(settings, node, place, self._batches.put_nowait, connected)
-        self._topics = pattern_of(self._connection.topic)
+        self.session, self.is_lasting = self._connection.session, self._connection.is_lasting
+        self.leave = self._connection.leave
+        self._topics = pattern_of(self.session.topic)
         self._owed, self._is_owing = deque[tuple[Held | None, Message]](), asyncio.Event()
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
         """Listen until the block ends, connecting again whenever the broker is lost."""
         works = (functools.partial(self._connection.keep_listening, is_spare) for is_spare in (False, True))
         return running(keep_running(self._take), self._acknowledge(), *map(keep_running, works))
+
+    @property
+    def is_working(self) -> bool:
+        return bool(self._connection.working)
+
+    async def wind_up(self, node: str, session: Session) -> bool:
+        """Take the uplinks that the broker keeps for a session, and end it. Return whether that was done."""
+        try:
+            await self._connection.wind_up(session.client_id(node), session.filters)
+        except (BrokerError, OSError) as error:
+            cause = f"uplinks may wait at the broker for {session.client_id(node)}: {explain(error)}"
+            if isinstance(error, NotAdmitted):
+                self._uplinks.faults.note(self._sender.name, None, cause)
+            else:
+                _logger.warning("%s: %s", self._settings.name, cause)
+            return False
+        return True
 
     async def _take(self) -> NoReturn:
         count = 0
@@ -121,8 +182,18 @@ class Subscription:
     def _read(self, message: Message) -> Arrival | None:
         # A lasting session keeps every earlier subscription, and MQTT cannot list them.
         if not self._topics.fullmatch(message.topic):
+            self._turn_away(message)
             return None
         return self._uplinks.read(self._settings.server, message.payload, self._sender)
+
+    def _turn_away(self, message: Message) -> None:
+        """Raises `DeviceError` if the message has reports."""
+        found = None
+        with contextlib.suppress(InputError):
+            found = read_uplink(self._settings.server, message.payload)
+        self._uplinks.outcomes.labels("dropped" if isinstance(found, Opened) else "ignored").inc()
+        if isinstance(found, Opened):
+            raise DeviceError(found.array, "it came by an earlier subscription, and does not match `topic`")
 
     def _hold(self, arrival: Arrival, message: Message) -> Held | None:
         """Return None if the uplink should wait for room."""
@@ -164,11 +235,20 @@ class _Connection:
         receive: Callable[[list[Message]], None],
         connected: Gauge,
     ) -> None:
-        self.topic = settings.topic or _TOPICS[settings.server]
-        self._settings, self._place, self._receive = settings, place, receive
-        self._identifier = f"soundfix-{settings.name}-{node}"
+        self.session = Session.of(settings, place)
+        # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
+        self.is_lasting = settings.server == "chirpstack"
+        self._settings, self._receive, self._resolver = settings, receive, Resolver()
+        self._identifier = self.session.client_id(node)
         self._connected = connected
-        self._working: set[Link] = set()
+        # Release 0.6.0's groups had no suffix. A site that shares nothing names none.
+        groups = range(place.num_nodes if settings.copies or place.num_nodes > _FEW_NODES else 0)
+        earlier = [f"$share/soundfix-{settings.name}-{each}/{self.session.topic}" for each in groups]
+        self._filters = {_TOPICS[settings.server], *self.session.filters, *earlier}
+        """All that the lasting session may have subscribed to."""
+        self._tidied: set[str] = set()
+        """Those of them that it has left, and the one that it keeps."""
+        self.working: set[Link] = set()
         """The connections that are subscribed, and not silent."""
         self._spare_until_s = -math.inf
         """Until when a spare is wanted, by the monotonic clock."""
@@ -190,52 +270,71 @@ class _Connection:
                 self._complaints.make(str(error), f"no connection to the broker: {explain(error)}")
             await asyncio.sleep(_RECONNECT_S)
 
-    async def _listen(self, is_spare: bool) -> None:
-        """Return only when a spare is no longer wanted."""
-        settings = self._settings
-        # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
-        lasting = settings.server == "chirpstack" and not is_spare
+    def leave(self, filters: Iterable[str]) -> bool:
+        """Have the lasting session give up earlier subscriptions. Return whether it has."""
+        self._filters.update(filters)
+        return self._filters <= self._tidied
+
+    async def wind_up(self, identifier: str, filters: Iterable[str]) -> None:
+        """End another lasting session, once every uplink that it kept is safe."""
+        async with self._open(identifier, lasting=True) as link:
+            async with asyncio.timeout(_SUBSCRIBE_S):
+                await link.unsubscribe(sorted({*self._filters, *filters}))
+                while True:
+                    link.ping()
+                    pinged_s, num_acknowledged = time.monotonic(), link.num_acknowledged
+                    await asyncio.sleep(_DRAINED_S)
+                    if link.heard_s >= pinged_s and link.num_kept == num_acknowledged:
+                        break
+            link.close(ends_session=True)
+
+    @contextlib.asynccontextmanager
+    async def _open(self, identifier: str, *, lasting: bool) -> AsyncIterator[Link]:
+        (host, port), tls = self.session.address, self._tls() if self._tls else None
+        connect = functools.partial(
+            asyncio.get_running_loop().create_connection,
+            lambda: Link(self._receive, _MAX_UNACKNOWLEDGED if lasting else None),
+            port=port,
+            ssl=tls,
+            server_hostname=host if tls else None,
+        )
         async with asyncio.timeout(_CONNECT_S):
-            _, link = await asyncio.get_running_loop().create_connection(
-                lambda: Link(self._receive, _MAX_UNACKNOWLEDGED if lasting else None),
-                settings.host,
-                settings.port or (8883 if settings.tls else 1883),
-                ssl=self._tls() if self._tls else None,
-            )
+            _, link = await self._resolver.reach(host, port, connect)
         try:
             async with running(link.keep_reading()):
                 async with asyncio.timeout(_CONNECT_S):
-                    # A broker would close the first connection for another with the same id.
-                    identifier, password = (
-                        self._identifier + ".spare" * is_spare,
-                        self._password() if self._password else None,
-                    )
-                    await link.connect(identifier, settings.username, password, _KEEPALIVE_S)
-                async with asyncio.timeout(_SUBSCRIBE_S):
-                    await self._subscribe(link, lasting, None if is_spare else self._place.group(settings))
-                await self._watch(link, is_spare)
+                    password = self._password() if self._password else None
+                    await link.connect(identifier, self._settings.username, password, _KEEPALIVE_S)
+                yield link
         finally:
             link.close()
             self._note(link, is_working=False)
 
-    async def _subscribe(self, link: Link, lasting: bool, group: int | None) -> None:
-        settings, chosen = self._settings, self.topic
-        shared = [f"$share/soundfix-{settings.name}-{each}/{chosen}" for each in range(self._place.num_nodes)]
-        if group is not None and await link.subscribe(shared[group], int(lasting)):
-            chosen = shared[group]
-        elif not await link.subscribe(chosen, int(lasting)):
-            raise BrokerError(f"it refuses the topic {chosen}")
-        if lasting:
-            # A node that stayed in an earlier group would be in two. A site that shares nothing names none.
-            earlier = shared if settings.copies or self._place.num_nodes > _FEW_NODES else []
-            if others := {_TOPICS[settings.server], self.topic, *earlier} - {chosen}:
-                await link.unsubscribe(sorted(others))
-        _logger.info("%s: subscribed to %s", settings.name, chosen)
-        self._complaints = _Complaints(settings.name)
+    async def _listen(self, is_spare: bool) -> None:
+        """Return only when a spare is no longer wanted."""
+        lasting, filters = self.is_lasting and not is_spare, self.session.filters
+        # A broker would close the first connection for another with the same id.
+        async with self._open(self._identifier + ".spare" * is_spare, lasting=lasting) as link:
+            async with asyncio.timeout(_SUBSCRIBE_S):
+                for chosen in filters[filters.index(self.session.topic) if is_spare else 0 :]:
+                    if await link.subscribe(chosen, int(lasting)):
+                        break
+                else:
+                    raise BrokerError(f"it refuses the topic {chosen}")
+            _logger.info("%s: subscribed to %s", self._settings.name, chosen)
+            self._complaints = _Complaints(self._settings.name)
+            if lasting:
+                self._tidied = {chosen}
+            await self._watch(link, is_spare)
 
     async def _watch(self, link: Link, is_spare: bool) -> None:
         is_working = True
         while not is_spare or time.monotonic() < self._spare_until_s:
+            # A node that stayed in an earlier group would be in two.
+            if self.is_lasting and is_working and not is_spare and (others := self._filters - self._tidied):
+                async with asyncio.timeout(_SUBSCRIBE_S):
+                    await link.unsubscribe(sorted(others))
+                self._tidied |= others
             self._note(link, is_working)
             if not (is_spare or is_working):
                 self._spare_until_s = math.inf
@@ -251,8 +350,8 @@ class _Connection:
                 raise BrokerError(f"it has been silent for {_KEEPALIVE_S} s")
 
     def _note(self, link: Link, is_working: bool) -> None:
-        (self._working.add if is_working else self._working.discard)(link)
-        self._connected.set(bool(self._working))
+        (self.working.add if is_working else self.working.discard)(link)
+        self._connected.set(bool(self.working))
 
 
 class _Complaints:

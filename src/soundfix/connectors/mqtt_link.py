@@ -18,6 +18,7 @@ from paho.mqtt.properties import Properties, VariableByteIntegers
 from paho.mqtt.reasoncodes import ReasonCode
 
 _NEVER_EXPIRES = 0xFFFFFFFF
+_EXPIRES_NOW = b"\0\5\x11\0\0\0\0"  # a normal disconnection, with a Session Expiry Interval of 0
 _MAX_UNREAD_BYTES = 64 << 20  # Beyond this the broker must keep them. No longer packet can be read.
 _SLICE_BYTES = 256 << 10  # Cutting so many into packets takes about a millisecond.
 _FIRST_FAILURE = 0x80  # of the reason codes
@@ -25,6 +26,10 @@ _FIRST_FAILURE = 0x80  # of the reason codes
 
 class BrokerError(Exception):
     """The broker has refused, or the connection has ended."""
+
+
+class NotAdmitted(BrokerError):
+    """The broker has refused the connection."""
 
 
 class Message(msgspec.Struct):
@@ -51,6 +56,8 @@ class Link(asyncio.Protocol):
     def __init__(self, receive: Callable[[list[Message]], None], max_unacknowledged: int | None) -> None:
         self.lost = False
         """Once it is, the broker sends again what a lasting session has not acknowledged."""
+        self.num_kept = self.num_acknowledged = 0
+        """How many messages have come at QoS 1, and how many of them have been acknowledged."""
         self.heard_s = time.monotonic()
         """When anything last came."""
         self._receive, self._max_unacknowledged = receive, max_unacknowledged
@@ -106,7 +113,7 @@ class Link(asyncio.Protocol):
         start = _texts(["MQTT"]) + bytes([4 + self._is_5, flags]) + keepalive_s.to_bytes(2) + properties
         self._send(PacketTypes.CONNECT << 4, start + _texts([identifier, *credentials]))
         if code := (await self._answers.get())[1]:
-            raise BrokerError(f"it refuses the connection: {self._name_of(code)}")
+            raise NotAdmitted(f"it refuses the connection: {self._name_of(code)}")
 
     async def subscribe(self, topic_filter: str, qos: int) -> bool:
         """Return whether the broker agrees. It may first send all that it has kept."""
@@ -125,11 +132,13 @@ class Link(asyncio.Protocol):
         """Tell the broker that it need not keep these. They must be in the order in which they came."""
         if not self._transport.is_closing():
             start = bytes([PacketTypes.PUBACK << 4, 2])
-            self._transport.write(b"".join([start + each.packet_id for each in messages]))
+            packets = [start + each.packet_id for each in messages]
+            self.num_acknowledged += len(packets)
+            self._transport.write(b"".join(packets))
 
-    def close(self) -> None:
+    def close(self, *, ends_session: bool = False) -> None:
         """Take leave, without waiting for a broker that may be gone."""
-        self._send(PacketTypes.DISCONNECT << 4, b"")
+        self._send(PacketTypes.DISCONNECT << 4, _EXPIRES_NOW if ends_session else b"")
         self.lost = True
         self._transport.close()
 
@@ -171,6 +180,7 @@ class Link(asyncio.Protocol):
         return at
 
     def _message(self, rest: bytes, has_id: bool) -> Message:
+        self.num_kept += has_id
         after_topic = 2 + (rest[0] << 8 | rest[1])
         start = after_id = after_topic + 2 * has_id
         if self._is_5:  # It has properties, none of which matters here.

@@ -116,7 +116,7 @@ def create_app(
     app.router.add_static("/static", _STATIC)
     app.cleanup_ctx.append(feed.run_hub)
     app.cleanup_ctx.append(condition.keep_sampling)
-    app.cleanup_ctx.append(_store_uplinks)
+    app.cleanup_ctx.append(functools.partial(_store_uplinks, receivers))
     app.cleanup_ctx.append(devices.keep_sharing)
     if checks:
         app.cleanup_ctx.append(functools.partial(_keep_checking, checks))
@@ -125,8 +125,8 @@ def create_app(
     return app
 
 
-async def _store_uplinks(app: web.Application) -> AsyncIterator[None]:
-    async with app[radios.UPLINKS].storing(app[SERVICE]):
+async def _store_uplinks(receivers: Radios, app: web.Application) -> AsyncIterator[None]:
+    async with receivers.storing(app[SERVICE]):
         yield
 
 

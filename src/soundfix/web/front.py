@@ -34,8 +34,7 @@ class WebFront:
         """`urls` are those of all the nodes, if they are not as the settings give them."""
         self._urls = urls or [settings.http.url(each.host, each.port) for each in settings.nodes]
         self._settings, self._archive = settings, node.dir / ARCHIVE_FILE
-        names = sorted(each.name for each in settings.nodes)
-        place = Place(names.index(node.name), len(names), len(settings.replicas))
+        place = Place.among(node.name, (each.name for each in settings.nodes), len(settings.replicas))
         self._radios = Radios(node.name, node.dir, settings.mqtt, place)
         self._checks = NodeChecks(settings, node, self._radios.silent_brokers)
         self._archived: Mapping[str, Setting] = {}

@@ -1,0 +1,105 @@
+"""Every uplink that a broker holds is stored or refused visibly, through changes of nodes and topics."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import paho.mqtt.publish
+import pytest
+from msgspec.structs import replace
+
+from soundfix.connectors import mqtt, mqtt_sessions, node_checks
+from soundfix.connectors.mqtt import Place
+from tests.connectors.test_shared_brokers import seqs_of
+from tests.connectors.test_uplinks import EUI, TOPIC, broker, chirpstack, frame, metric, until_connected
+from tests.web.scripted import Node, wait_for
+
+__all__ = ["broker"]
+
+USUAL = "application/+/device/+/event/up"
+
+
+def publish(broker, seqs, qos=1):
+    messages = [(TOPIC, chirpstack(frame(seq)), qos) for seq in seqs]
+    paho.mqtt.publish.multiple(messages, hostname="127.0.0.1", port=broker.port)
+
+
+def recorded(node):
+    setting = node.service._replica.ledger.setting(f"value/mqtt-sessions/{node._name}")
+    return msgspec.msgpack.decode(setting.value, type=list[mqtt.Session]) if setting.value else []
+
+
+@contextlib.contextmanager
+def subscribed(broker, folder, node="n1", place=None, **keys):
+    folder.mkdir(exist_ok=True)
+    settings = replace(broker.settings("chirpstack"), **keys)
+    with Node(folder, brokers=[settings], name=node, place=place) as running:
+        until_connected(running, settings.name)
+        wait_for(lambda: recorded(running) == [mqtt.Session.of(settings, place or Place())])
+        yield running
+
+
+@pytest.mark.parametrize("place", [Place(), Place(0, 4, 3)])
+def test_a_topic_that_names_a_group_stores_every_uplink(broker, tmp_path, place):
+    with subscribed(broker, tmp_path, place=place, topic=f"$share/forest/{USUAL}") as node:
+        publish(broker, range(10))
+        wait_for(lambda: seqs_of(node) == [*range(10)])
+
+
+def test_a_removed_node_that_the_log_never_knew_takes_no_share(broker, tmp_path):
+    names = ["n1", "n2", "n3", "n4", "n5"]
+    with subscribed(broker, tmp_path / "removed", "n5", Place.among("n5", names, 3)):
+        pass
+    with subscribed(broker, tmp_path / "left", "n1", Place.among("n1", names[:4], 3)) as node:
+        publish(broker, range(10), qos=0)
+        wait_for(lambda: seqs_of(node) == [*range(10)])
+
+
+@pytest.mark.parametrize("former", [{"node": "n3"}, {"name": "old-name"}], ids=["node", "broker"])
+def test_what_was_kept_under_a_former_name_is_stored_and_nothing_more_is_kept(broker, tmp_path, former):
+    with subscribed(broker, tmp_path, place=Place(2, 4, 3), **former):
+        pass
+    publish(broker, range(50))
+    with subscribed(broker, tmp_path, place=Place(0, 4, 3)) as node:
+        wait_for(lambda: seqs_of(node) == [*range(50)])
+        publish(broker, range(50, 60))
+        wait_for(lambda: seqs_of(node) == [*range(60)])
+
+
+def test_a_node_that_was_removed_under_an_earlier_release_is_known_by_its_checks(broker, tmp_path):
+    with subscribed(broker, tmp_path / "removed", "n5", Place(4, 5, 3)):
+        pass
+    publish(broker, range(10))
+    with subscribed(broker, tmp_path / "left", place=Place(0, 4, 3, "-new")) as node:
+        checks = msgspec.msgpack.encode(node_checks.Findings(0.0))
+        sharing = node.service.share_value(node_checks.PREFIX + "n5", checks)
+        asyncio.run_coroutine_threadsafe(sharing, node._loop).result()
+        wait_for(lambda: seqs_of(node) == [*range(10)])
+
+
+def test_a_session_is_not_ended_while_its_uplinks_are_nowhere_else(broker, tmp_path, monkeypatch, caplog):
+    with subscribed(broker, tmp_path, "n3"):
+        pass
+    publish(broker, range(10))
+    with monkeypatch.context() as patch:
+        patch.setattr(mqtt.Subscription, "_hold", lambda *_: None)  # There is no room.
+        patch.setattr(mqtt, "_DRAINED_S", 0.1)
+        patch.setattr(mqtt, "_SUBSCRIBE_S", 2.0)
+        with subscribed(broker, tmp_path):
+            wait_for(lambda: "uplinks may wait at the broker for soundfix-chirpstack-n3" in caplog.text)
+    with subscribed(broker, tmp_path) as node:
+        wait_for(lambda: seqs_of(node) == [*range(10)])
+
+
+def test_an_uplink_that_was_kept_for_a_former_topic_is_refused_by_name(broker, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_sessions, "_LOOK_EVERY_S", 0.1)
+    with subscribed(broker, tmp_path, topic="application/7f3c/#"):
+        pass
+    publish(broker, [1])
+    with subscribed(broker, tmp_path, topic="application/other/#") as node:
+        publish(broker, [2])
+        broker.publish(chirpstack(frame(3)), TOPIC.replace("7f3c", "other"), qos=1)
+        wait_for(lambda: seqs_of(node) == [3])
+        assert metric(node, "uplinks_total", outcome="dropped") == 1
+        wait_for(lambda: b"does not match `topic`" in node.ask("GET", "/v1/device-faults").body)
+        assert EUI.lower().encode() in node.ask("GET", "/v1/device-faults").body
