@@ -110,6 +110,39 @@ def test_a_location_that_is_set_between_a_look_and_an_edit_is_pointed_out_and_th
     assert "replaced a change to the location" in note and site.event["location"] == VISITED
 
 
+def test_details_that_are_saved_between_a_look_and_an_edit_are_pointed_out(site):  # noqa: F811
+    author = Author()
+    send(site, "er", alert_of("opened", line := author.line()))
+    details = site.event["event_details"] | {"cartridges": 2}
+    before_write(site, 1, lambda: site.ranger.edit(site.event, event_details=details))
+    for x in (600, 700):
+        send(site, "er", alert_of("updated", line := author.line(x, revises=line)))
+    (note,) = site.event["notes"]
+    assert "replaced a change to the details" in note
+
+
+@pytest.mark.xfail(
+    strict=True, reason="EarthRanger has no conditional write, so the entry is only pointed out"
+)
+def test_a_location_that_is_set_between_a_look_and_an_edit_stays(site):  # noqa: F811
+    author = Author()
+    send(site, "er", alert_of("opened", first := author.line()))
+    before_write(site, 1, lambda: site.ranger.edit(site.event, location=VISITED))
+    send(site, "er", alert_of("updated", author.line(600, revises=first)))
+    assert site.event["location"] == VISITED
+
+
+@pytest.mark.parametrize("also", [{}, {"location": VISITED}, {"time": ENTRIES["time"]}, {"title": "Snare"}])
+def test_an_event_that_a_ranger_has_reopened_stays_active(site, also):  # noqa: F811
+    author = Author()
+    send(site, "er", alert_of("opened", line := author.line()))
+    site.ranger.edit(site.event, state="resolved")
+    site.ranger.edit(site.event, state="active", **also)
+    for x in (600, 700, 800):
+        send(site, "er", alert_of("updated", line := author.line(x, revises=line)))
+    assert [each["sets"] for each in site.event["updates"] if each.get("sets")] == ["active", "resolved"]
+
+
 def test_a_check_mends_a_write_that_landed_late_but_undoes_nothing_of_a_ranger_s(site):  # noqa: F811
     author, real_answer, held = Author(), site.ranger.answer, []
 

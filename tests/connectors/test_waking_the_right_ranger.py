@@ -19,7 +19,6 @@ from soundfix.connectors.sections import read_sections
 from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse
 from tests.connectors.test_alerts import count, site, until_placed, until_served  # noqa: F401
-from tests.connectors.test_outbox import Run
 from tests.connectors.tools import Mailbox, Phone
 from tests.web.scripted import degrees, wait_for
 
@@ -195,28 +194,16 @@ def test_a_flood_is_folded_into_one_message_also_through_a_restart(site, phone, 
         site.edit(f'name = "{name}",', f'name = "{name}", limit = 1,')
     with site.node() as node:
         until_placed(node)
-        lines = node.publish(*(node.line(kind="chainsaw" if n < 5 else "gunshot") for n in range(200)))
+        old = {"time": time.time() - 3600}  # A gunshot that has just been fired is never folded.
+        lines = node.publish(
+            *(node.line(kind="chainsaw" if n < 15 else "gunshot", **old) for n in range(200))
+        )
         until_served(node)
     with site.node() as node:
-        wait_for(lambda: len(phone.messages) == 11 and site.counts() == (2, 0, 2, 4))
-        node.publish(node.line(900, revises=lines[0]), node.line())
+        wait_for(lambda: len(phone.messages) == 21 and site.counts() == (3, 0, 3, 6))
+        node.publish(node.line(900, revises=lines[0]), node.line(**old))
         until_served(node)
-    assert phone.titles[10:] == ["Too many or too old to send one by one: 185 gunshot, 5 chainsaw"]
-
-
-def test_a_gateway_that_was_down_all_night_is_tried_seldom_and_then_sent_no_flood():
-    run = Run(wakes_people=True)
-    flood = floods.Flood(run.outbox.records, 0.0)
-    for _ in range(100):
-        line = run.publish()
-        run.outbox.read(run.feed[-1:], run.now_s)
-        if not flood.admits(line.incident, 10, run.now_s):
-            run.outbox.pass_over(run.incident(line.incident), for_good=True)
-        run.wait(360, acknowledged=False)
-    assert len(run.told(run.feed[0].location)) <= 10 + 60
-    run.sent = []
-    run.wait(600)
-    assert (len(run.sent), len(flood.folded)) == (10, 90)
+    assert phone.titles[20:] == ["Too many or too old to send one by one: 175 gunshot, 5 chainsaw"]
 
 
 def test_a_shot_with_no_position_yet_says_so_and_is_followed_by_its_position(site, phone):  # noqa: F811

@@ -187,12 +187,18 @@ class EarthRanger(HttpServer):
         if "event_details" in changed:
             self._record(event, user, "other", "Updated fields: Events")
         if words := [word for key, word in self.WORDS if key in changed]:
-            kind = {"Location": "update_location", "Time": "update_datetime"}.get(words[0], "other")
-            active = "unresolved" if was == "resolved" else "read"
-            kind = {"resolved": "resolved", "new": "mark_as_new", "active": active}.get(
-                changed.get("state"), kind
-            )
+            kind = {
+                "Location": "update_location",
+                "Time": "update_datetime",
+                "State": "update_event_state",
+            }.get(words[0], "update_event")
             self._record(event, user, kind, f"Updated fields: {', '.join(words)}")
+            event["updates"][0] |= {"by_field": kind, "sets": changed.get("state")}
+        # `render_updates` gives `get_update_type` all revisions, so the newest state types earlier changes.
+        for update in event["updates"]:
+            if state := update.get("sets"):
+                active = {"resolved": "unresolved", "new": "read"}.get(event["state"], update["by_field"])
+                update["type"] = {"resolved": "resolved", "new": "mark_as_new", "active": active}[state]
 
     @staticmethod
     def _record(event, user, kind, message):

@@ -9,6 +9,8 @@ from soundfix.model.ids import number_of
 class Rank(IntEnum):
     """Why an incident is to be looked at, the most urgent first."""
 
+    SHOT = -1
+    """The first try to tell of a new gunshot, or of its first position."""
     OPENING = 0
     RETRACTION = 1
     CORRECTION = 2
@@ -26,6 +28,7 @@ class Agenda:
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}
         self._waiting: list[tuple[_Entry, str]] = []
+        self._shots: list[tuple[tuple[float, ...], _Entry, str]] = []
         self._openings: list[tuple[tuple[float, ...], _Entry, str]] = []
         self._amendments: list[tuple[tuple[float, ...], _Entry, str]] = []
 
@@ -40,27 +43,30 @@ class Agenda:
             self._entries[name] = entry
             heapq.heappush(self._waiting, (entry, name))
 
-    def take(self, now_s: float, limit: int) -> list[str]:
-        """Remove and return incidents that are due.
+    def take(self, now_s: float, limit: int, extra_shots: int = 0) -> list[str]:
+        """Remove and return incidents that are due: `limit` of any rank, and so many new gunshots besides.
 
         Openings go first, and the newest first, ahead of any backlog. But half of the places are kept for
         what would put the tool right.
         """
         while self._waiting and self._waiting[0][0][0] <= now_s:
             entry, name = heapq.heappop(self._waiting)
-            if entry[1] == Rank.OPENING:
-                heapq.heappush(self._openings, ((-number_of(name),), entry, name))
+            if entry[1] <= Rank.OPENING:
+                heap = self._shots if entry[1] == Rank.SHOT else self._openings
+                heapq.heappush(heap, ((-number_of(name),), entry, name))
             else:
                 heapq.heappush(self._amendments, ((entry[1], entry[0], -number_of(name)), entry, name))
-        names: list[str] = []
-        for heap, most in (
-            (self._amendments, limit // 2),
-            (self._openings, limit),
-            (self._amendments, limit),
+        shots: list[str] = []
+        others: list[str] = []
+        for heap, names, most in (
+            (self._amendments, others, limit // 2),
+            (self._shots, shots, limit + extra_shots),
+            (self._openings, others, limit),
+            (self._amendments, others, limit),
         ):
-            while heap and len(names) < most:
+            while heap and len(shots) + len(others) < most:
                 _, entry, name = heapq.heappop(heap)
                 if self._entries.get(name) is entry:
                     del self._entries[name]
                     names.append(name)
-        return names
+        return shots + others

@@ -52,6 +52,26 @@ def box_round(boxes: Sequence[Box]) -> Box | None:
     return lons[0], min(souths), lons[-1], max(norths)
 
 
+def _time_doubt(incident: Incident) -> str:
+    first_s, last_s = incident.first_time or 0.0, incident.last_time or 0.0
+    return describe_doubt(incident.time_earliest, incident.time_latest, first_s, last_s)
+
+
+def warnings_of(incident: Incident) -> tuple[str, ...]:
+    """Return the reasons to doubt its place or time. Titles have them, and a new one is worth a message."""
+    raised = {"map not yet checked": incident.unconfirmed, "time uncertain": _time_doubt(incident)}
+    return tuple(words for words, is_raised in raised.items() if is_raised)
+
+
+class Quote(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What messages have said of an incident, by which a reader knows the one that a later message means."""
+
+    kind: str | None
+    times_s: tuple[float, ...]
+    """The time in the first message, and in the last. Release 0.6.0 did not always record it."""
+    lat_lon: tuple[float, float] | None
+
+
 @dataclass(frozen=True, slots=True)
 class Alert:
     """An incident as it stands. It is whole, so a tool that missed earlier ones needs none of them."""
@@ -70,6 +90,8 @@ class Alert:
     """Where the map page shows the incident."""
     sections: tuple[str, ...] = ()
     """The names of those that it may be in, if its place on the Earth is known."""
+    earlier: Quote | None = None
+    """What a tool that wakes people may have been told before."""
 
     @property
     def area(self) -> Area | None:
@@ -92,18 +114,13 @@ class Alert:
                 words += f" (within about {area.ellipse.semi_major_m / 1000:.1f} km of here)"
         elif incident.delayed:
             words += " (reported late)"
-        if incident.unconfirmed:
-            words += " (map not yet checked)"
-        if self.time_doubt:
-            words += " (time uncertain)"
+        words += "".join(f" ({warning})" for warning in warnings_of(incident))
         return f"TEST, not a real sound: {words}" if self.news == "test" else words
 
     @property
     def time_doubt(self) -> str:
         """A remark for a ranger if the sounds may be of another time than they are dated; else empty."""
-        incident = self.incident
-        first_s, last_s = incident.first_time or 0.0, incident.last_time or 0.0
-        return describe_doubt(incident.time_earliest, incident.time_latest, first_s, last_s)
+        return _time_doubt(self.incident)
 
 
 class Notice(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -125,10 +142,17 @@ class Notice(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 class Undelivered(Exception):
     """The tool did not take a message. The text says why, and holds no secret."""
 
-    def __init__(self, cause: str, wait_s: float = 0.0) -> None:
+    def __init__(self, cause: str, wait_s: float = 0.0, *, refused: bool = False) -> None:
         super().__init__(cause)
         self.wait_s = wait_s
         """How long the tool asked to be left alone."""
+        self.refused = refused
+        """Whether it is sure that the message has not arrived, and never will."""
+
+
+def is_refusal(error: Undelivered | TimeoutError) -> bool:
+    """Return whether a message that failed so is sure not to arrive."""
+    return isinstance(error, Undelivered) and error.refused
 
 
 async def _do_nothing() -> None:
@@ -156,6 +180,8 @@ class Traits:
     """How long it shows an alert."""
     wakes_people: bool = False
     """Each message rings a phone, so only a change of where to go is worth another."""
+    at_once: int = 8
+    """So many calls to it may be open, besides those for new gunshots."""
 
 
 class Tool(Protocol):

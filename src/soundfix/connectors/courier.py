@@ -9,7 +9,7 @@ import bisect
 import dataclasses
 import logging
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -17,8 +17,8 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Undelivered
-from soundfix.connectors.floods import PERIOD_S, Flood
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Undelivered, is_refusal
+from soundfix.connectors.floods import PERIOD_S, SHOWN_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
@@ -34,7 +34,7 @@ from soundfix.store.state import PAGE_PREFIX
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)
 _LOOK_EVERY_S = 0.05
-_AT_ONCE = 8  # So many calls to one tool may be open.
+_EXTRA_SHOTS = 4  # So many calls for new gunshots may be opened while the usual ones are all slow.
 # A round reads its incidents and stores their records once. It grows while sending them takes less
 # than that did, or less than this.
 _QUICK_S = 0.25
@@ -53,6 +53,9 @@ _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
+_FLOOD_LOOK_S = 1.0
+_MOST_FLOODS_SHOWN = 100  # The place must fit one value of the log, even if the tool takes no ending.
+_FILTERS_REACH_S = 3600.0  # New filters do not open what earlier ones declined longer ago than this.
 
 _logger = logging.getLogger(__name__)
 
@@ -72,7 +75,6 @@ class Shelf:
         self._service, self._place_key, self._pages_key = service, PLACE_PREFIX + key, f"{_PAGE_PREFIX}{key}/"
         self._stored_place: bytes | None = None
         self._unstored: dict[str, bytes] = {}
-        self._busy = asyncio.Lock()
 
     async def load(self) -> tuple[Place, Records]:
         """Return what the log has, with only the pages that are new or have something pending."""
@@ -100,19 +102,16 @@ class Shelf:
 
     async def store(self, place: Place, records: Records) -> None:
         """Store what has changed. The place goes last, since it vouches for the records."""
-        async with self._busy:
-            self._unstored |= {
-                f"{self._pages_key}{page}": data for page, data in records.changed_pages().items()
-            }
-            value, pages = msgspec.msgpack.encode(place), list(self._unstored.items())
-            for start in range(0, len(pages), _STORED_AT_ONCE):
-                group = pages[start : start + _STORED_AT_ONCE]
-                await asyncio.gather(*(self._service.put_value(*page) for page in group))
-            self._unstored = {}
-            if self._stored_place != value:
-                self._stored_place = None
-                await self._service.put_value(self._place_key, value)
-                self._stored_place = value
+        self._unstored |= {f"{self._pages_key}{page}": data for page, data in records.changed_pages().items()}
+        value, pages = msgspec.msgpack.encode(place), list(self._unstored.items())
+        for start in range(0, len(pages), _STORED_AT_ONCE):
+            group = pages[start : start + _STORED_AT_ONCE]
+            await asyncio.gather(*(self._service.put_value(*page) for page in group))
+        self._unstored = {}
+        if self._stored_place != value:
+            self._stored_place = None
+            await self._service.put_value(self._place_key, value)
+            self._stored_place = value
 
 
 class Courier:
@@ -123,7 +122,13 @@ class Courier:
     ) -> None:
         self._service, self._destination, self._shelf = service, destination, Shelf(service, key)
         self._metrics, self._locale = metrics, locale
-        self._rest_until_s, self._round_size, self._calls = 0.0, _AT_ONCE, asyncio.Semaphore(_AT_ONCE)
+        self._round_size = self._at_once = destination.tool.traits.at_once
+        self._calls, self._extra_calls = asyncio.Semaphore(self._at_once), asyncio.Semaphore(_EXTRA_SHOTS)
+        self._sending: dict[str, asyncio.Semaphore] = {}
+        """The incidents that have an alert on its way, each with the calls of which it takes one."""
+        self._rest_until_s = self._left_alone_until_s = 0.0
+        """No round begins before the first. The tool has asked for no call before the second."""
+        self._storing = asyncio.Lock()
         self._trouble, self._failing_key = "", FAILING_PREFIX + key
         self._failure: bytes | None = None
         """Why the last alert did not arrive, if none has since."""
@@ -134,21 +139,28 @@ class Courier:
             while True:
                 try:
                     await self._carry()
-                except Unavailable:
+                except* Unavailable:
                     await asyncio.sleep(_REST_AFTER_FAILURE_S)
         finally:
             self._metrics.owed.labels(self._destination.names[0]).set(0)
             for table in self._destination.tables:
                 await table.tool.aclose()
 
-    async def _carry(self) -> NoReturn:
+    async def _carry(self) -> None:
         service, destination = self._service, self._destination
         place, records = await self._shelf.load()
         was_correcting, outbox = place.correcting, Outbox(place, records, destination.tool.traits)
-        self._failure = shared_failure = await service.get_value(self._failing_key)
-        flood = Flood(outbox.records, service.now_s())
+        self._failure, self._sending = await service.get_value(self._failing_key), {}
+        flood = Flood(outbox, service.now_s())
         if was_correcting:
             outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_telling_of(flood, outbox))
+            await self._keep_sending(outbox, flood, tasks)
+
+    async def _keep_sending(self, outbox: Outbox, flood: Flood, tasks: asyncio.TaskGroup) -> NoReturn:
+        service, destination, shared_failure = self._service, self._destination, self._failure
+        place, records = outbox.place, outbox.records
         most_pages = 2 * _KEPT_PAGES
         stored_s, has_changed, epoch = time.monotonic(), False, outbox.place.epoch
         while True:
@@ -160,25 +172,22 @@ class Courier:
                 if has_moved:
                     if sections:
                         await self._look_for_arrivals(outbox, sections)
-                    outbox.correct(epoch)
                     outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
+                    outbox.correct(epoch)
             if outbox.wants_pages:
                 outbox.correct_also(await self._shelf.read(records, outbox.unread_pages[-_READ_AT_ONCE:]))
                 del outbox.unread_pages[-_READ_AT_ONCE:]
-            due = (
-                outbox.due(service.now_s(), self._round_size)
-                if time.monotonic() >= self._rest_until_s
-                else []
-            )
-            if due:
-                await self._send_round(outbox, flood, due, epoch)
-                has_changed = True
-            if flood.is_due(service.now_s()):
-                await self._tell_of(flood, outbox)
-                has_changed = True
+            room = max(self._at_once - len(self._sending), 0) if self._sending else self._round_size
+            num_extra = _EXTRA_SHOTS - [*self._sending.values()].count(self._extra_calls)
+            is_resting = time.monotonic() < self._rest_until_s
+            due = [] if is_resting else outbox.due(service.now_s(), room, num_extra if self._sending else 0)
+            if due and (sending := await self._begin_round(outbox, flood, due, epoch, room)):
+                # A round that is slow goes on beside the next, so that no call holds up a new gunshot.
+                await asyncio.wait([tasks.create_task(sending())], timeout=_QUICK_S)
+            has_changed |= bool(due) or records.has_changed
             self._metrics.owed.labels(destination.names[0]).set(len(outbox))
             if time.monotonic() > stored_s + (_STORE_GAP_S if has_changed else _IDLE_STORE_GAP_S):
-                await self._shelf.store(outbox.place, outbox.records)
+                await self._store(outbox)
                 stored_s, has_changed = time.monotonic(), False
                 if records.num_pages > most_pages or not len(outbox):
                     outbox.release(_KEPT_PAGES, service.now_s() - PERIOD_S)
@@ -189,6 +198,11 @@ class Courier:
                 await asyncio.sleep(0 if due or (has_read and self._is_behind(place)) else _LOOK_EVERY_S)
             else:
                 await service.rest.sleep(_LOOK_EVERY_S)
+
+    async def _store(self, outbox: Outbox) -> None:
+        # The place must be of the same moment as the records, so it is not taken until its turn has come.
+        async with self._storing:
+            await self._shelf.store(outbox.place, outbox.records)
 
     async def _read_feed(self, outbox: Outbox, sections: Sequence[Section]) -> bool:
         """Give the outbox the next lines, and return whether there were any."""
@@ -218,7 +232,10 @@ class Courier:
     def _is_behind(self, place: Place) -> bool:
         return self._service.cursor // _PAGE_LINES > place.cursor // _PAGE_LINES
 
-    async def _send_round(self, outbox: Outbox, flood: Flood, names: list[str], epoch: int) -> None:
+    async def _begin_round(
+        self, outbox: Outbox, flood: Flood, names: list[str], epoch: int, room: int
+    ) -> Callable[[], Coroutine[None, None, None]] | None:
+        """Store what is to be sent, and return the sending. The names beyond `room` are the first ones."""
         service, deadline_s = self._service, asyncio.get_running_loop().time() + _ROUND_S
         now_s, asked_s = service.now_s(), time.monotonic()
         revision, incidents = await service.incidents_of_kinds(names, outbox.place.kinds_ever)
@@ -226,22 +243,29 @@ class Courier:
             # Were that epoch undone before it was noticed, nothing would correct what had been sent by it.
             for name in names:
                 outbox.put_back(name, now_s)
-            return
+            return None
         drafts = [draft for each in incidents if (draft := self._draft(outbox, flood, each, revision, now_s))]
+        extra, is_alone = names[: max(len(names) - room, 0)], not self._sending
+        for name in (alert.incident.incident for _, alert in drafts):
+            self._sending[name] = self._extra_calls if name in extra else self._calls
         if drafts:
-            await self._shelf.store(outbox.place, outbox.records)
-        began_s = time.monotonic()
-        async with asyncio.TaskGroup() as tasks:
-            sendings = [tasks.create_task(self._send(outbox, *draft, deadline_s)) for draft in drafts]
-        arrived = [sending.result() for sending in sendings]
-        if drafts and not any(arrived):
-            self._rest(_REST_AFTER_FAILURE_S)
-        elif service.epochs.is_cut and len(names) < self._round_size:
-            self._rest(_ROUND_GAP_S)
-        is_quick = all(arrived) and time.monotonic() < began_s + max(_QUICK_S, began_s - asked_s)
-        self._round_size = min(
-            max(2 * len(names) if is_quick else len(names) // 2, _AT_ONCE), _MOST_IN_A_ROUND
-        )
+            await self._store(outbox)
+
+        async def send() -> None:
+            began_s = time.monotonic()
+            async with asyncio.TaskGroup() as tasks:
+                sendings = [tasks.create_task(self._send(outbox, *draft, deadline_s)) for draft in drafts]
+            arrived = [sending.result() for sending in sendings]
+            if drafts and not any(arrived):
+                self._rest(_REST_AFTER_FAILURE_S)
+            elif is_alone and service.epochs.is_cut and len(names) < room:
+                self._rest(_ROUND_GAP_S)
+            is_quick = all(arrived) and time.monotonic() < began_s + max(_QUICK_S, began_s - asked_s)
+            size = 2 * len(names) if is_quick else len(names) // 2
+            if is_alone:
+                self._round_size = min(max(size, self._at_once), _MOST_IN_A_ROUND)
+
+        return send
 
     def _draft(
         self, outbox: Outbox, flood: Flood, incident: Incident, revision: int, now_s: float
@@ -250,16 +274,26 @@ class Courier:
         fitting = [table for kind in (incident.kind, told.kind) for table in tables if table.takes(kind)]
         table = (fitting or tables)[0]
         can_show = table.tool.can_show(incident)
-        if outbox.is_opening(incident, can_show):
-            if not (willing := [each for each in fitting if each.opens(incident, told.heard_s)]):
+        if outbox.is_opening(incident, can_show) or outbox.repeats_opening(incident):
+            willing = [each for each in fitting if each.opens(incident, told.heard_s)]
+            if not (told.sent or told.refused) and self._declines(outbox, incident, bool(willing), now_s):
                 outbox.pass_over(incident)
                 return None
-            table = willing[0]
+            # An incident that several tables want is folded only if none of them has room.
+            table = next(
+                (
+                    each
+                    for each in willing
+                    if flood.has_room(told, each.settings.name, each.settings.limit, now_s)
+                ),
+                (willing or [table])[0],
+            )
             # Nobody is woken for what is days old, as after an outage or new ties.
             is_old = table.tool.traits.wakes_people and told.heard_s < now_s - RECENT_S
-            if not flood.admits(incident.incident, 0 if is_old else table.settings.limit, now_s):
-                outbox.pass_over(incident, for_good=True)
+            verdict = flood.admit(incident, table.settings.name, 0 if is_old else table.settings.limit, now_s)
+            if verdict == "folded":
                 self._metrics.alerts.labels(table.settings.name, "folded").inc()
+            if verdict != "admitted":
                 return None
         if alert := outbox.draft(incident, revision, now_s, can_show):
             sections = self._locale.sections.values() if Area.of(incident) else ()
@@ -273,45 +307,82 @@ class Courier:
             )
         return None
 
+    def _declines(self, outbox: Outbox, incident: Incident, is_wanted: bool, now_s: float) -> bool:
+        """Filters that were widened must not open all of history as soon as new ties have it looked at."""
+        told, filters = outbox.records[incident.incident], self._destination.filters
+        if told.declined_by not in (0, filters) and told.heard_s < now_s - _FILTERS_REACH_S:
+            return True
+        if not is_wanted and told.declined_by != filters:
+            outbox.records.touch(incident.incident).declined_by = filters
+        return not is_wanted
+
     async def _send(self, outbox: Outbox, table: Table, alert: Alert, deadline_s: float) -> bool:
         name, records = alert.incident.incident, outbox.records
 
         async def store_note() -> None:
             records.touch(name).note = memo.note
             try:
-                await self._shelf.store(outbox.place, records)
+                await self._store(outbox)
                 await self._service.confirm_lead()
             except Unavailable as error:
                 raise Undelivered(str(error)) from None
 
-        memo = Memo(records[name].note, store_note)
+        memo, has_begun = Memo(records[name].note, store_note), False
         try:
-            async with asyncio.timeout_at(deadline_s), self._calls:
-                if time.monotonic() < self._rest_until_s:
-                    raise Undelivered(self._trouble)  # It has just asked to be left alone.
+            async with asyncio.timeout_at(deadline_s), self._sending[name]:
+                if time.monotonic() < self._left_alone_until_s:
+                    raise Undelivered(self._trouble)
+                has_begun = True
                 await table.tool.send(alert, memo)
         except (Undelivered, TimeoutError) as error:
-            self._rest(error.wait_s if isinstance(error, Undelivered) else 0.0)
-            outbox.failed(alert, self._service.now_s())
+            if isinstance(error, Undelivered) and error.wait_s:
+                self._rest(error.wait_s)
+                self._left_alone_until_s = self._rest_until_s
+            outbox.failed(alert, self._service.now_s(), refused=is_refusal(error) or not has_begun)
             self._note(table, "failed", str(error) or TOO_SLOW)
             return False
         finally:
             records.touch(name).note = memo.note
+            del self._sending[name]
         outbox.delivered(alert, self._service.now_s())
         self._note(table, alert.news)
         return True
 
+    async def _keep_telling_of(self, flood: Flood, outbox: Outbox) -> NoReturn:
+        service, shown = self._service, outbox.place.floods
+        while True:
+            if flood.is_due(service.now_s()):
+                await self._tell_of(flood, outbox)
+            if shown and service.now_s() >= shown[0][0]:
+                notice = shown[0][1]
+                failure = await self._notify(msgspec.structs.replace(notice, revision=2, over=True))
+                shown[:1] = [(service.now_s() + PERIOD_S, notice)] if failure else []
+                await self._store(outbox)
+            await service.rest.sleep(_FLOOD_LOOK_S)
+
     async def _tell_of(self, flood: Flood, outbox: Outbox) -> None:
-        service, table = self._service, self._destination.tables[0]
+        service, traits, shown = self._service, self._destination.tool.traits, outbox.place.floods
         _, newest = await service.incidents_of_kinds(flood.folded[-_FLOOD_SAMPLE:], outbox.place.kinds_ever)
-        try:
-            async with asyncio.timeout(_ROUND_S):
-                notice = flood.notice(newest, self._locale.link(), service.now_s())
-                await table.tool.notify(notice, service.now_s(), Memo())
-        except (Undelivered, TimeoutError) as error:
-            self._note(table, "failed", str(error) or TOO_SLOW)
+        notice = flood.notice(newest, self._locale.link(), began_s := service.now_s())
+        if not traits.wakes_people and all(each.id != notice.id for _, each in shown):
+            shown.append((began_s + SHOWN_S, notice))
+            del shown[:-_MOST_FLOODS_SHOWN]
+            await self._store(outbox)
+        if failure := await self._notify(notice):
+            flood.failed(traits, began_s, service.now_s(), is_refusal(failure))
         else:
             flood.told(service.now_s())
+
+    async def _notify(self, notice: Notice) -> Undelivered | TimeoutError | None:
+        """Return why the tool did not take a notice, if it did not."""
+        table = self._destination.tables[0]
+        try:
+            async with asyncio.timeout(_ROUND_S):
+                await table.tool.notify(notice, self._service.now_s(), Memo())
+        except (Undelivered, TimeoutError) as error:
+            self._note(table, "failed", str(error) or TOO_SLOW)
+            return error
+        return None
 
     def _rest(self, wait_s: float) -> None:
         self._rest_until_s = max(self._rest_until_s, time.monotonic() + wait_s)

@@ -68,7 +68,11 @@ class EarthRangerTool(HttpTool):
         wish = Wish({} if alert.news == "retracted" else _facts(alert), _RETRACTED)
         priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
         may_create = self.can_show(alert.incident) and not alert.no_news
-        await self._reconcile(alert.incident.incident, wish, priority if may_create else None, memo)
+        try:
+            await self._reconcile(alert.incident.incident, wish, priority if may_create else None, memo)
+        except Undelivered as error:
+            error.refused &= not memo.note  # An earlier call than the refused one may have written.
+            raise
 
     async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
         """Create an event for a problem, or resolve it."""
@@ -110,7 +114,9 @@ class EarthRangerTool(HttpTool):
             if not (changes := written.changes(event, wish)):
                 break
             await self._write("PATCH", path, changes, event, written, memo)
-            event = _event_in(await self._look(path))
+            before, event = event, _event_in(await self._look(path))
+            if "event_details" in changes:
+                written.check_details(before, event)
         else:
             raise Undelivered("it does not keep what is written to an event")
         if text := _note_for(wish, written):

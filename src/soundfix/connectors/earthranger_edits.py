@@ -22,8 +22,15 @@ _DETAILS = (
 )
 """Those that soundfix writes. An event's type may have others, for rangers to fill in."""
 _CREATION = "add_event"
-# The state that each type of update sets.
-_STATES = {"resolved": "resolved", "mark_as_new": "new", "read": "active", "unresolved": "active"}
+# The state that each type of update sets. Recent servers type a change to `active` by the event's newest
+# state, so one update has any of the last three types in turn.
+_STATES = {
+    "resolved": "resolved",
+    "mark_as_new": "new",
+    **dict.fromkeys(("read", "unresolved", "update_event_state"), "active"),
+}
+# These types come before `update_event_state` if the same update changed their fields too.
+_AHEAD_OF_STATE = ("update_location", "update_message", "update_datetime", "update_reported_by")
 # An update's type names only one of its fields, but its message names them all.
 _WORDS = {
     "title": r"\bTitle\b",
@@ -41,6 +48,13 @@ class _Update(msgspec.Struct):
     type: str | None = None
     message: str | None = None
     user: _User | None = None
+
+    @property
+    def state(self) -> str | None:
+        """The one that it set, if any."""
+        if self.type in _AHEAD_OF_STATE and re.search(r"\bState\b", self.message or ""):
+            return "active"
+        return _STATES.get(self.type or "")
 
 
 class Event(msgspec.Struct):
@@ -66,7 +80,7 @@ class Event(msgspec.Struct):
 
     def state_updates(self) -> list[_Update]:
         """Return the updates that set its state, oldest first."""
-        return sorted((each for each in self.updates if each.type in _STATES), key=lambda each: each.time)
+        return sorted((each for each in self.updates if each.state), key=lambda each: each.time)
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,12 +143,20 @@ class Written(msgspec.Struct, array_like=True):
         if state not in known:
             self.their_state = event.state
         elif theirs := [update for update in states if update in others]:
-            self.their_state = _STATES[theirs[-1].type or ""]
+            self.their_state = theirs[-1].state
         self.ours = [*digests.values(), state]
         self._drop_pending(landed)
         if not self.exists:
             # A second creation cannot land.
             self.exists, self.pending = True, []
+
+    def check_details(self, before: Event, after: Event) -> None:
+        """Note if rangers saved details between a look and the write that replaced them all."""
+        others = after.by_others()
+        new = [each for each in after.updates if each.type == "other" and each not in before.updates]
+        own = [each.time for each in new if each not in others]
+        if own and any(each.time < max(own) for each in new if each in others):
+            self.overwritten = [*dict.fromkeys([*self.overwritten, "details"])]
 
     def changes(self, event: Event, wish: Wish) -> dict[str, Any]:
         """Return what to write, which is nothing if the event is as right as rangers' changes let it be."""

@@ -1,56 +1,90 @@
-"""Folds a flood of incidents into one message, so that a peak does not ring a phone all night. No I/O."""
+"""Folds a flood of incidents into one message, so that a peak does not ring a phone all night. No I/O.
+
+A new gunshot is never folded. Only openings that have arrived count toward a limit, each toward its own
+table's, and gunshots apart from other kinds.
+"""
 
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from typing import Literal
 
-from soundfix.connectors.alert import Area, Notice, box_round
-from soundfix.connectors.told import Records, Told
+from soundfix.connectors.alert import Area, Notice, Traits, box_round
+from soundfix.connectors.outbox import NEW_S, Outbox, is_shot
+from soundfix.connectors.retries import Failures
+from soundfix.connectors.told import Told
 from soundfix.model.ids import number_of
 from soundfix.site.feed.incidents import Incident
 
 PERIOD_S = 600.0
 """A table's `limit` is for so long, and so long passes between two messages about a flood."""
+SHOWN_S = 4 * 3600.0
+"""A tool that goes on showing such a message is told after so long that it is over."""
 _GATHER_S = 60.0  # From the first incident that is left out to the first such message.
 _RETRY_S = 120.0
+_UNDECIDED_S = 0.5  # An opening waits so long for those that are on their way to arrive or fail.
 _MARGIN_DEG = 0.001  # About 100 m round the incidents, so that a single one has an area too.
-
-
-def _waits(told: Told | None) -> bool:
-    return told is not None and told.owed and not told.opened
 
 
 class Flood:
     """One tool's openings, and the incidents that were left out. Both are known from its records."""
 
-    def __init__(self, records: Records, now_s: float) -> None:
-        self._records = records
-        self._openings_s = deque(
-            sorted(t.opened_s for t in records.values() if t.opened_s > now_s - PERIOD_S)
-        )
-        self._waiting = [name for name, told in records.items() if told.sent and _waits(told)]
-        self.folded = [name for name, told in records.items() if told.folded]
+    def __init__(self, outbox: Outbox, now_s: float) -> None:
+        self._outbox, self._records = outbox, outbox.records
+        self._openings = defaultdict[tuple[str, bool], list[str]](list)
+        """By table, and by whether they are gunshots: the incidents that were lately admitted."""
+        for name, told in self._records.items():
+            if told.table and told.opened_s > now_s - PERIOD_S:
+                self._openings[told.table, is_shot(told.kind)].append(name)
+        self.folded = [name for name, told in self._records.items() if told.folded]
         """The incidents that were left out since the last message, oldest first."""
+        self._num_counted = 0
+        """So many of them are in the message that is on its way."""
         self._due_s = now_s if self.folded else -math.inf
+        self._failures: Failures | None = None
 
-    def admits(self, name: str, limit: int | None, now_s: float) -> bool:
-        """Return whether an incident may be opened. If not, it is counted in the next message."""
-        while self._openings_s and self._openings_s[0] <= now_s - PERIOD_S:
-            self._openings_s.popleft()
+    def has_room(self, told: Told, table: str, limit: int | None, now_s: float) -> bool:
+        """Return whether a table's limit allows another opening like this one."""
+        openings = self._openings[table, is_shot(told.kind)]
+        openings[:] = [each for each in openings if self._counts(each, now_s)]
+        return limit is None or len(openings) < limit
+
+    def admit(
+        self, incident: Incident, table: str, limit: int | None, now_s: float
+    ) -> Literal["admitted", "put back", "folded"]:
+        """Decide on an opening that is due. Unless it is admitted, the outbox has been told."""
         if limit is None:
-            return True
-        # Those that wait count too, or all that an outage has held up would arrive together.
-        self._waiting = [each for each in self._waiting if _waits(self._records.get(each))]
-        if max(len(self._openings_s), len(self._waiting)) < limit:
-            self._openings_s.append(now_s)
-            self._waiting.append(name)
-            return True
+            return "admitted"
+        name, told = incident.incident, self._records[incident.incident]
+        has_room, openings = (
+            self.has_room(told, table, limit, now_s),
+            self._openings[table, is_shot(told.kind)],
+        )
+        arrived = [each for each in openings if self._records[each].opened]
+        # By the latest that it may have been fired, since an array's clock may not be known yet.
+        fired_s = max(incident.time_latest or 0.0, incident.last_time or 0.0)
+        if has_room or (is_shot(incident.kind) and now_s < min(fired_s, told.heard_s) + NEW_S):
+            if len(arrived) > limit:
+                openings.remove(arrived[0])
+            openings.append(name)
+            told.table = table
+            return "admitted"
+        if len(arrived) < limit:
+            self._outbox.put_back(name, now_s + _UNDECIDED_S)
+            return "put back"
         if not self.folded:
             self._due_s = max(self._due_s, now_s + _GATHER_S)
-        if not self._records[name].folded:
-            self._records.touch(name).folded = True
+        if not told.folded:
+            told.folded = True
             self.folded.append(name)
-        return False
+        self._outbox.pass_over(incident, for_good=True)
+        return "folded"
+
+    def _counts(self, name: str, now_s: float) -> bool:
+        told = self._records.get(name)
+        return self._outbox.is_on_its_way(name) or bool(
+            told and told.opened and told.opened_s > now_s - PERIOD_S
+        )
 
     def is_due(self, now_s: float) -> bool:
         """Return whether it is time for a message."""
@@ -58,7 +92,7 @@ class Flood:
 
     def notice(self, newest: Sequence[Incident], link: str, now_s: float) -> Notice:
         """Return the message, given the newest of those incidents. Unless `told`, it is soon due again."""
-        self._due_s = now_s + _RETRY_S
+        self._due_s, self._num_counted = now_s + _RETRY_S, len(self.folded)
         records = [self._records[name] for name in self.folded]
         kinds = ", ".join(
             f"{count:,} {kind}" for kind, count in Counter(each.kind for each in records).most_common()
@@ -80,6 +114,12 @@ class Flood:
 
     def told(self, now_s: float) -> None:
         """The tool has the message."""
-        for name in self.folded:
+        for name in self.folded[: self._num_counted]:
             self._records.touch(name).folded = False
-        self.folded, self._due_s = [], now_s + PERIOD_S
+        self.folded, self._due_s, self._failures = self.folded[self._num_counted :], now_s + PERIOD_S, None
+
+    def failed(self, traits: Traits, began_s: float, now_s: float, refused: bool) -> None:
+        """The tool has not acknowledged the message."""
+        self._failures = self._failures or Failures(began_s)
+        self._failures.add(traits, began_s, now_s, refused)
+        self._due_s = max(self._due_s, self._failures.rest_until_s)

@@ -34,7 +34,9 @@ class Answer:
             # Only a complaint about the alert is quoted. Other pages may echo the address or the token.
             quoted = self.body.decode(errors="replace")[:_QUOTED_CHARACTERS] if self.status == 400 else ""
             wait_s = min(max(self.wait_s, 0.0), MAX_REST_S)
-            raise Undelivered(f"it answered {self.status}" + (f": {quoted!r}" if quoted else ""), wait_s)
+            cause = f"it answered {self.status}" + (f": {quoted!r}" if quoted else "")
+            # A server's error may be that of a proxy, which has passed the request on.
+            raise Undelivered(cause, wait_s, refused=400 <= self.status < 500)
 
 
 def _wait_s(headers: Mapping[str, str]) -> float:
@@ -80,7 +82,7 @@ class HttpTool:
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except aiohttp.ClientConnectorError as error:
-            raise Undelivered(explain(error)) from None
+            raise Undelivered(explain(error), refused=True) from None
         except (aiohttp.ClientError, OSError) as error:
             # Their messages may quote the URL, and some services put a secret in it.
             raise Undelivered(f"the call broke off ({type(error).__name__})") from None

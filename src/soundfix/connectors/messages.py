@@ -1,17 +1,29 @@
 """Alerts as SMS, mail and push messages, through Apprise. Each of a table's URLs is a tool of its own."""
 
 import asyncio
+import errno
+import logging
+import re
+import socket
+import ssl
+import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import apprise
 
 from soundfix.cluster.files.settings import AppriseSettings
-from soundfix.connectors.alert import Alert, Memo, Notice, Traits, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, Alert, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.locale import Locale
 from soundfix.model.errors import InputError
 from soundfix.site.feed.incidents import Incident
 
-_THREADS = 2  # Apprise blocks. An alert can pass one that hangs, and no gateway is sent a burst.
+_THREADS = 16  # Apprise blocks. This leaves room beside the courier's calls for some that it has given up on.
+_AT_ONCE = 2  # No gateway is sent a burst.
+# A modem may answer only once the phone has the message. Not to wait for that would ring the phone again.
+_ANSWER_S = 25.0
+_NO_CONNECTION = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
+_REFUSING_STATUS = re.compile(r"error=(4\d\d|503)\b")
 
 
 def read_urls(settings: AppriseSettings) -> list[str]:
@@ -33,30 +45,65 @@ def read_urls(settings: AppriseSettings) -> list[str]:
     return list(dict.fromkeys(urls.values()))
 
 
+_thread = threading.local()
+
+
+def _note_cause(record: logging.LogRecord) -> bool:
+    """Learn whether this thread's message was refused. Apprise returns only False, and logs the cause."""
+    if record.levelno >= logging.WARNING and hasattr(_thread, "refusals"):
+        is_refusal = _never_connected(sys.exception()) or _REFUSING_STATUS.search(record.getMessage())
+        _thread.refusals.append(bool(is_refusal))
+    return True
+
+
+def _never_connected(error: BaseException | None) -> bool:
+    if error is None:
+        return False
+    is_cause = isinstance(error, (socket.gaierror, ssl.SSLCertVerificationError))
+    # That class is urllib3's, which is Apprise's dependency and not ours.
+    is_cause |= type(error).__name__ == "ConnectTimeoutError" or getattr(error, "errno", 0) in _NO_CONNECTION
+    return is_cause or _never_connected(error.__context__)
+
+
+def _position(lat: float, lon: float) -> str:
+    return f"{lat:.5f}, {lon:.5f}"
+
+
 class AppriseTool:
     """One URL. A message cannot be changed once it is sent, so each says all that a ranger needs."""
 
-    traits = Traits(shown_for_s=0.0, wakes_people=True)
+    traits = Traits(shown_for_s=0.0, wakes_people=True, at_once=_AT_ONCE)
 
     def __init__(self, url: str, locale: Locale) -> None:
         self.address, self._locale = url, locale
         self._threads: ThreadPoolExecutor | None = None
+        logging.getLogger("apprise").addFilter(_note_cause)
 
     def can_show(self, incident: Incident) -> bool:
         return True
 
     async def send(self, alert: Alert, memo: Memo) -> None:
-        """Send the time, the place and the link."""
-        incident, area = alert.incident, alert.area
-        heard = f"{self._locale.time_of(incident.last_time or alert.time_s):%d %b %H:%M:%S %Z}"
+        """Send the time, the place and the link. A later message quotes what earlier ones said."""
+        incident, area, earlier = alert.incident, alert.area, alert.earlier
+        heard = self._time(incident.last_time or alert.time_s)
+        times = [*dict.fromkeys(map(self._time, earlier.times_s if earlier else ()))]
         if alert.news == "retracted":
-            title = f"RETRACTED: {(incident.kind or 'sound').capitalize()}"
-            lines = [f"The alert for {heard} was false, or is part of another."]
+            title = f"RETRACTED: {((earlier or incident).kind or 'sound').capitalize()}"
+            when = f" for {', updated to '.join(times)}" if times else ""
+            where = f" at {_position(*earlier.lat_lon)}" if earlier and earlier.lat_lon else ""
+            lines = [f"The alert{when}{where} was false, or is part of another."]
         else:
             title = "UPDATE: " * (alert.news == "updated") + alert.title
             lines = [heard + (f", in {' or '.join(alert.sections)}" if alert.sections else "")]
-            lines += [f"{area.lat:.5f}, {area.lon:.5f}" if area else "", alert.time_doubt]
-        await self._notify(title, "\n".join(filter(None, [*lines, alert.link])))
+            lines += [_position(area.lat, area.lon) if area else "", alert.time_doubt]
+            if others := [each for each in times if each != heard]:
+                lines.append(f"It replaces the alert for {' and '.join(others)}.")
+        # The link ends with the incident's id.
+        lines.append(alert.link or f"Incident {incident.incident}")
+        await self._notify(title, "\n".join(filter(None, lines)))
+
+    def _time(self, time_s: float) -> str:
+        return f"{self._locale.time_of(time_s):%d %b %H:%M:%S %Z}"
 
     async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
         """Send the notice."""
@@ -64,15 +111,23 @@ class AppriseTool:
         await self._notify("OVER: " * notice.over + notice.title, f"{since}\n{notice.link}".strip())
 
     async def _notify(self, title: str, body: str) -> None:
-        def notify() -> bool:
-            sender = apprise.Apprise(
-                self.address, asset=apprise.AppriseAsset(app_id="soundfix", async_mode=False)
-            )
-            return bool(sender.notify(body, title, apprise.NotifyType.WARNING, apprise.NotifyFormat.TEXT))
+        def notify() -> None:
+            # With a `service_timeout`, all URLs would share one pool, which a gateway that hangs can fill.
+            asset = apprise.AppriseAsset(app_id="soundfix", async_mode=False, service_timeout=0)
+            sender = apprise.Apprise(self.address, asset=asset)
+            for service in sender:
+                if not re.search("[?&]cto=", self.address):
+                    service.socket_connect_timeout = TIMEOUT_S
+                if not re.search("[?&]rto=", self.address):
+                    service.socket_read_timeout = _ANSWER_S
+            _thread.refusals = []
+            if not sender.notify(body, title, apprise.NotifyType.WARNING, apprise.NotifyFormat.TEXT):
+                # Of several recipients, some may have the message.
+                refused = sum(map(len, sender)) == 1 and {*_thread.refusals} == {True}
+                raise Undelivered("Apprise could not send it, and has logged why", refused=refused)
 
         self._threads = self._threads or ThreadPoolExecutor(_THREADS, "apprise")
-        if not await asyncio.get_running_loop().run_in_executor(self._threads, notify):
-            raise Undelivered("Apprise could not send it, and has logged why")
+        await asyncio.get_running_loop().run_in_executor(self._threads, notify)
 
     async def aclose(self) -> None:
         """Drop the messages that have not begun."""

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Memo, Notice, Undelivered
+from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Memo, Notice, Undelivered, is_refusal
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.problems import Problem, Sign, as_problems
+from soundfix.connectors.retries import Failures
 from soundfix.connectors.tables import Destination, Table
 
 _PREFIX = "notices/"
@@ -53,6 +54,8 @@ class Notifier:
         self._changed_s: dict[str, tuple[str, float]] = {}
         """For each problem that is not as it was told: how it differs, and since when."""
         self._rest_until_s = 0.0
+        self._failures: dict[tuple[str, int], Failures] = {}
+        """By a notice's id and revision."""
 
     async def update(self, signs: Sequence[Sign]) -> None:
         """Send what is due, given the signs of all present problems. Raises `Unavailable`."""
@@ -70,10 +73,14 @@ class Notifier:
         for key, each in list(told.items()):
             tables = self._tables_for(each.notice.topic) or self._tables
             on_duty = [table for table in tables if table.is_on_duty(now_s)]
-            if on_duty and not each.delivered and now_s >= self._rest_until_s:
+            failures = self._failures.get((each.notice.id, each.notice.revision))
+            rest_until_s = max(self._rest_until_s, failures.rest_until_s if failures else 0.0)
+            if on_duty and not each.delivered and now_s >= rest_until_s:
                 await self._send(on_duty[0], each)
             if each.delivered and each.notice.over:
                 del told[key]
+        owed = {(each.notice.id, each.notice.revision) for each in told.values() if not each.delivered}
+        self._failures = {key: failures for key, failures in self._failures.items() if key in owed}
         await self._store()
 
     def _tables_for(self, topic: str) -> list[Table]:
@@ -128,13 +135,16 @@ class Notifier:
 
         memo, told.sent = Memo(told.note, store_note), True
         await self._store()
+        began_s = self._service.now_s()
         try:
             async with asyncio.timeout(_SEND_S):
-                await table.tool.notify(told.notice, self._service.now_s(), memo)
+                await table.tool.notify(told.notice, began_s, memo)
             told.delivered = True
         except (Undelivered, TimeoutError) as error:
             _logger.warning("a notice did not reach %s: %s", table.settings.name, str(error) or TOO_SLOW)
             self._rest_until_s = self._service.now_s() + _RETRY_S
+            failures = self._failures.setdefault((told.notice.id, told.notice.revision), Failures(began_s))
+            failures.add(table.tool.traits, began_s, self._service.now_s(), is_refusal(error))
         told.note = memo.note
 
     async def _store(self) -> None:

@@ -5,9 +5,11 @@ and any calibration that moves history, has it compared with what the record say
 alert is made from the incident as it then stands, so an hour of a saw, or of an outage, costs one record.
 
 A write that failed, or that a former leader began, may still land, and replace a newer one. So a tool that
-cannot tell which is the newer is sent such an incident again, at growing intervals and without end.
+cannot tell which is the newer is sent such an incident again, at growing intervals and without end. A phone
+is sent it twice more, and only if the write in doubt said something else. A refused write leaves no doubt.
 """
 
+import copy
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -15,7 +17,8 @@ from typing import Literal
 import numpy as np
 
 from soundfix.connectors.agenda import Agenda, Rank
-from soundfix.connectors.alert import Alert, Traits
+from soundfix.connectors.alert import Alert, Quote, Traits
+from soundfix.connectors.retries import Failures
 from soundfix.connectors.sections import Section, may_come_into
 from soundfix.connectors.told import Place, Records, Summary, Told, pages_of
 from soundfix.model.ids import number_of
@@ -27,36 +30,32 @@ from soundfix.store.queries import Line, StoredIncident
 
 RECENT_S = 86_400.0
 """The incidents that a patrol may be acting on are corrected ahead of the rest."""
+NEW_S = 600.0
+"""For so long a gunshot is new: it passes every limit and every backlog."""
 # The waits before an incident's first, second, third and later updates. A shot's position settles within
 # seconds, whereas a saw's hundredth rev is no news.
 _UPDATE_GAPS_S = (3.0, 15.0, 60.0, 120.0)
 # A retraction does not wait its turn, but merges retract a saw's events all the time.
 _RETRACTION_GAP_S = 1.0
-_RETRY_GAPS_S = (1.0, 2.0, 5.0, 10.0, 30.0)
 _SCHEDULED_AT_ONCE = 1000  # So many take about 10 ms of the event loop, and a long stall costs the seat.
-_REFUSALS = 10  # After so many, while the tool took other alerts, an incident is tried only now and then.
-_REFUSED_GAP_S = 600.0
 # From the delivery that follows a write in doubt to each of the first repeats.
 _REPEAT_AFTER_S = (15.0, 60.0, 300.0, 1800.0, 10_800.0, 86_400.0)
 _LATER_REPEAT_S = 86_400.0  # Later repeats are this far apart,
 _LATER_REPEAT_SHARE = 1 / 8  # or this share of the doubt's age, so that a site's doubts never add up.
 _LANDS_WITHIN_S = 300.0  # Proxies and web servers give up within this.
+_PHONE_REPEAT_GAPS_S = (60.0, _LANDS_WITHIN_S - 60.0)
+_PHONE_DOUBT_S = 3600.0  # A gateway's own queue can hold a message far longer than a proxy does.
 
 
 @dataclass(slots=True)
-class _Failures:
-    """Of one incident, in this term."""
+class _Draft:
+    """An alert on its way."""
 
-    count: int = 0
-    num_refusals: int = 0
-    """The failures before which the tool had taken another alert, since the one before."""
-    num_delivered: int = -1
-    """How many alerts the tool had taken at the last failure."""
-    last_s: float = 0.0
-
-    @property
-    def retry_s(self) -> float:
-        return self.last_s + _RETRY_GAPS_S[min(self.count, len(_RETRY_GAPS_S)) - 1]
+    says: Summary
+    before: Told
+    """The record as it was before, and will be again if the tool refuses."""
+    again: tuple[float, Rank] | None = None
+    """When and why the incident is to be looked at afterwards, if it has changed meanwhile."""
 
 
 class Outbox:
@@ -72,9 +71,10 @@ class Outbox:
         """Those of them that are not on the agenda yet, oldest first."""
         self.unread_pages: list[int] = []
         """The stored pages that a correction has still to read, oldest first."""
-        self._failures: dict[str, _Failures] = {}
-        self._drafts: dict[str, tuple[Summary, bool]] = {}
-        """For each alert on its way: what it says, and whether an earlier write may still land."""
+        self._failures: dict[str, Failures] = {}
+        self._resting: set[str] = set()
+        """Those that have failed only while the tool took nothing. They are due as soon as it is back."""
+        self._drafts: dict[str, _Draft] = {}
         self._num_delivered = 0
         self._inherited = [name for name, told in records.items() if told.owed or told.check_s]
         """What a predecessor left to do, and is not on the agenda yet, oldest first."""
@@ -115,9 +115,12 @@ class Outbox:
             if new.published < place.resumed_s:
                 place.since = dict.fromkeys(place.since, line.cursor)
             elif new.incident and new.kind and self._is_news(line):
-                self.records.setdefault(new.incident, Told(new.kind, new.published))
+                record = self.records.setdefault(new.incident, Told(new.kind, new.published))
                 if not any(self._is_same_sound(new, old) for old in line.earlier):
-                    self.records[new.incident].heard_s = new.published
+                    record.heard_s = new.published
+                    if is_shot(new.kind) and not record.sent:
+                        # It may have been folded while it passed for another kind.
+                        record.kind, record.last_event = new.kind, 0
             for at in (new, *line.earlier[-1:]):
                 if told := self.records.get(at.incident or ""):
                     self._owe_line(at.incident or "", told, self._is_same_sound(at, new), now_s)
@@ -171,10 +174,18 @@ class Outbox:
         self._schedule(name, due_s, rank)
 
     def _schedule(self, name: str, due_s: float, rank: Rank) -> None:
+        if draft := self._drafts.get(name):
+            # Two writes of one incident could pass each other.
+            was_due_s, old_rank = draft.again or (due_s, rank)
+            draft.again = min(due_s, was_due_s), min(rank, old_rank)
+            return
+        told = self.records[name]
+        rank = Rank.OPENING if rank == Rank.UPDATE and not told.opened else rank
         if failures := self._failures.get(name):
             due_s = max(due_s, failures.retry_s)
-        is_opening = rank == Rank.UPDATE and not self.records[name].opened
-        self._agenda.add(name, due_s, Rank.OPENING if is_opening else rank)
+        elif rank == Rank.OPENING and is_shot(told.kind) and due_s < told.heard_s + NEW_S:
+            rank = Rank.SHOT
+        self._agenda.add(name, due_s, rank)
 
     def correct(self, epoch: int) -> None:
         """This epoch may have moved any incident, or changed whether it is tied, with no line on the feed."""
@@ -204,7 +215,7 @@ class Outbox:
             ),
         )
 
-    def due(self, now_s: float, limit: int) -> list[str]:
+    def due(self, now_s: float, limit: int, extra_shots: int = 0) -> list[str]:
         """Return the incidents to look at now. Each must then go to `draft`, `pass_over` or `put_back`."""
         for _ in range(min(len(self._inherited), _SCHEDULED_AT_ONCE)):
             if (told := self.records[name := self._inherited.pop()]).owed:
@@ -214,16 +225,24 @@ class Outbox:
         for _ in range(min(len(self._unscheduled), _SCHEDULED_AT_ONCE)):
             is_recent = self.records[name := self._unscheduled.pop()].heard_s > now_s - RECENT_S
             self._schedule(name, now_s, Rank.CORRECTION if is_recent else Rank.OLD)
-        return self._agenda.take(now_s, limit)
+        return self._agenda.take(now_s, limit, extra_shots)
 
-    def put_back(self, name: str, now_s: float) -> None:
-        """An incident that is due could not be read."""
-        self._schedule(name, now_s, Rank.UPDATE)
+    def is_on_its_way(self, name: str) -> bool:
+        """Return whether an incident has an alert that has neither been `delivered` nor `failed`."""
+        return name in self._drafts
+
+    def put_back(self, name: str, due_s: float) -> None:
+        """An incident that is due cannot be decided on before this time."""
+        self._schedule(name, due_s, Rank.UPDATE)
 
     def pass_over(self, incident: Incident, *, for_good: bool = False) -> None:
         """Do not open an incident now, or with `for_good`, not until it gains a sound."""
         if for_good:
-            self.records.touch(incident.incident).last_event = last_event_of(incident)
+            told = self.records.touch(incident.incident)
+            told.last_event = last_event_of(incident)
+            if told.sent:
+                # The phone may have the opening, and then needs any correction of it.
+                told.shown, told.unanswered = told.tried or Summary.of(incident, True), False
         self._settle(incident.incident)
 
     def is_opening(self, incident: Incident, can_show: bool) -> bool:
@@ -231,6 +250,14 @@ class Outbox:
         told = self.records[incident.incident]
         is_news = not told.last_event or last_event_of(incident) > told.last_event
         return not told.sent and is_news and Summary.of(incident, can_show).stands
+
+    def repeats_opening(self, incident: Incident) -> bool:
+        """Return whether `draft` would ring a phone with just what an unanswered opening said."""
+        told = self.records[incident.incident]
+        if not (self._traits.wakes_people and told.unanswered) or told.opened or told.num_repeats:
+            return False
+        new = Summary.of(incident, True)
+        return new.stands and not (told.tried and told.tried.misleads(new))
 
     def draft(self, incident: Incident, revision: int, now_s: float, can_show: bool = True) -> Alert | None:
         """Return the alert for an incident that is due. With None, nothing is to be sent now."""
@@ -250,71 +277,96 @@ class Outbox:
         if is_routine and not is_urgent and now_s < _next_update_s(told):
             self._owe(name, _next_update_s(told), Rank.UPDATE)
             return None
+        failures = self._failures.get(name)
+        is_repeat = told.unanswered and told.tried and not told.tried.misleads(new)
+        if failures and is_repeat and now_s < failures.rest_until_s:
+            self._owe(name, failures.rest_until_s, Rank.UPDATE)
+            self._correcting.discard(name)
+            return None
         news: Literal["opened", "updated", "retracted"] = "updated"
         if new.status == "retracted" or (new.stands and not told.opened):
             news = "opened" if new.stands else "retracted"
-        self._drafts[name] = new, told.unanswered
+        self._drafts[name], earlier = _Draft(new, copy.copy(told)), None
+        if self._traits.wakes_people:
+            earlier = _note_message(told, new, now_s)
         self._owed.add(name)
         self._correcting.discard(name)
         if not told.opened:
             told.opening = new.digest if told.opening in (0, new.digest) else -1
-        told.opened_s = told.opened_s or now_s
+            told.opened_s = now_s if new.stands else told.opened_s
         self.records.touch(name).owed = told.sent = told.unanswered = True
-        return Alert(news, incident, revision, now_s, not has_news, told.may_predate_tool and not has_news)
+        may_predate_tool = told.may_predate_tool and not has_news
+        return Alert(news, incident, revision, now_s, not has_news, may_predate_tool, earlier=earlier)
 
     def _is_due(self, name: str, new: Summary, has_news: bool, now_s: float) -> bool:
         told, traits = self.records[name], self._traits
-        is_old = max(told.heard_s + RECENT_S, told.sent_s + traits.shown_for_s) < now_s
         if told.unanswered or 0 < told.check_s <= now_s:
             return True
+        if traits.wakes_people:
+            # A phone is not told of further sounds, so `has_news` says nothing of an incident's age.
+            is_recent = now_s <= max(told.heard_s, told.opened_s) + RECENT_S or told.refused
+            return is_recent and (told.shown is None or told.shown.misleads(new))
+        is_old = max(told.heard_s + RECENT_S, told.sent_s + traits.shown_for_s) < now_s
         if is_old and not has_news:
             return False  # The tool no longer shows it, and nobody wants it back.
-        if told.shown is None:
-            return True
-        if traits.wakes_people:
-            return told.shown.misleads(new)
-        return has_news or told.shown.differs(new)
+        return told.shown is None or has_news or told.shown.differs(new)
 
     def delivered(self, alert: Alert, now_s: float) -> None:
         """The tool has the alert."""
         name = alert.incident.incident
-        told, (new, was_in_doubt) = self.records.touch(name), self._drafts.pop(name)
+        told, draft = self.records.touch(name), self._drafts.pop(name)
+        new, is_correcting = draft.says, name in self._correcting
         self._num_delivered += 1
         if new != told.shown:
             told.num_alerts += 1
-        told.shown, told.unanswered, told.sent_s = new, False, now_s
+        told.shown, told.unanswered, told.refused, told.sent_s = new, False, False, now_s
         if new.stands:
             told.opened, told.last_event = True, max(told.last_event, last_event_of(alert.incident))
             told.may_predate_tool &= alert.no_news
-        if was_in_doubt and self._traits.last_write_wins:
+        if draft.before.unanswered and (self._traits.last_write_wins or self._traits.wakes_people):
             told.doubted_s = now_s
-        told.check_s = self._next_check_s(told.doubted_s, now_s) if told.doubted_s else 0.0
+        if self._traits.wakes_people:
+            told.check_s = now_s + _PHONE_REPEAT_GAPS_S[-told.num_repeats] if told.num_repeats else 0.0
+            told.num_repeats = max(told.num_repeats - 1, 0)
+        else:
+            told.check_s = self._next_check_s(told.doubted_s, now_s) if told.doubted_s else 0.0
         self._settle(name)
+        if is_correcting:
+            self._correcting.add(name)
+        if draft.again:
+            self._owe(name, *draft.again)
+        self._end_rests(now_s)
         if alert.news == "opened" and told.opening < 0 and self._traits.drops_repeats:
             # The tool may have dropped this as a repeat of an opening that said something else.
             told.shown = None
             self._owe(name, now_s, Rank.CORRECTION)
 
-    def failed(self, alert: Alert, now_s: float) -> None:
-        """The tool may or may not have the alert. It is tried again, however long that takes."""
-        name = alert.incident.incident
-        del self._drafts[name]
-        failures = self._failures.setdefault(name, _Failures())
-        failures.num_refusals += 0 <= failures.num_delivered < self._num_delivered
-        failures.count, failures.num_delivered, failures.last_s = (
-            failures.count + 1,
-            self._num_delivered,
-            now_s,
-        )
-        # A gateway that fails to answer may yet deliver, and then each try rings a phone.
-        num_refusals = failures.count if self._traits.wakes_people else failures.num_refusals
-        rest_s = _REFUSED_GAP_S if num_refusals >= _REFUSALS else 0.0
-        self._schedule(name, now_s + rest_s, Rank.RETRACTION if alert.news == "retracted" else Rank.UPDATE)
+    def failed(self, alert: Alert, now_s: float, *, refused: bool = False) -> None:
+        """Unless it has `refused`, the tool may yet get the alert. It is tried again in any case."""
+        name, wakes_people = alert.incident.incident, self._traits.wakes_people
+        draft = self._drafts.pop(name)
+        if refused and (wakes_people or not draft.before.sent):
+            _take_back(self.records.touch(name), draft.before)
+        failures = self._failures.setdefault(name, Failures(alert.time_s))
+        failures.add(self._traits, alert.time_s, now_s, refused, self._num_delivered)
+        if not failures.num_singled_out:
+            self._resting.add(name)
+        rank = Rank.RETRACTION if alert.news == "retracted" else Rank.UPDATE
+        self._schedule(name, failures.rest_until_s, rank)
+        if draft.again:
+            self._schedule(name, *draft.again)
+
+    def _end_rests(self, now_s: float) -> None:
+        for name in self._resting:
+            if (failures := self._failures.get(name)) and name in self._agenda:
+                failures.retry_s = failures.rest_until_s = now_s
+                self._schedule(name, now_s, Rank.UPDATE)
+        self._resting.clear()
 
     def _settle(self, name: str) -> None:
         told = self.records[name]
         if told.owed:
-            self.records.touch(name).owed = False
+            self.records.touch(name).owed = told.refused = False
         self._owed.discard(name)
         self._correcting.discard(name)
         self._failures.pop(name, None)
@@ -327,6 +379,33 @@ class Outbox:
         later_s = age_s + max(_LATER_REPEAT_S, _LATER_REPEAT_SHARE * age_s)
         after_s = next((after_s for after_s in _REPEAT_AFTER_S if doubted_s + after_s > now_s), later_s)
         return doubted_s + after_s if after_s < self._traits.shown_for_s + _LANDS_WITHIN_S else 0.0
+
+
+def is_shot(kind: str | None) -> bool:
+    """Return whether a kind is the one that nothing may hold up."""
+    return kind_key(kind) == "gunshot"
+
+
+def _note_message(told: Told, new: Summary, now_s: float) -> Quote | None:
+    """Record what a phone is about to be sent, and return what it may have been told before."""
+    last, earlier = told.tried or told.shown, told.quote
+    if earlier is None and last and last.stands:
+        earlier = Quote(last.kind, (last.first_s,) * (last.events == 1), last.lat_lon)
+    is_in_doubt = told.unanswered or (told.doubted_s and now_s < told.doubted_s + _PHONE_DOUBT_S)
+    if (is_in_doubt or (told.sent and not told.opened)) and (last.misleads(new) if last else not new.stands):
+        told.num_repeats = len(_PHONE_REPEAT_GAPS_S)
+    told.tried, told.quote = new, earlier
+    if new.stands:
+        first_s = earlier.times_s[:1] if earlier else ()
+        told.quote = Quote(new.kind, (*first_s, new.first_s + new.span_s), new.lat_lon)
+    return earlier
+
+
+def _take_back(told: Told, before: Told) -> None:
+    """Undo what `draft` recorded, and keep what lines have changed since."""
+    told.sent, told.unanswered, told.refused = before.sent, before.unanswered, True
+    told.opening, told.opened_s = before.opening, before.opened_s
+    told.tried, told.quote, told.num_repeats = before.tried, before.quote, before.num_repeats
 
 
 def _next_update_s(told: Told) -> float:

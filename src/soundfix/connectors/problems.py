@@ -40,6 +40,7 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
     "moved": ("arrays", 60.0, "{count} moved or turned in the last day{where}"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
+_CAUSES = {"unlocated": "shots were heard that could not be located, so positions there may be wrong"}
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
 _NODE_LASTS_S = 120.0  # longer than a restart
 
@@ -103,7 +104,8 @@ def _of_regions(service: Service) -> Iterator[Sign]:
     for region in service.regions:
         state = {"unreachable": "degraded", "quiet": "unconfirmed"}.get(region.reason or "", region.state)
         if state in _KINDS:
-            yield Sign(state, region.reason or "cause unknown", 1, region.bbox)
+            cause = region.reason or "cause unknown"
+            yield Sign(state, _CAUSES.get(cause, cause), 1, region.bbox)
 
 
 def _of_arrays(service: Service, overview: Overview) -> Iterator[Sign]:

@@ -4,6 +4,7 @@ Tables with one address write to the same incidents there, so they are served to
 """
 
 import re
+import zlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC
@@ -84,6 +85,12 @@ class Destination:
         """Those of all its tables. It has none if any table is for the whole site."""
         own = [table.sections for table in self.tables]
         return tuple(dict.fromkeys(section for each in own for section in each)) if all(own) else ()
+
+    @property
+    def filters(self) -> int:
+        """A number above 0 that changes with what its tables ask for."""
+        asked = [(t.settings.sections, t.settings.hours, t.settings.max_ellipse_m) for t in self.tables]
+        return zlib.crc32(repr(asked).encode()) + 1
 
     def adopt(self, place: Place) -> None:
         """Make a place this destination's. A kind that it did not take before starts from its cursor."""

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 import numpy as np
 
-from soundfix.connectors.alert import Area
+from soundfix.connectors.alert import Area, Notice, Quote, warnings_of
 from soundfix.model.arrays import Ints
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
@@ -24,6 +24,10 @@ _PAGE_CURSORS = 64
 _MOST_RELEASED = 50_000  # The numbers of so many pages take 3 MB.
 _TRIFLING = 0.25  # A move or a change of size below this share of the ellipse changes no ranger's path.
 _TRIFLING_S = 2.0  # Nor does a change of time below this.
+# An ellipse holds a sound 74% of the time, not 95%, if the honest one is this many times as wide.
+_MUCH_WIDER = 1.5
+_IN_SIGHT_M = 10.0  # An ellipse that grows by less than this sends no ranger anywhere else.
+_MISDATED_S = 60.0
 
 
 class Place(msgspec.Struct, kw_only=True):
@@ -51,6 +55,8 @@ class Place(msgspec.Struct, kw_only=True):
     """Releases that kept no records may have sent the tool any incident that began by then."""
     first_pending_page: int = 0
     """No earlier page has a record that `is_pending`, so a new leader need not read those."""
+    floods: list[tuple[float, Notice]] = []
+    """The messages about floods that the tool may still show, each after the time when it is to be ended."""
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -67,6 +73,10 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     xy_m: tuple[float, float] | None = None
     lat_lon: tuple[float, float] | None = None
     axes_m: tuple[float, float] = (0.0, 0.0)
+    warnings: tuple[str, ...] | None = None
+    """None if release 0.6.0 stored it, which recorded neither these nor `span_s`."""
+    span_s: float = 0.0
+    """From its first sound to its last."""
 
     @classmethod
     def of(cls, incident: Incident, can_show: bool) -> "Summary":
@@ -75,16 +85,19 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         area, first_s = Area.of(incident), incident.first_time or 0.0
         ellipse = area.ellipse if area else incident.ellipse
         bounds_s = (incident.time_latest or 0.0) - (incident.time_earliest or 0.0)
+        span_s = (incident.last_time or 0.0) - first_s
         return cls(
             incident.status,
             incident.kind,
             incident.events,
             incident.frame,
             first_s,
-            max(bounds_s - ((incident.last_time or 0.0) - first_s), 0.0),
+            max(bounds_s - span_s, 0.0),
             None if incident.x is None or incident.y is None else (incident.x, incident.y),
             area and (area.lat, area.lon),
             (ellipse.semi_major_m, ellipse.semi_minor_m) if ellipse else (0.0, 0.0),
+            warnings_of(incident),
+            span_s,
         )
 
     @property
@@ -104,12 +117,20 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
         }
         redated_s = max(abs(new.first_s - self.first_s), abs(new.doubt_s - self.doubt_s))
         changed_m = max(self._moved_m(new), abs(new.axes_m[0] - self.axes_m[0]))
-        return len(stories) > 1 or redated_s > _TRIFLING_S or changed_m > _TRIFLING * self.axes_m[1]
+        is_retold = len(stories) > 1 or self.warnings not in (None, new.warnings)
+        return is_retold or redated_s > _TRIFLING_S or changed_m > _TRIFLING * self.axes_m[1]
 
     def misleads(self, new: "Summary") -> bool:
-        """Return whether a ranger who was told this would go to the wrong place, or for the wrong thing."""
+        """Return whether a ranger who was told this would go wrong, or would trust it too far."""
         stories = {(each.status, each.kind, not each.lat_lon) for each in (self, new)}
-        return len(stories) > 1 or (bool(new.lat_lon) and self._moved_m(new) > self.axes_m[0])
+        told_m, told_s = self.axes_m[0], self.first_s + self.span_s
+        has_moved = bool(new.lat_lon) and self._moved_m(new) > told_m
+        has_grown = bool(new.lat_lon) and new.axes_m[0] > max(_MUCH_WIDER * told_m, told_m + _IN_SIGHT_M)
+        redated_s = max(new.first_s - told_s, told_s - new.first_s - new.span_s)
+        is_warned = self.warnings is not None and not {*(new.warnings or ())} <= {*self.warnings}
+        return (
+            len(stories) > 1 or has_moved or has_grown or is_warned or redated_s > _MISDATED_S + self.doubt_s
+        )
 
     def _moved_m(self, new: "Summary") -> float:
         if self.lat_lon and new.lat_lon:
@@ -129,13 +150,13 @@ class Told(msgspec.Struct, array_like=True, gc=False):
     owed: bool = True
     """Whether it has changed since it was last compared with `shown`."""
     sent: bool = False
-    """Whether any write has begun. If not, the tool has never heard of it."""
+    """Whether any write has begun that was not refused. If not, the tool has never heard of it."""
     opened: bool = False
     """Whether the tool has acknowledged an opening."""
     shown: Summary | None = None
     """What the tool last acknowledged. None if that is nothing, or is not known."""
     unanswered: bool = False
-    """Whether a write has begun since then."""
+    """Whether such a write has begun since then."""
     opening: int = 0
     """The digest of all that was sent before `opened`, or -1 if that was not always the same."""
     last_event: int = 0
@@ -152,6 +173,18 @@ class Told(msgspec.Struct, array_like=True, gc=False):
     may_predate_tool: bool = False
     note: bytes = b""
     """The tool's `Memo`."""
+    table: str = ""
+    """The one whose `limit` its opening counts toward."""
+    refused: bool = False
+    """Whether the tool refused the last write, which is then still owed however old it grows."""
+    declined_by: int = 0
+    """The `Destination.filters` that last kept it from being opened, or 0."""
+    # The rest are kept only for a tool that wakes people.
+    tried: Summary | None = None
+    """What the last write said that was not refused."""
+    quote: Quote | None = None
+    num_repeats: int = 0
+    """How many more times it is to be sent, since a message that says otherwise may still land."""
 
     def is_pending(self, opened_since_s: float) -> bool:
         """Return whether something is still to be sent, or it was opened lately and counts toward a limit."""
@@ -195,6 +228,11 @@ class Records(dict[str, Told]):
     def num_pages(self) -> int:
         """How many are in memory."""
         return len(self._names)
+
+    @property
+    def has_changed(self) -> bool:
+        """Whether `changed_pages` would return any."""
+        return bool(self._changed)
 
     def first_page(self, cursor: int) -> int:
         """Return the oldest in memory, or else the page of an incident that begins at a cursor."""

@@ -1,0 +1,122 @@
+"""A real node's messages through gateways that are slow, hang or refuse."""
+
+import asyncio
+import socket
+import threading
+import time
+
+import pytest
+
+from soundfix.connectors import courier, floods, messages
+from soundfix.connectors.alert import Memo, Undelivered
+from soundfix.connectors.locale import Locale
+from tests.connectors.test_alerts import site, until_corrected, until_placed, until_served
+from tests.connectors.test_tools_end_right import alert_of
+from tests.connectors.test_waking_the_right_ranger import ask_for, phone
+from tests.web.maps import Axes, adopt, beat, shot
+from tests.web.scripted import Author, wait_for
+
+__all__ = ["phone", "site"]
+
+
+def test_a_gateway_that_answers_after_five_seconds_rings_once(site, phone):
+    answer = phone.answer
+    # The delay itself is what is tested. Apprise gives up after 4 s unless it is told otherwise.
+    phone.answer = lambda *request: (answer(*request), time.sleep(5))[0]
+    with site.node() as node:
+        until_placed(node)
+        node.publish(node.line())
+        until_served(node)
+    assert len(phone.messages) == 1
+
+
+def test_calls_that_hang_hold_up_no_new_gunshot(site, phone, monkeypatch):
+    monkeypatch.setattr(messages, "_ANSWER_S", 600)
+    monkeypatch.setattr(courier, "_ROUND_S", 600)
+    real_answer, hung, released = phone.answer, [], threading.Event()
+
+    def answer(request, body):
+        if b"Chainsaw" in body:
+            hung.append(body)
+            released.wait()
+        return real_answer(request, body)
+
+    phone.answer = answer
+    with site.node() as node:
+        try:
+            until_placed(node)
+            node.publish(*(node.line(kind="chainsaw") for _ in range(8)))
+            wait_for(lambda: len(hung) == 2)
+            node.publish(node.line())
+            wait_for(lambda: phone.titles == ["Gunshot, within 21 m"])
+        finally:
+            released.set()
+        until_served(node)
+    assert len(phone.messages) == 9
+
+
+def test_a_retraction_quotes_the_time_kind_and_place_that_were_sent(site, phone):
+    with site.node() as node:
+        until_placed(node)
+        (first,) = node.publish(node.line(time=1.8e9))
+        until_served(node)
+        (second,) = node.publish(node.line(502, time=1.8e9 + 12, incident=first.incident))
+        until_served(node)
+        node.publish(*(node.line(revises=each, kind="other") for each in (first, second)))
+        until_served(node)
+    when, where, link = phone.messages[0]["message"].replace(", in Río Sur", "").splitlines()
+    assert phone.titles[1:] == ["RETRACTED: Gunshot"]
+    assert (
+        phone.messages[1]["message"]
+        == f"The alert for {when} at {where} was false, or is part of another.\n{link}"
+    )
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_refusal"), [("closed", True), (429, True), (503, True), (504, False), ("silent", False)]
+)
+def test_a_refusal_is_told_from_a_message_that_may_have_arrived(phone, request, fault, is_refusal):
+    url = phone.apprise_url
+    if fault == "closed":
+        request.addfinalizer((unheard := socket.socket()).close)
+        unheard.bind(("127.0.0.1", 0))
+        url = f"json://127.0.0.1:{unheard.getsockname()[1]}"
+    elif fault == "silent":
+        phone.answering.clear()
+        url += "?rto=0.2"
+    else:
+        phone.status = fault
+    with pytest.raises(Undelivered) as failure:
+        asyncio.run(messages.AppriseTool(url, Locale()).send(alert_of("opened", Author().line()), Memo()))
+    assert failure.value.refused == is_refusal
+
+
+def test_the_message_about_a_flood_is_ended_in_tools_that_go_on_showing_it(site, monkeypatch):
+    monkeypatch.setattr(floods, "_GATHER_S", 0)
+    monkeypatch.setattr(courier, "SHOWN_S", 0)
+    for name in ("first", "er", "tak"):
+        site.edit(f'name = "{name}",', f'name = "{name}", limit = 1,')
+    with site.node() as node:
+        until_placed(node)
+        node.publish(node.line(kind="chainsaw"), node.line(kind="chainsaw"))
+        wait_for(lambda: site.first.news[1:] == [("notice.began", "flood"), ("notice.ended", "flood")])
+        wait_for(lambda: [event["state"] for event in site.ranger.all] == ["new", "resolved"])
+        wait_for(lambda: len(site.tak.replayed) == 4 and len(site.tak.items) == 2)
+
+
+def test_new_ties_open_no_old_incident_that_narrower_filters_declined(site, phone, monkeypatch):
+    monkeypatch.setattr(courier, "_FILTERS_REACH_S", -60)
+    ask_for(site, "max_ellipse_m = 0.5")
+    with site.node() as node:
+        until_placed(node)
+        beat(node)
+        adopt(node, wrong := Axes("f1", shift_m=800))
+        node.publish(shot(node, wrong))
+        until_served(node)
+        epoch = node.epoch
+    site.edit("max_ellipse_m = 0.5", "max_ellipse_m = 500")
+    with site.node() as node:
+        node.epoch = epoch
+        adopt(node, Axes("f2"))
+        until_corrected(node)
+    assert (phone.messages, site.first.news[-1][0]) == ([], "incident.updated")
