@@ -1,6 +1,8 @@
 """Records a site of the installed release for `test_released_site.py`. Run it with that release's Python.
 
-python -m tests.cluster.record_release tests/cluster/site-0.5.0
+python -m tests.cluster.record_release tests/cluster/site-0.6.0
+
+It needs Debian's `libfaketime`, to give the site earlier days, and so segments.
 """
 
 import itertools
@@ -12,12 +14,15 @@ import tempfile
 import time
 import urllib.request
 from pathlib import Path
+from unittest import mock
 
-from tests.cluster.sites import LOOPBACK_ONLY, Site
+from tests.cluster.sites import ENVIRONMENT, LOOPBACK_ONLY, Site, eventually
 
 _SOUND_S = 240  # enough for 24 arrays to calibrate
 _QUIET_S = 30  # without a new line or epoch, after which the site has settled
 _LISTS = ("marks", "reports", "ties/history", "withdrawals", "retired")
+# Each of these backups adds to the one before it. The last is made today.
+_CHAIN = [f"week{week}/{day}.soundfix" for week in (1, 2) for day in ("monday", "tuesday", "friday")][:-1]
 
 
 def _soundfix(*arguments):
@@ -80,9 +85,29 @@ def _feed_through(site, cursor):
     return lines
 
 
+def _live_earlier_days(site, kept):
+    """Stores one report on each, and makes a backup once the day before has been sealed."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    faking = {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    for day, name in enumerate(_CHAIN[:-1]):
+        shift = f"{day + 1 - len(_CHAIN)}d"
+        with mock.patch.dict(ENVIRONMENT, faking, LD_PRELOAD=str(library), FAKETIME=shift):
+            site.up()
+        try:
+            _report(site, "early", "device")
+            folder = Path(site.nodes[0]["dir"])
+            eventually(lambda day=day, folder=folder: len(list(folder.glob("*-segments/reports-*"))) == day)
+            since = ["--since", kept / _CHAIN[day - 1]] if day else []
+            _soundfix("backup", kept / name, "--dir", site.folder, *since)
+        finally:
+            site.launcher.terminate()
+            site.launcher.communicate()
+
+
 def record(name):
     with tempfile.TemporaryDirectory() as scratch:
         site, kept = Site(Path(scratch, "site")), Path(scratch, "kept")
+        _live_earlier_days(site, kept)
         site.up()
         try:
             revoked = _fill(site, Path(scratch, "world"))
@@ -97,6 +122,7 @@ def record(name):
                 "feed": _feed_through(site, cursor),
             }
             _soundfix("backup", kept / "backup.soundfix", "--dir", site.folder)
+            _soundfix("backup", kept / _CHAIN[-1], "--dir", site.folder, "--since", kept / _CHAIN[-2])
             _report(site, "last", "device")
             site.kill(site.nodes[0])
         finally:

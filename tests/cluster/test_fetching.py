@@ -159,6 +159,26 @@ def test_a_chain_of_backups_restores_all_of_history_and_names_a_missing_link(tmp
         assert everything(new) == everything(old)
 
 
+@pytest.mark.parametrize("fate", ["kept", "deleted", "damaged", "overwritten"])
+def test_a_backup_can_be_restored_whatever_had_become_of_the_first_of_its_chain(tmp_path, fate):
+    names = ("week1/monday", "week1/sunday", "week2/monday" if fate in ("kept", "overwritten") else "week2/x")
+    site, (first, second, last) = tmp_path / "site", [tmp_path / "backups" / name for name in names]
+    for backup, since, days in ((first, [], range(3)), (second, ["--since", first], [3])):
+        add_sealed_days(site / "n1", days)
+        soundfix("backup", backup, "--dir", site, *since)
+    path = add_sealed_days(site / "n1", [4])
+    if fate == "deleted":
+        first.unlink()
+    elif fate == "damaged":
+        first.write_bytes((sound := first.read_bytes())[:-9000] + b"spoiled" + sound[-8993:])
+    assert str(second) in soundfix("backup", last, "--dir", site, "--since", second)
+    if fate == "overwritten":
+        last = last.replace(first)
+    soundfix(*RESTORE_REAL, last, "--dir", tmp_path / "new")
+    with fresh(path) as old, fresh(tmp_path / "new" / "n1" / ARCHIVE_FILE) as new:
+        assert everything(new) == everything(old)
+
+
 def test_no_backup_is_made_of_a_node_that_lacks_a_segment_unless_its_base_has_that(tmp_path):
     path = add_sealed_days(tmp_path / "n1", range(3))
     soundfix("backup", tmp_path / "first", "--dir", tmp_path)

@@ -3,7 +3,8 @@
 Each archive holds one node's data folder: 24 simulated arrays, calibrated and tied, killed just after it had
 acknowledged a report from the array `last`. Beside it is what that node had answered, and its tokens.
 It also holds a backup which that release made, of all but the last report. From 0.5.0 on it
-has marks, two sets of ties, a limited and a revoked token, a withdrawal and a retirement.
+has marks, two sets of ties, a limited and a revoked token, a withdrawal and a retirement. From 0.6.0 on
+it has segments of four earlier days, and a chain of five backups in two folders, in which two names recur.
 """
 
 import itertools
@@ -17,6 +18,8 @@ import pytest
 
 from tests.cluster.folders import RESTORE_REAL, soundfix
 from tests.cluster.sites import LOOPBACK_ONLY, eventually
+
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 
 
 def parsed(text):
@@ -45,9 +48,12 @@ def as_shown_to(role, line):
     return line.replace(count, "").replace(names, count + (names if role == "admin" else ""))
 
 
-@pytest.mark.parametrize("is_backup", [False, True], ids=["site", "backup"])
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
-def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release, is_backup):
+@pytest.mark.parametrize(
+    ("release", "backup"),
+    [*itertools.product(RELEASES, [None, "backup.soundfix"]), ("0.6.0", "week2/tuesday.soundfix")],
+)
+def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release, backup):
+    is_backup = backup is not None
     site.up()
     site.kill(site.nodes[0])
     site.launcher.terminate()
@@ -57,7 +63,7 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
     given = json.loads((site.folder / "given.json").read_text())
     if is_backup:
         shutil.rmtree(site.nodes[0]["dir"])
-        soundfix(*RESTORE_REAL, site.folder / "backup.soundfix", "--dir", site.folder, "--keep-tokens")
+        soundfix(*RESTORE_REAL, site.folder / backup, "--dir", site.folder, "--keep-tokens")
     site.up()
     (node,), site.tokens = site.nodes, given["tokens"]
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 from soundfix.cluster.errors import Expired
@@ -30,7 +31,7 @@ from soundfix.store.growth import measure_room
 from soundfix.store.marks import Mark
 from soundfix.store.queries import Query
 from soundfix.store.records import GuardedPut
-from soundfix.store.retention import DELETED_EPOCHS_PREFIX, EXPIRED, HORIZON_KEY
+from soundfix.store.retention import DELETED_EPOCHS_PREFIX, HORIZON_KEY
 from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
@@ -119,18 +120,25 @@ def test_a_mark_that_races_with_a_deletion_keeps_its_evidence(cluster, monkeypat
     assert len(sound.published.observations) == 7
 
 
-def test_nothing_from_behind_the_horizon_is_counted_or_located_again(cluster):
+def test_nothing_from_behind_the_horizon_is_located_again(cluster):
     keep_one_day(cluster)
     before = events(cluster)
-    resent, (new,) = cluster.shots[0][0], heartbeats([cluster.shots[0][0]["array"]], cluster.wall_s)
-    both = [msgspec.convert(each, Report) for each in (new, resent)]
-    assert ask(cluster, lambda service: service.submit(both, HONEST)) == {1: EXPIRED}
+    for _ in range(2):
+        send(cluster, cluster.shots[0], HONEST)
     send(cluster, cluster.shots[1][7:], HONEST)
     cluster.run(45)
-    assert len(stored_reports(cluster, cluster.nodes[0])) == 2 + 1 + 5
+    assert [len(stored_reports(cluster, node)) for node in cluster.nodes] == [2 + 12 + 5] * 3
     assert events(cluster) == before
     with pytest.raises(InputError, match="can no longer be corrected"):
         withdraw(cluster, HONEST)
+
+
+def test_a_clock_that_falls_back_into_the_deleted_days_loses_no_report(cluster):
+    keep_one_day(cluster)
+    old = cluster.shots[0][0]
+    live = [msgspec.convert(old | {"seq": seq, "time": old["time"] - 0.001}, Report) for seq in range(3)]
+    assert ask(cluster, lambda service: service.submit(live, HONEST)) == {}
+    assert len(stored_reports(cluster, cluster.nodes[0])) == 2 + 3
 
 
 def test_a_file_stays_while_a_backup_is_being_made(cluster, tmp_path):
@@ -219,6 +227,34 @@ def test_reports_that_an_earlier_release_stored_are_deleted_before_they_are_conv
             assert check_archive(old.path, whole=True)
             while old.writer.convert():
                 pass
+
+
+def test_a_long_silence_counts_as_one_day_before_the_days_ahead_of_it_are_converted(tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name("site-0.5.0.tar.xz"), tmp_path)
+    with contextlib.closing(Store(tmp_path / "n1" / "archive.sqlite")) as old:
+        num_old = old.state.next_report_id
+        for day, num_deleted in ((30, 0), (1, 0), (1, num_old)):
+            old.submit([report(seq=old.state.next_report_id)], old.state.received_s + day * DAY_S)
+            old.flush()
+            delete(old, 2)
+            assert old.archive.frozen() and old.archive.horizon().report_id == num_deleted
+
+
+def test_a_state_of_a_large_map_that_lasted_for_one_epoch_is_kept(store):  # noqa: F811
+    placements = np.resize(calibration().placements, 9000)
+    placements["array"] = np.arange(len(placements))
+    base = None
+    for epoch in range(1, 49):
+        now_s, moved = START_S + (epoch - 1) // 8 * DAY_S, placements.copy()
+        moved["position_m"][:, 0] += 40 * (epoch == 11)
+        new = dataclasses.replace(calibration(), placements=moved)
+        store.submit([report(seq=epoch, time=now_s)], now_s)
+        store.calibrate(new, base if (epoch - 1) % 8 else None)
+        store.publish({"time": now_s, "published": now_s}, epoch=epoch, published_s=now_s)
+        base = new
+    store.flush()
+    delete(store, 1)
+    assert store.archive.epoch(11) and not store.archive.epoch(19)
 
 
 def test_a_clock_that_jumps_ahead_by_a_year_deletes_only_a_day_more(store):  # noqa: F811

@@ -237,3 +237,12 @@ def test_look_ups_that_unpack_only_their_own_rows_give_the_same_answers(store, m
     whole = everything(store.archive)
     monkeypatch.setattr("soundfix.store.event_index._KEPT_BLOCKS", 0)
     assert everything(store.archive) == whole
+
+
+def test_a_reader_that_follows_a_growing_chunk_gets_each_line_once(store):
+    cursors = []
+    for count in (9, 1, 1, 1, 9, 1):
+        cursors += store.publish(*[{}] * count)
+        store.flush()
+        ((_, lines),) = store.archive.chunks_of(cursors[-1:])
+        assert lines.heads["cursor"].tolist() == cursors

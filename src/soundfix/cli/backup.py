@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from soundfix.cluster.backup.backups import back_up
+from soundfix.cluster.backup.backups import back_up, held_by
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.store.archive_files import count_reports
 
@@ -24,7 +24,7 @@ from soundfix.store.archive_files import count_reports
     "--since",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     metavar="BACKUP",
-    help="Leave out the history that this earlier backup has. A restore then needs both, in one folder.",
+    help="Leave out the history that this earlier backup has. A restore then needs both.",
 )
 def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool, since: Path | None) -> None:
     """Copy a site's reports, locations, calibrations, ties, marks, token hashes and settings to FILE.
@@ -32,12 +32,12 @@ def backup(file: Path, site_dir: Path, name: str | None, incomplete: bool, since
     The site may be running. Keep FILE private: it shows where the arrays are, and has the secrets
     for the rangers' tools and the brokers.
     """
-    state, lost = back_up(site_dir, name, file, incomplete, since)
+    held = held_by(since, file) if since else {}
+    state, lost = back_up(site_dir, name, file, incomplete, held)
     click.echo(f"Wrote {file}: {count_reports(file)} reports, {state.num_lines} lines, epoch {state.epoch}.")
     if since and not lost:
-        click.echo(
-            f"It adds to {since.name}. Keep that under its name, with any backup that it adds to in turn."
-        )
+        needed = "".join(f"\n  {path}" for path in dict.fromkeys(held.values()))
+        click.echo(f"Keep the backups that it adds to:{needed}" if held else "It needs no earlier backup.")
     if lost:
         click.echo(
             f"The archive is DAMAGED. The copy is sound, but has lost {lost.reports} of those reports, "

@@ -115,6 +115,7 @@ def restore(
         ) from None
     click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")
     _tell_of_settings(site_dir, restored, trial)
+    _tell_of_retention(restored)
     _tell_of_tokens(site_dir, restored)
     click.echo("\nStart every node.")
 
@@ -177,6 +178,16 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bo
         click.echo(f"The site will alert {', '.join(names['alerts'])}.")
     else:
         click.echo(f"The site will ALERT NOBODY until {path} has [[alerts]].")
+
+
+def _tell_of_retention(restored: restoring.Restored) -> None:
+    if restored.days is not None:
+        click.echo(f"Reports will be DELETED after {restored.days} days: see `soundfix retention`.")
+    elif restored.backup_days is not None:
+        click.echo(
+            "Reports are now KEPT FOR EVER, since the backup's limit may not be the latest. "
+            f"To have it again, run `soundfix retention --days {restored.backup_days}`."
+        )
 
 
 def _tell_of_tokens(site_dir: Path, restored: restoring.Restored) -> None:

@@ -273,6 +273,13 @@ class Archive(Database):
                 return ids[bisect.bisect_left(ids, received_s, key=receipt_s)]
             return report_blocks.first_id_since(self.blocks, received_s, stop_id)
 
+    def receipts_s(self) -> Floats:
+        """Return some times at which reports were received, with at least one of each day that has any."""
+        with self.snapshot():
+            old = list(frozen.last_receipts_s(self.horizon().report_id)) if (frozen := self.frozen()) else []
+            directories = (self.blocks.directory(Series.REPORTS, sealed=sealed) for sealed in (False, True))
+            return np.concatenate([old, *(each.ranges(Column.STORED_S)[1] for each in directories)])
+
     def first_id_of(self, arrays: Ints, first_id: int, stop_id: int) -> int:
         """Return an id from `first_id` to `stop_id`, such that these arrays have no report between."""
         with self.snapshot():
@@ -392,7 +399,11 @@ class Archive(Database):
             old = frozen.lines(cursors) if (frozen := self.frozen()) else ()
             blocks = dict(itertools.chain(old, read_lines(self.blocks, cursors)))
         for first, lines in blocks.items():
-            self._lines.setdefault(first // CHUNK_LINES, {})[first] = lines
+            # The blocks of an unfinished chunk are merged as it grows, so this may replace several.
+            known, own = self._lines.get(first // CHUNK_LINES, {}), range(first, first + len(lines))
+            self._lines[first // CHUNK_LINES] = {at: known[at] for at in known if at not in own} | {
+                first: lines
+            }
         return blocks
 
     def epoch(self, number: int, arrays: Ints | None = None) -> StoredEpoch | None:

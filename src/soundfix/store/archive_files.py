@@ -8,7 +8,7 @@ import operator
 import secrets
 import sqlite3
 import zipfile
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -79,21 +79,23 @@ def export_archive(
     *,
     enclosure: object = None,
     rest: Sequence[Entry] = (),
-    base: Path | None = None,
+    held: Mapping[str, Path] = {},
     segments_of: Path | None = None,
 ) -> None:
     """Write a checked backup of the archive at one moment, as one file. The node may be running.
 
     `rest` is the end of its log. An enclosure goes with the copy, for `read_enclosure`, and is no part of an
-    archive restored from it. The segments that the backup `base` lists are left out.
+    archive restored from it. The segments that are `held` by earlier backups are left out.
     """
     segments_of = segments_of or path
     with keeping_segments(segments_of), _copying(path, copy_path, rest, segments_of) as draft:
         with contextlib.closing(Archive(draft, 0, segments_of)) as archive:
-            archive.select("CREATE TABLE backup AS SELECT ? AS base", base and base.name)
+            archive.select("CREATE TABLE backup (base)")
+            for base in dict.fromkeys(held.values()):
+                archive.select("INSERT INTO backup VALUES (?)", str(base))
             if enclosure is not None:
                 archive.select("CREATE TABLE enclosure AS SELECT ? AS block", seal(enclosure))
-            if names := sorted(catalogue_of(archive.blocks).keys() - (read_catalogue(base) if base else {})):
+            if names := sorted(catalogue_of(archive.blocks).keys() - held.keys()):
                 with zipfile.ZipFile(draft, "a") as carrier:
                     for name in names:
                         with carrier.open(name, "w", force_zip64=True) as file:
@@ -102,6 +104,19 @@ def export_archive(
         with contextlib.closing(Archive(draft, 0)) as archive:
             for _, damage in damaged_segments(archive, names):
                 raise damage
+
+
+def segments_held(backup: Path) -> dict[str, Path]:
+    """Return the segments that a backup's chain has sound files of, each with its carrier. All are read.
+
+    The carriers come in the order in which a reader tries them.
+    """
+    with contextlib.closing(Archive(backup, 0)) as archive:
+        if (carriers := archive.blocks.files.carriers) is None:
+            raise InputError(f"{backup} is no backup of release 0.6.0 or later, so none can add to it")
+        names = catalogue_of(archive.blocks)
+        sound = names.keys() - {name for name, _ in damaged_segments(archive, names)}
+        return {name: carrier for name, carrier in carriers.found.items() if name in sound}
 
 
 def keeping_segments(path: Path) -> contextlib.AbstractContextManager[None]:

@@ -29,7 +29,6 @@ _MOST_SILENT_DAYS = 7
 # sounds go by the epochs of a day later, and may have passed to an incident that was made later still.
 _SETTLED_S = 7 * DAY_S
 _MOST_RUNS = 128  # Of epochs, each from a key frame, in one deletion. That is more than a busy day has.
-_COMPARED_PLACEMENTS = 64_000  # In one run. A site of over 2,000 arrays has only some of its epochs compared.
 _NAMED_WITHIN_S = 600.0  # An epoch names versions that are seconds old, or later ones.
 
 
@@ -68,8 +67,7 @@ def plan_deletion(archive: Archive, days: int, marked: Sequence[str]) -> Deletio
 
 def _due_s(archive: Archive, days: int, last_receipt_s: float) -> float:
     """Return the midnight that is so many whole days before the day of the last report."""
-    directories = (archive.blocks.directory(Series.REPORTS, sealed=sealed) for sealed in (False, True))
-    active = np.unique(np.concatenate([each.ranges(Column.STORED_S)[1] for each in directories]) // DAY_S)
+    active = np.unique(archive.receipts_s() // DAY_S)
     day = last_receipt_s // DAY_S
     for earlier in active[active < day][::-1].tolist():
         if (step := 1 if day - earlier > _MOST_SILENT_DAYS else day - earlier) > days:
@@ -124,8 +122,7 @@ def _has_other_map(surveys: Surveys, kept: int, newest_first: list[int]) -> bool
     if surveys.is_cut(newest_first[0]):
         return surveys.maps(newest_first[0]) != surveys.maps(kept)
     old = surveys.around(kept, None)
-    compared = reversed(newest_first[:: 1 + len(newest_first) * len(old) // _COMPARED_PLACEMENTS])
-    return any(_differ(old, surveys.around(epoch, None)) for epoch in compared)
+    return any(_differ(old, surveys.around(epoch, None)) for epoch in reversed(newest_first))
 
 
 def _needless_versions(archive: Archive, epochs: list[tuple[int, int]]) -> Iterator[tuple[int, int]]:

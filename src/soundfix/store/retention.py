@@ -14,9 +14,7 @@ A deletion is one record of the log, so every node deletes the same. It is made 
 from collections.abc import Mapping
 
 import msgspec
-import numpy as np
 
-from soundfix.model.arrays import Floats, Mask
 from soundfix.store.state import Setting
 
 DAYS_KEY = "retention/days"
@@ -24,11 +22,6 @@ HORIZON_KEY = "retention/horizon"
 DELETED_EPOCHS_PREFIX = "retention/epochs/"
 DELETED_VERSIONS_PREFIX = "retention/versions/"
 KEPT_PREFIX = "retention/kept/"
-
-EXPIRED = "it is older than the reports that this site keeps, and may repeat one that has been deleted"
-"""Why a report is refused."""
-
-_CLOCK_ERROR_S = 3600.0  # An array's clock that is further out than this says nothing of when it reported.
 
 
 class Horizon(msgspec.Struct, frozen=True):
@@ -45,15 +38,16 @@ class Horizon(msgspec.Struct, frozen=True):
     version_block: int = 0
     """No block of the districts' versions from this one on is deleted."""
 
-    def may_have_held(self, times_s: Floats) -> Mask:
-        """Return which of these times, by arrays' clocks, a deleted report may have had."""
-        since_s, until_s = self.began_s - _CLOCK_ERROR_S, self.time_s + _CLOCK_ERROR_S
-        return np.asarray((since_s <= times_s) & (times_s < until_s) & (self.report_id > 0))
-
 
 def decode_horizon(value: bytes | None) -> Horizon:
     """Return what the setting `HORIZON_KEY` holds."""
     return msgspec.msgpack.decode(value, type=Horizon) if value else Horizon()
+
+
+def days_of(settings: Mapping[str, Setting]) -> int | None:
+    """Return the limit in force. None keeps everything."""
+    value = settings[DAYS_KEY].value if DAYS_KEY in settings else None
+    return None if value is None else msgspec.msgpack.decode(value, type=int)
 
 
 def horizon_of(settings: Mapping[str, Setting]) -> Horizon:

@@ -10,7 +10,7 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from soundfix.cluster.backup.flushing import first_to_flush
@@ -34,8 +34,7 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import export_archive, read_catalogue, read_state
+from soundfix.store.archive_files import export_archive, read_catalogue, read_state, segments_held
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import exclusive
 from soundfix.store.log import Entry
@@ -53,25 +52,29 @@ _ROOM_TO_READ_BYTES = 1 << 20
 
 
 def back_up(
-    site_dir: Path, name: str | None, destination: Path, incomplete: bool = False, base: Path | None = None
+    site_dir: Path,
+    name: str | None,
+    destination: Path,
+    incomplete: bool = False,
+    held: Mapping[str, Path] = {},
 ) -> tuple[State, Lost | None]:
     """Copy the named node's archive, or the furthest here, with the settings. The site may be running.
 
     With `incomplete`, it is copied even if the site may have acknowledged more, and so is what can be
-    read of a damaged archive. What was lost of that is returned too. With a `base`, the segments that this
-    earlier backup has, or rests on, are left out.
+    read of a damaged archive. What was lost of that is returned too. The segments that are `held_by`
+    earlier backups are left out.
     """
     destination.parent.mkdir(parents=True, exist_ok=True)
     with exclusive(destination.with_name(f".{destination.name}.lock")):
         if destination.exists():
             raise InputError(f"{destination} exists already: a backup never replaces a file")
-        return _back_up(site_dir, name, destination, incomplete, base)
+        return _back_up(site_dir, name, destination, incomplete, held)
 
 
 def _back_up(
-    site_dir: Path, name: str | None, destination: Path, incomplete: bool, base: Path | None
+    site_dir: Path, name: str | None, destination: Path, incomplete: bool, held: Mapping[str, Path]
 ) -> tuple[State, Lost | None]:
-    settings, held = settings_in(site_dir), _held_by(base, destination) if base else set()
+    settings = settings_in(site_dir)
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
     with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
@@ -107,11 +110,12 @@ def _back_up(
                 destination,
                 enclosure=carried,
                 rest=rest,
-                base=base,
+                held=held,
                 segments_of=folder / ARCHIVE_FILE,
             )
             with contextlib.suppress(OSError):  # The folder may be on a disk that can only be read.
-                (folder / BACKUP_MARK_FILE).touch(0o600)
+                if not doubt:
+                    (folder / BACKUP_MARK_FILE).touch(0o600)
             return read_state(destination), None
         except ArchiveDamaged as error:
             if not incomplete:
@@ -135,24 +139,21 @@ def _back_up(
     return read_state(destination), lost
 
 
-def _held_by(base: Path, destination: Path) -> set[str]:
-    if base.name == destination.name:
-        raise InputError(
-            "give the new backup another name than the earlier: a restore needs both in one folder"
-        )
+def held_by(base: Path, destination: Path) -> dict[str, Path]:
+    """Return the segments that a backup which adds to another may leave out, each with its carrier.
+
+    It rests on no file that has its own name, since one of the two may later be copied over the other.
+    """
     try:
-        with contextlib.closing(Archive(base)) as archive:
-            if not archive.has("backup"):
-                raise InputError(f"{base} is no backup of release 0.6.0 or later, so none can add to it")
-        return set(read_catalogue(base))
+        return {name: path for name, path in segments_held(base).items() if path.name != destination.name}
     except UNREADABLE as error:
         raise InputError(f"{base} is not a sound backup: {error}") from error
 
 
-def _lacks_segments(folder: Path, held: set[str]) -> bool:
+def _lacks_segments(folder: Path, held: Mapping[str, Path]) -> bool:
     with contextlib.suppress(*UNREADABLE):
         path = folder / ARCHIVE_FILE
-        return bool(read_catalogue(path).keys() - held - names_in(folder_of(path)))
+        return bool(read_catalogue(path).keys() - held.keys() - names_in(folder_of(path)))
     return False
 
 

@@ -15,6 +15,7 @@ import msgspec
 
 from soundfix.cluster.backup.stopped import TRIAL_KEY, WITHHELD_PREFIX, History
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
+from soundfix.store.retention import DAYS_KEY, days_of
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, token_id_of
 from soundfix.store.state import Setting
@@ -124,7 +125,10 @@ def _with_later(
     source: History, present: Sequence[History], set_aside: Sequence[History], new_roles: Collection[str]
 ) -> dict[str, Setting]:
     settings, histories = dict(source.settings), [*present, *set_aside]
-    for later in _last_in_service(source, present, set_aside):
+    last = _last_in_service(source, present, set_aside)
+    if last and not source.covers(latest := max(last, key=_recency)):
+        keep_reports(settings, days_of(latest.settings))
+    for later in last:
         for key, setting in later.settings.items():
             is_limit = key.startswith(TOKEN_PREFIX) and key in settings and setting.value
             if is_limit or key.startswith((WITHDRAWAL_PREFIX, RETIREMENT_PREFIX)):
@@ -154,6 +158,15 @@ def _with_later(
     _pass_later_sets(TIES, source, settings, real)
     _pass_later_sets(KNOWN_SOUNDS, source, settings, real)
     return settings
+
+
+def keep_reports(settings: dict[str, Setting], days: int | None) -> None:
+    """See that reports are kept for at least so many days, or with None for ever.
+
+    A limit is never shortened, since the restore may be meant to bring back what a mistyped one deleted.
+    """
+    if (own := days_of(settings)) is not None and (days is None or days > own):
+        _put(settings, DAYS_KEY, None if days is None else msgspec.msgpack.encode(days))
 
 
 def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:

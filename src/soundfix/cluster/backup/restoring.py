@@ -18,7 +18,7 @@ from typing import Literal
 import msgspec
 
 from soundfix.cluster.backup.later_changes import LaterChanges
-from soundfix.cluster.backup.restore_settings import Outlasting, outlast, tokens_in_force
+from soundfix.cluster.backup.restore_settings import Outlasting, keep_reports, outlast, tokens_in_force
 from soundfix.cluster.backup.stopped import (
     TRIAL_KEY,
     UNREADABLE,
@@ -61,7 +61,7 @@ from soundfix.store.archive_files import (
     restored_to,
 )
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.retention import horizon_of
+from soundfix.store.retention import days_of, horizon_of
 from soundfix.store.senders import SENDER_PREFIX, read_all
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
 from soundfix.store.state import Setting, State
@@ -92,6 +92,9 @@ class Restored:
     carried: Carried | None
     """None if the backup has no settings."""
     put_back: PutBack
+    days: int | None
+    """The limit of retention that is in force."""
+    backup_days: int | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -207,6 +210,8 @@ def restore(
             raise InputError(f"the backup has no token with the id {kept.unknown[0]}")
         if purpose == "real" and not (kept.has_witness or later.are_all):
             raise ChangesUnknown(format_time(kept.known_until_s))
+        if not kept.has_witness:
+            keep_reports(kept.settings, None)  # An admin may have lifted the limit since.
         _check_withdrawn(source, later)
         later.apply(kept.settings, max(time.time(), source.state.active_s))
         secrets = _issue_lacking_tokens(settings, kept, source)
@@ -230,6 +235,8 @@ def restore(
         are_saved,
         carried,
         put,
+        days_of(kept.settings),
+        days_of(source.settings),
     )
 
 

@@ -15,8 +15,6 @@ import time
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
-import numpy as np
-
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.congestion import Congestion
@@ -29,7 +27,6 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.throttle import Size, Throttle
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
-from soundfix.store.retention import EXPIRED, horizon_of
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 
 MAX_REQUEST_REPORTS = 10_000
@@ -194,12 +191,10 @@ class Intake:
             request.answer.set_result(self._refusals(request) if request.refused else {})
 
     def _refusals(self, request: Request) -> dict[int, str]:
-        times_s = np.array([each.time for each in request.reports])
-        are_old = horizon_of(self._replica.ledger.settings).may_have_held(times_s)
         return {
             index: cause
             for index, report in enumerate(request.reports)
-            if (cause := request.refused.get(report.array)) and (cause != EXPIRED or are_old[index])
+            if (cause := request.refused.get(report.array))
         }
 
     async def _keep_trying_again(self) -> NoReturn:

@@ -30,7 +30,6 @@ from soundfix.store.ledger import Outcome
 from soundfix.store.records import PackedCopies, Quotas
 from soundfix.store.reports.drafts import Draft, pack_copies
 from soundfix.store.reports.repeats import COPIED, NEW, UNSURE
-from soundfix.store.retention import EXPIRED, horizon_of
 from soundfix.store.senders import Sender, over_quota
 
 
@@ -162,11 +161,8 @@ class Recorder:
         unsure[places] = ~_have_originals(doubtful, stored)
         if looked_up is not None:
             stored, known = joined(looked_up[1], stored), unsure & among(rows, looked_up[0])
-            unseen = known & (verdicts == UNSURE) & ~among(rows, stored)
-            expired = unseen & horizon_of(self._ledger.settings).may_have_held(rows["array_time_s"])
-            for piece, report in batch.owners(expired):
-                piece.request.refused[report.array] = EXPIRED
-            new |= unseen & ~expired
+            # A repeat of a deleted report cannot be told from a new report of a clock that has gone back.
+            new |= known & (verdicts == UNSURE) & ~among(rows, stored)
             unsure &= ~known
         if np.count_nonzero(unsure):
             for piece, report in batch.owners(unsure):

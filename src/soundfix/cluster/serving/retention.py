@@ -31,6 +31,7 @@ from soundfix.store.retention import (
     HORIZON_KEY,
     KEPT_PREFIX,
     Horizon,
+    days_of,
     horizon_of,
 )
 from soundfix.store.segments.directory import DAY_S
@@ -58,8 +59,7 @@ class Retention:
     @property
     def days(self) -> int | None:
         """The limit. None keeps everything."""
-        value = self._ledger.setting(DAYS_KEY).value
-        return None if value is None else msgspec.msgpack.decode(value, type=int)
+        return days_of(self._ledger.settings)
 
     @property
     def horizon(self) -> Horizon:

@@ -3,8 +3,9 @@
 Compiled code handles every row. Python sees only the exceptions: a new name, a refused row, a changed hint,
 and a copy that differs from its original.
 
-A record is judged against the reports from its `checked_id` on. Those are kept in memory, so a record that
-was checked before `State.least_checked_id` is void, and its sender is told to try again.
+A record is judged against the reports from its `checked_id` on, and no others. Those are kept in memory, so a
+record that was checked before `State.least_checked_id` is void, and its sender is told to try again.
+What `Repeats` remembers depends on when the node started, so it serves only to draft records.
 """
 
 import itertools
@@ -28,7 +29,7 @@ from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.marks import MarkGatherer
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.permits import Permits
-from soundfix.store.reports.repeats import NEW, Repeats, split_new
+from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
 from soundfix.store.retention import HORIZON_KEY, decode_horizon
 from soundfix.store.senders import (
     REGAINED_PREFIX,
@@ -118,6 +119,8 @@ class ReportsApplier:
             rows = self._enrol(record, rows, max_arrays, is_unguarded, outcome)
         places = rows["id"].copy() if record.hints else None
         verdicts = self.repeats.note(rows, len(roster.arrays.names))
+        if isinstance(given, PackedReports):  # Earlier formats had no retention, and went by memory.
+            verdicts[:] = UNSURE
         if record.checked_id < self.recent.first_id and (verdicts.any() or copies):
             self.recent.recall(record.checked_id)  # Only a record of an earlier format can be so old.
         outcome.reports, repeats = rows, None

@@ -9,6 +9,7 @@ The node's fetcher, which holds a lock on that folder, removes it once there is 
 
 import contextlib
 import fcntl
+import functools
 import os
 import re
 import shutil
@@ -16,7 +17,7 @@ import struct
 import time
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, TypeVar
 
@@ -27,6 +28,7 @@ from soundfix.model.tables import recast
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged, pack_table, unpack_table
 from soundfix.store.database import Database
 from soundfix.store.disk import holding_lock, replacing, sync_path
+from soundfix.store.segments.carriers import Carriers
 from soundfix.store.segments.directory import ENTRY, Column, Directory, Series, Unit
 
 NAME = re.compile(r"(reports|lines|epochs|versions)-([0-9]+)-([0-9]+)-[0-9a-f]{16}")
@@ -152,14 +154,23 @@ class SegmentFiles:
 
     def __init__(self, archive: Path, patience_s: float) -> None:
         self._archive, self._patience_s = archive, patience_s
-        self._zips = contextlib.ExitStack()
-        self._backups = self._chain()
-        self._carriers: dict[str, zipfile.ZipFile] = {}
-        self._broken_link = ""
+        self._open_files = contextlib.ExitStack()
 
     def close(self) -> None:
         """Close the backups that it has opened."""
-        self._zips.close()
+        self._open_files.close()
+
+    @functools.cached_property
+    def carriers(self) -> Carriers | None:
+        """Where the segments are, if the archive is a backup."""
+        if not self._archive.exists() or folder_of(self._archive).exists():
+            return None
+        # Only a backup is opened as a plain file, since closing one drops SQLite's locks on it.
+        with contextlib.closing(Database(self._archive)) as db:
+            if not db.has("backup"):
+                return None
+            bases = [base for (base,) in db.select("SELECT base FROM backup") if base]
+        return self._open_files.enter_context(contextlib.closing(Carriers(self._archive, bases)))
 
     def use(self, name: str, work: Callable[[IO[bytes]], _Result]) -> _Result:
         """Return what `work` makes of a segment's file. Raises `OldBlockDamaged` or `SegmentAwaited`."""
@@ -171,40 +182,16 @@ class SegmentFiles:
         return self._use(name, work)
 
     def _use(self, name: str, work: Callable[[IO[bytes]], _Result]) -> _Result:
+        carriers = self.carriers
         try:
-            with self._open(name) as file:
+            with carriers.open(name) if carriers else (folder_of(self._archive) / name).open("rb") as file:
                 return work(file)
         except FileNotFoundError:
-            raise SegmentMissing(f"the segment {name} is missing{self._broken_link}") from None
+            raise SegmentMissing(
+                f"the segment {name} is missing{carriers.advice if carriers else ''}"
+            ) from None
         except (ArchiveDamaged, zipfile.BadZipFile) as error:
             raise OldBlockDamaged(f"in the segment {name}, {error}") from error
-
-    def _open(self, name: str) -> IO[bytes]:
-        while name not in self._carriers and (backup := next(self._backups, None)):
-            if zipfile.is_zipfile(backup):
-                carrier = self._zips.enter_context(zipfile.ZipFile(backup))
-                self._carriers = dict.fromkeys(carrier.namelist(), carrier) | self._carriers
-        if name in self._carriers:
-            return self._carriers[name].open(name)
-        return (folder_of(self._archive) / name).open("rb")
-
-    def _chain(self) -> Iterator[Path]:
-        """Yield the file if it is a backup, and then each earlier backup that it rests on."""
-        path, seen = self._archive, set()
-        while path not in seen and path.exists() and not folder_of(path).exists():
-            seen.add(path)
-            # Only a backup is opened as a plain file, since closing one drops SQLite's locks on it.
-            with contextlib.closing(Database(path)) as db:
-                if not db.has("backup"):
-                    return
-                ((base,),) = db.select("SELECT base FROM backup")
-            yield path
-            if base is None:
-                return
-            if not path.with_name(base).exists():
-                self._broken_link = f". {path.name} adds to the backup {base}: put that in the same folder"
-                return
-            path = path.with_name(base)
 
     def _ask_for(self, name: str) -> bool:
         """Return whether a fetcher has dealt with it."""

@@ -12,6 +12,7 @@ to segments from the newest rows back, and drops them once they are empty: see `
 | `late_reports`, `late_chunks` | An index that is no longer used. |
 """
 
+import bisect
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -24,6 +25,7 @@ from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.database import Database, as_json
 from soundfix.store.mirrors import check_mirror
+from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.lines import LINE, code_of, index_rows, kind_code, unpack_json_lines
 from soundfix.store.segments.reader import BlockReader
 from soundfix.store.segments.reports import unpack_reports
@@ -90,6 +92,19 @@ class Frozen:
         for (chunk,) in self._checked(sql, *indexes, as_json(buckets.astype(np.int64).tolist())):
             if ids.start <= chunk * OLD_CHUNK_REPORTS < ids.stop:
                 yield self._report_chunk(chunk)
+
+    def last_receipts_s(self, first_id: int) -> Iterator[float]:
+        """Yield the last receipt of each day that has a report from this id on, the newest first."""
+
+        def receipt_s(report_id: int) -> float:
+            chunk, row = divmod(report_id, OLD_CHUNK_REPORTS)
+            return float(self._report_chunk(chunk)["received_s"][row])
+
+        ids = self.numbers("reports")
+        ids = range(max(first_id, ids.start), ids.stop)
+        while ids:
+            yield (last_s := receipt_s(ids[-1]))
+            ids = ids[: bisect.bisect_left(ids, last_s // DAY_S * DAY_S, key=receipt_s)]
 
     def lines(self, cursors: Ints) -> Iterator[tuple[int, PackedLines]]:
         """Yield the first cursor and the lines of each block in the chunks of these cursors."""

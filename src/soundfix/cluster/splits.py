@@ -1,0 +1,87 @@
+"""What a node does about a history that differs from the other nodes', though it followed the same log.
+
+It takes a copy of theirs, and sets its own archive aside. That may have the only copy of reports which it
+acknowledged, so it then gives the site every report that the site lacks. Until that is done it shows a fault.
+"""
+
+import asyncio
+import logging
+import sqlite3
+from collections import defaultdict
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import differing_archives, write_durably
+from soundfix.cluster.service import Service
+from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
+from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
+from soundfix.model.report import MAX_ARRAYS
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.lacking import lacking_reports, unshared_ids
+from soundfix.store.senders import HELD_PREFIX, Sender
+
+_DONE_FILE = "given-back"
+_RETRY_S = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Splits:
+    """One node's. Its work goes on after a restart, since the folder shows what is left to do."""
+
+    def __init__(self, folder: NodeFolder) -> None:
+        self._folder = folder
+        self.fault: str | None = None
+
+    async def run(self, service: Service) -> None:
+        """Work beside one service, until it is outvoted."""
+        async with asyncio.TaskGroup() as tasks:
+            giving = tasks.create_task(self._give_all_back(service))
+            self._folder.note_split(await service.until_outvoted())
+            giving.cancel()
+
+    async def _give_all_back(self, service: Service) -> None:
+        for path in differing_archives(self._folder.path):
+            self.fault = fault = f"its history differed, and it has yet to give back the reports in {path}"
+            while not (done := path.with_name(_DONE_FILE)).exists():
+                try:
+                    count = await self._give_back(service, path)
+                    await asyncio.to_thread(write_durably, done, b"")
+                    _logger.warning("gave the site %d reports that only %s had", count, path)
+                except (OSError, sqlite3.Error, ArchiveDamaged) as error:
+                    self.fault = f"{fault}: {error}"
+                    await asyncio.sleep(_RETRY_S)
+        self.fault = None
+
+    async def _give_back(self, service: Service, path: Path) -> int:
+        steps, count = (
+            await asyncio.to_thread(unshared_ids, path, self._folder.archive, MAX_REQUEST_REPORTS),
+            0,
+        )
+        while steps:
+            try:
+                count += await self._submit(service, path, steps[0])
+                del steps[0]
+            except (Unavailable, Overloaded):
+                await asyncio.sleep(RETRY_AFTER_S)
+        return count
+
+    async def _submit(self, service: Service, path: Path, ids: range) -> int:
+        await service.until_archived()
+        lacking = await asyncio.to_thread(lacking_reports, path, ids, self._folder.archive, CLIENT_PATIENCE_S)
+        by_sender, now_s = defaultdict(list), service.now_s()
+        for report in lacking:
+            # Its age keeps the late receipt from being taken for a sign of its array's clock.
+            age_s = (report.age_s or 0.0) + max(now_s - (report.received or now_s), 0.0)
+            by_sender[report.token or ""].append(replace(report, age_s=age_s))
+        for name, reports in by_sender.items():
+            # The token allowed them when they were acknowledged, but may have been revoked or limited since.
+            for sender in (name, HELD_PREFIX + name):
+                refused = await service.submit(reports, Sender(sender, max_unplaced=MAX_ARRAYS))
+                reports = [reports[index] for index in refused]
+            if reports:
+                raise Unavailable(next(iter(refused.values())))
+        return len(lacking)

@@ -1,0 +1,30 @@
+"""A restore lets retention delete nothing that the operator's latest word would have kept."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from soundfix.store.records import GuardedPut
+from soundfix.store.retention import DAYS_KEY, days_of
+from tests.cluster.folders import RESTORE_REAL, add_reports, history_of, soundfix, writing
+
+
+def limit(node_dir, days):
+    with writing(node_dir) as store:
+        value = days and msgspec.msgpack.encode(days)
+        assert store.apply(GuardedPut(DAYS_KEY, store.ledger.setting(DAYS_KEY).version, value)).taken
+
+
+@pytest.mark.parametrize(("later", "kept"), [(None, None), (90, 90), (30, 30), (1, 30), ("unknown", None)])
+def test_a_restore_keeps_the_longer_limit_and_says_which(tmp_path, later, kept):
+    add_reports(node := tmp_path / "site" / "n1", 3)
+    limit(node, 30)
+    soundfix("backup", tmp_path / "backup", "--dir", node.parent)
+    if later == "unknown":
+        shutil.rmtree(node)
+    else:
+        limit(node, later)
+    said = soundfix(*RESTORE_REAL, tmp_path / "backup", "--dir", node.parent, "--replace")
+    assert days_of(history_of(node).settings) == kept
+    assert (f"DELETED after {kept} days" if kept else "soundfix retention --days 30") in said
