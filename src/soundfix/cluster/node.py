@@ -32,6 +32,7 @@ from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.serving.usage import ThisMachine
+from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
@@ -123,6 +124,10 @@ class _Node:
     copy_after_s: float = 0.0
     """How long it serves before it looks for a copy of a damaged archive."""
 
+    def __post_init__(self) -> None:
+        self._splits = Splits(self.folder)
+        self.options = replace(self.options, split_fault=lambda: self._splits.fault)
+
     @property
     def waiting_for(self) -> str:
         return "; ".join(filter(None, [self.trouble, self.backing.waiting_for]))
@@ -153,7 +158,8 @@ class _Node:
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
-            async with running(service.run(), flushes, keep_scrubbing(self.folder)), self.port.serving(app):
+            chores = flushes, keep_scrubbing(self.folder), self._splits.run(service)
+            async with running(service.run(), *chores), self.port.serving(app):
                 await not_ready.aclose()
                 try:
                     await asyncio.sleep(self.copy_after_s)

@@ -114,6 +114,7 @@ class ServiceOptions:
     unlisted_voters: Callable[[], list[str]] = list
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
+    split_fault: Callable[[], str | None] = lambda: None
     keeps_all: bool = True
     """Whether this node is to have every segment, as a replica is."""
     num_lacking: Callable[[], int] = int
@@ -151,6 +152,7 @@ class Service(SendersDesk):
         self._presence = presence = Presence(
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
+        self.agreement, presence.agreement.is_replica = presence.agreement, options.keeps_all
         self.census = census = Census(replica, archive, presence.now_s)
         usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
         holds = functools.partial(must_hold_old_debts, presence, census, usages)
@@ -221,7 +223,7 @@ class Service(SendersDesk):
         lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
         filling = self.retention.fault() if self._options.keeps_all else None
         parts = (
-            damage,
+            damage or self._options.split_fault(),
             lacking,
             filling,
             self._archiver.failure,

@@ -18,12 +18,14 @@ from soundfix.cluster.files.origin import differing_archives, write_durably
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
+from soundfix.cluster.tasks import running
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.lacking import lacking_reports, unshared_ids
 from soundfix.store.senders import HELD_PREFIX, Sender
 
 _DONE_FILE = "given-back"
+_LOOK_EVERY_S = 1.0
 _RETRY_S = 60.0
 
 _logger = logging.getLogger(__name__)
@@ -34,14 +36,18 @@ class Splits:
 
     def __init__(self, folder: NodeFolder) -> None:
         self._folder = folder
+        self._wait_s = 0.0
         self.fault: str | None = None
 
     async def run(self, service: Service) -> None:
         """Work beside one service, until it is outvoted."""
-        async with asyncio.TaskGroup() as tasks:
-            giving = tasks.create_task(self._give_all_back(service))
-            self._folder.note_split(await service.until_outvoted())
-            giving.cancel()
+        async with running(self._give_all_back(service)):
+            while not service.agreement.outvoted_by:
+                await service.rest.sleep(_LOOK_EVERY_S, _RETRY_S)
+        # If each copy soon differed too, the archives that are set aside would otherwise fill the disk.
+        await asyncio.sleep(self._wait_s)
+        self._wait_s = 2 * self._wait_s + _RETRY_S
+        self._folder.note_split(service.agreement.outvoted_by)
 
     async def _give_all_back(self, service: Service) -> None:
         for path in differing_archives(self._folder.path):

@@ -135,6 +135,15 @@ def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:
     return ledger
 
 
+def take_in(path: Path, rest: Sequence[Entry], segments_of: Path | None = None) -> None:
+    """Store in an archive that nobody has open those of these entries that it lacks."""
+    if rest:
+        with contextlib.closing(Archive(path, 0, segments_of)) as archive:
+            changes = ledger_after(archive, rest).take_changes()
+        with _writing(path) as writer:
+            writer.write(changes)
+
+
 def read_enclosure(path: Path, kind: type[_Value]) -> _Value | None:
     """Return what `export_archive` enclosed, if anything."""
     with contextlib.closing(Archive(path)) as archive:
@@ -155,11 +164,18 @@ def import_archive(copy_path: Path, path: Path, make_way: Callable[[], None] = l
     return position
 
 
-def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = (), patience_s: float = 0.0) -> bool:
+def has_all_of(
+    path: Path,
+    earlier_path: Path,
+    rest: Sequence[Entry] = (),
+    patience_s: float = 0.0,
+    or_split: bool = False,
+) -> bool:
     """Return whether an archive has the last report and line of another, and its settings or later ones.
 
     It has, if it is a later state of the same log. `rest` is the end of the other's log. Both read the
-    other's segments.
+    other's segments. With `or_split`, the reports may differ if retention has deleted any, since the nodes of
+    release 0.6.0 could then make different things of one log.
     """
     with (
         contextlib.closing(Archive(path, patience_s, earlier_path)) as later,
@@ -169,13 +185,20 @@ def has_all_of(path: Path, earlier_path: Path, rest: Sequence[Entry] = (), patie
         # A copy may be taken before the site's archives have all of that end, which the log then still has.
         ledger = ledger_after(earlier, [entry for entry in rest if entry[0] <= now.position])
         then = ledger.state
-        if then.next_report_id > now.next_report_id or then.cursor_base not in (0, now.cursor_base):
+        stop_id = 0 if or_split and earlier.horizon().report_id else then.next_report_id
+        if stop_id > now.next_report_id or then.cursor_base not in (0, now.cursor_base):
             return False
-        last = max(then.next_report_id - 1, later.horizon().report_id), then.next_report_id
+        last = max(stop_id - 1, later.horizon().report_id), stop_id
         own, other = ledger.reports.by_id(*last), later.reports_by_id(*last)
         own_lines, other_lines = (each.lines_before(then.cursor + 1) for each in (earlier, later))
         own_lines = PackedLines.join([own_lines, ledger.take_changes().lines])
-        lines = own_lines[-1:].json(ledger.roster.arrays.names), other_lines[-1:].json(later.array_names())
+        if or_split:  # The two may have numbered their arrays differently, and a viewer is shown no names.
+            lines = own_lines[-1:].viewer_json(), other_lines[-1:].viewer_json()
+        else:
+            lines = (
+                own_lines[-1:].json(ledger.roster.arrays.names),
+                other_lines[-1:].json(later.array_names()),
+            )
         identity = ["boot", "seq", "received_s"]
         return (own[identity].tolist(), lines[0]) == (other[identity].tolist(), lines[1]) and all(
             settings.get(key) == setting or settings.get(key, Setting(key)).version > setting.version
@@ -265,11 +288,7 @@ def _copying(path: Path, destination: Path, rest: Sequence[Entry], segments_of: 
             # An enclosure holds secrets, and an archive is copied from node to node.
             copy.execute("PRAGMA secure_delete = ON")
             copy.executescript("DROP TABLE IF EXISTS enclosure; DROP TABLE IF EXISTS backup;")
-        if rest:
-            with contextlib.closing(Archive(draft, 0, segments_of)) as archive:
-                changes = ledger_after(archive, rest).take_changes()
-            with _writing(draft) as writer:
-                writer.write(changes)
+        take_in(draft, rest, segments_of)
         yield draft
         install(draft, destination)
     except sqlite3.OperationalError as error:

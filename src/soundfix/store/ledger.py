@@ -9,6 +9,8 @@ Whether a record counts is decided here and nowhere else. Invariants:
 """
 
 import copy
+import struct
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -55,7 +57,9 @@ from soundfix.store.state import (
     Setting,
     fingerprint,
 )
-from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, GUARDED_KEY
+from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, DIGEST_FORMAT, GUARDED_KEY
+
+_pack_effects = struct.Struct("<7q").pack
 
 
 @dataclass(slots=True)
@@ -129,6 +133,8 @@ class Ledger:
             self.copies.add(position, outcome.copies)
             self._changes.copies.append(outcome.copies)
         self.state.position = position
+        if self.state.format >= DIGEST_FORMAT:
+            self._digest(outcome)
         return outcome
 
     def take_changes(self) -> Changes:
@@ -147,6 +153,12 @@ class Ledger:
     def num_settings(self, prefix: str) -> int:
         """Return how many keys begin so. It goes through all of them."""
         return sum(key.startswith(prefix) for key in self.settings)
+
+    def _digest(self, outcome: Outcome) -> None:
+        """What enters it is part of the format. The counts also show a difference from before it began."""
+        state, num_copies = self.state, 0 if outcome.copies is None else len(outcome.copies)
+        counts = state.next_report_id, len(self.roster.arrays), state.cursor, state.epoch, state.stored_epoch
+        state.digest = zlib.crc32(_pack_effects(outcome.taken, num_copies, *counts), state.digest)
 
     def _add_reports(self, record: PackedReports | Reports) -> Outcome:
         outcome = Outcome()

@@ -83,6 +83,23 @@ class Usage(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """How many of its cores have lately run nothing at all."""
 
 
+class Applied(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What a node has made of the log. See `cluster/serving/agreement.py`."""
+
+    entry: tuple[int, int]
+    digest: int
+    """`State.last_entry` and `State.digest`."""
+    is_replica: bool
+    confirmed: int
+    """The last position at which it knows a majority of the replicas to have had its digest."""
+    is_tied: bool
+    """Whether it has heard every replica, and no majority has its digest."""
+
+    @property
+    def position(self) -> int:
+        return self.entry[0]
+
+
 class Beat(PlainBeat, tag=10, kw_only=True):
     """A node's heartbeat, with what it tells the other nodes."""
 
@@ -104,6 +121,7 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """How long the node's beats have lately taken to come back."""
     core_lag_s: float = 0.0
     """How far behind the slowest core is, of the parts that it holds."""
+    applied: Applied | None = None
 
 
 class _ReportsFields(_Record):

@@ -76,6 +76,13 @@ class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     places: Places | None = None
     """What becomes of the places that were learned from those reports, if the admin has said."""
 
+    def covers(self, token: str | None, array: str, received_s: float) -> bool:
+        """Return whether it takes back such a delivery."""
+        is_within = self.since <= received_s and (self.until is None or received_s < self.until)
+        return (
+            is_within and not self.cancelled and (self.token == token if self.token else self.array == array)
+        )
+
 
 class Retirement(msgspec.Struct, frozen=True):
     """Arrays that were taken out of the forest. Each counts again once it reports after `time`."""

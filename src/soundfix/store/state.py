@@ -94,6 +94,8 @@ class State(msgspec.Struct, dict=True):
     """Its `fingerprint`, unless an earlier release applied it."""
     format: int = 0
     """The latest that an entry of the log has had, from format 3 on."""
+    digest: int = 0
+    """A running checksum of what each record did. Nodes that have applied the same entries have the same."""
     cursor_base: int = 0
     """The site's first line has the next cursor. 0 until the site is founded."""
     gaps: list[tuple[int, int]] = []

@@ -21,6 +21,9 @@ FORMAT = 4
 ALWAYS_GUARDED_FORMAT = 3
 """The first format that needs no `GUARDED_KEY`."""
 
+DIGEST_FORMAT = 4
+"""The first format whose entries enter `State.digest`."""
+
 GUARDED_KEY = "guarded"
 """The setting by which release 0.5.0 recorded that no node of an earlier release was left."""
 

@@ -9,7 +9,7 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -31,11 +31,12 @@ from soundfix.cluster.files.origin import (
     origins_set_aside,
     resumed_s,
     set_aside,
+    set_differing_aside,
     write_durably,
 )
 from soundfix.model.errors import InputError
 from soundfix.store.archive_checks import take_over
-from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state
+from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.disk import sync_path
 from soundfix.store.segments.files import folder_of, names_in
@@ -101,6 +102,7 @@ class NodeFolder:
         """Whether the damage that the last inspection found can make no answer wrong."""
         self.damage: str | None = None
         """What is wrong with the archive. It stays in its place until a sound copy is at hand."""
+        self._outvoted_by: Collection[str] = ()
         self.log_end = load_log_end(path) or LogEnd()
         """What it had past its archive, until the site's history is seen to have that too."""
         self.has_peers = has_peers
@@ -229,6 +231,14 @@ class NodeFolder:
             self._damaged_segments.discard(name)
             self.lacking.pop(name, None)
 
+    def note_split(self, outvoted_by: Collection[str]) -> None:
+        """Its archive has made something else of the log than these nodes, whose history counts."""
+        self._outvoted_by, self.damage = outvoted_by, "it differs from the other nodes'"
+
+    def may_copy(self, name: str) -> bool:
+        """Returns whether that node's archive could take the place of its own."""
+        return not self._outvoted_by or name in self._outvoted_by
+
     def take_copy(self, copy: Path) -> None:
         """Puts a copy in the archive's place, or raises `ArchiveDamaged` and changes nothing. It blocks.
 
@@ -236,16 +246,23 @@ class NodeFolder:
         """
 
         def make_way(locks: contextlib.ExitStack) -> None:
-            if self.archived:
+            differs = bool(self._outvoted_by)
+            if self.archived and not differs:
                 try:
-                    if not has_all_of(copy, self.archive, self.log_end.committed, REFILL_PATIENCE_S):
+                    both = copy, self.archive, self.log_end.committed, REFILL_PATIENCE_S
+                    # A node that comes too late to compare digests may have been split from the others too.
+                    if (differs := not has_all_of(*both)) and not has_all_of(*both, or_split=True):
                         raise self.forked()
                 except OldBlockDamaged:
                     raise  # No node has sent the segment that would tell.
                 except ArchiveDamaged as error:
                     self.damage = str(error)
             locks.enter_context(self._replacing)
-            if self.damage:
+            if differs:
+                _logger.error("setting the archive aside, since its history differs from the other nodes'")
+                take_in(self.archive, self.log_end.committed)
+                set_differing_aside(self.path)
+            elif self.damage:
                 _logger.warning("setting the damaged archive aside: %s", self.damage)
                 set_aside(self.path, ARCHIVE_FILE)
 
@@ -284,7 +301,7 @@ class NodeFolder:
 
     def note_refill(self, archived: int) -> None:
         self._archived, self._site, self._unread, self.damage = archived, 0, False, None
-        self._served = (0, 0.0)
+        self._served, self._outvoted_by = (0, 0.0), ()
 
     def join(self, origin: Origin, *, for_good: bool = False) -> None:
         """Makes the folder one of this generation. After `for_good`, only a restart can change it."""

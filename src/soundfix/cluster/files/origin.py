@@ -20,7 +20,7 @@ from typing import Self
 import msgspec
 
 from soundfix.store.disk import replacing, sync_path
-from soundfix.store.segments.files import folder_of
+from soundfix.store.segments.files import folder_of, make_folder, names_in
 
 ARCHIVE_FILE = "archive.sqlite"
 ETCD_FOLDER = "etcd"
@@ -35,6 +35,7 @@ _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"
 _GENERATIONS_PER_S = 10**9
 _LEAST_FINE_GENERATION = 10**12  # Releases up to 0.4.0 counted one a second.
+_DIFFERING = "differing"
 _REPLACED = "replaced"
 _RESUMED_FILE = "resumed"
 _CLOCKS_AGREE_S = 60.0
@@ -223,6 +224,22 @@ def set_aside(node_dir: Path, name: str) -> None:
         _move(node_dir, (name,), folder, staying=folder_of(node_dir / ARCHIVE_FILE))
         for surplus in sorted(folder.parent.glob(f"*-{name}"), key=_number)[1 : 1 - _UNUSABLE_KEPT]:
             shutil.rmtree(surplus, ignore_errors=True)
+
+
+def set_differing_aside(node_dir: Path) -> None:
+    """Moves away for good an archive that differs from the others'. It gets its own links to its segments."""
+    (folder := _next_aside(node_dir, _DIFFERING)).mkdir()
+    sync_path(folder.parent)
+    segments, links = folder_of(node_dir / ARCHIVE_FILE), make_folder(folder_of(folder / ARCHIVE_FILE))
+    for name in names_in(segments):
+        (links / name).hardlink_to(segments / name)
+    sync_path(links)
+    _move(node_dir, (ARCHIVE_FILE,), folder, staying=segments)
+
+
+def differing_archives(node_dir: Path) -> list[Path]:
+    """Returns those of `set_differing_aside`."""
+    return [path for path in archives_set_aside(node_dir) if path.parent.name.endswith(_DIFFERING)]
 
 
 def archives_set_aside(node_dir: Path) -> list[Path]:

@@ -194,7 +194,9 @@ class Replicated:
         """Returns a sound copy of another node's SQLite file, which stays until `_drop_copy`."""
         live = await self._live_peers()
         ahead = [name for name in live if live[name].archived > self._folder.archived]
-        for name in sorted(ahead, key=lambda name: live[name].archived, reverse=True):
+        for name in sorted(
+            filter(self._folder.may_copy, ahead), key=lambda name: live[name].archived, reverse=True
+        ):
             _logger.info("copying the archive of %s: %s", name, cause)
             self._fetching, self._folder.is_refilling = live[name].archived, True
             try:

@@ -77,6 +77,8 @@ class Archiver:
         self.stored = ledger.take_changes().state
         """The ledger's state as the archive has it."""
         self.on_stored: list[Callable[[], None]] = []
+        self.dispute: Callable[[], str | None] = lambda: None
+        """How what it stores differs from what the other nodes do, if it does."""
         self._ledger = ledger
         self._metrics = metrics
         self.synced_position = self._taken_position = self.stored.position
@@ -104,9 +106,9 @@ class Archiver:
 
     @property
     def failure(self) -> str | None:
-        """Why the disk cannot be relied on, while that is so."""
+        """Why the archive cannot be relied on, while that is so."""
         stuck = time.monotonic() - self._writing_since_s > _SLOW_DISK_S
-        return self._refusal or (_TOO_SLOW if stuck else None)
+        return self._refusal or self.dispute() or (_TOO_SLOW if stuck else None)
 
     def close(self) -> None:
         """Release the file."""

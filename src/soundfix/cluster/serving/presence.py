@@ -17,6 +17,7 @@ from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple, NoReturn
 
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.serving.agreement import Agreement
 from soundfix.cluster.serving.peers import ALIVE_S, PATIENT_ROUND_TRIPS, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
@@ -87,6 +88,9 @@ class Presence:
     ) -> None:
         self.name = name
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
+        self.agreement = agreement = Agreement(name, replica.ledger.state, num_replicas)
+        replica.after_entry.append(agreement.note_entry)
+        replica.archiver.dispute = lambda: agreement.fault
         self.standing: Callable[[], Standing] = lambda: Standing([], {}, [])
         self.holds: dict[SeatName, int] = {}
         self.faults: Callable[[], list[str]] = list
@@ -254,6 +258,7 @@ class Presence:
             core_lag_s=self.core_lag_s(),
             position=self._replica.ledger.state.position,
             ready=ready,
+            applied=self.agreement.applied(),
             round_trip_s=self.round_trip_s,
         )
 
@@ -264,6 +269,10 @@ class Presence:
             rest.wake()
         elif rest.is_resting and isinstance(record, Beat) and time.monotonic() - self._sent_s > _REST_S / 2:
             self.hurry()  # All answer the first beat of a round together, and so share an entry.
+        if isinstance(record, Beat):
+            self.agreement.hear(record)
+            if self.agreement.fault:
+                rest.wake()
         if isinstance(record, Feed) and record.origin == self._replica.origin and outcome.taken:
             self._fed_s[record.seat] = time.monotonic()
         elif isinstance(record, Beat) and self._fresh(now_s := time.monotonic()):
