@@ -1,17 +1,20 @@
 """Puts right an event that rests on reports which do not count, or which were read with a wrong clock.
 
 It is located again from what is left of its own reports. If those are too few, the free reports round it
-join them, since a line often lists only the first few. Only if that fails too is it retracted. If
-that look cannot be made at all, it is retracted, and all the reports round it are owed one.
+join them, since a line often lists only the first few. If its good reports lack clocks today, the epoch
+that located it is used again. Only if all that fails is it retracted. If the look round it cannot be made at
+all, all the reports there are then owed one.
 """
 
 from collections.abc import Callable
 
 from soundfix.locate.proposal import Proposal
+from soundfix.site.backfill.missing_clocks import are_unjudged, solving_epoch
 from soundfix.site.backfill.second_look import AFTER_S, BEFORE_S, look_round
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter, Refit, sort_of
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.refit import read_reports, refit
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.storage.history import Revision, is_deleted
 
@@ -80,9 +83,19 @@ class Corrections:
                 found = sound, looked[1]
             elif not looked or looked[0]:
                 good_ids = self._with_those_round(event, good_ids)
-        if not self._arbiter.correct(event, found):
+        if not self._arbiter.correct(event, found or self._refit_as_solved(event, good_ids)):
             self._owe(good_ids)
         yield True
+
+    def _refit_as_solved(self, event: Revision, good_ids: list[int]) -> Found | None:
+        history, own_ids = self._jobs.history, sorted(set(good_ids).intersection(event.report_ids))
+        if (
+            not own_ids
+            or not are_unjudged(event, read_reports(own_ids, history), history, self._jobs.epoch).any()
+        ):
+            return None
+        then = solving_epoch(event, history)
+        return (sound, then) if then and (sound := refit(own_ids, history, then, sort_of(event))) else None
 
     def _with_those_round(self, event: Revision, good_ids: list[int]) -> list[int]:
         time_s = event.location.time

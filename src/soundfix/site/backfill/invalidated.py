@@ -9,19 +9,15 @@ from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
-from soundfix.model.tables import counterparts, joined, recast, rows_of
+from soundfix.model.tables import counterparts, joined, recast, rows_of, widened
 from soundfix.site.backfill.past_calibration import reading_error_s
 from soundfix.site.backfill.seams import joined_seams, mended_seams
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
-_SEAM_LOOK_BACK_REPORTS = (
-    600  # An array sends so many in twelve minutes at peak, which outlasts a cold start.
-)
-_LEAST_SEAM_LOOK_BACK_REPORTS = (
-    1_000_000  # This is half an hour of Fernmoor's peak, and weeks of a usual forest.
-)
+_LOOK_BACK_REPORTS = 600  # An array sends so many in twelve minutes at peak, which outlasts a cold start.
+_LEAST_LOOK_BACK_REPORTS = 1_000_000  # This is half an hour of Fernmoor's peak, and weeks of a usual forest.
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
 _ENDLESS_S = 1e300
 _SHIFT_LOOK_BACK_S = 86_400.0  # site time is checked against receipts far more often
@@ -50,18 +46,13 @@ def spoiled_since(
     # Each district numbers its own changes, so a new one need not have the highest number.
     is_new = ~np.isin(changes["number"], earlier.calibration.changes["number"])
     stop_id, new = head.next_report_id, changes[is_new | (changes["number"] > last_change)]
-    new = new[(new["first_id"] != NO_ROW) & (new["what"] != Reason.REBOOTED)]
-    # Until a step, a move or a turn was noticed, its array's reports were read wrongly.
-    spoiled = [
-        Invalidated([array], first_id, stop_id, abs(step_s))
-        for array, first_id, step_s in new[["array", "first_id", "step_s"]].tolist()
-    ]
+    spoiled = _after_changes(new, stop_id)
     if earlier is epoch:
         return spoiled
+    num_recent = max(_LOOK_BACK_REPORTS * len(epoch.placed), _LEAST_LOOK_BACK_REPORTS)
+    recent_id = max(0, stop_id - round(num_recent / share))
     if len(arrays := np.union1d(joined_seams(earlier, epoch), mended_seams(earlier, epoch))):
-        num_reports = max(_SEAM_LOOK_BACK_REPORTS * len(epoch.placed), _LEAST_SEAM_LOOK_BACK_REPORTS)
-        first_id = max(0, stop_id - round(num_reports / share))
-        spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id))
+        spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
     discredited = epoch.discredited_since(earlier)
     since_id = max(0, stop_id - round(_FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays) / share))
@@ -73,7 +64,24 @@ def spoiled_since(
     if len(arrays := np.setdiff1d(_shifted(earlier, epoch), new["array"])):
         first_id = history.first_id_since(head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id, np.inf))
-    return spoiled + _taken_over(earlier, epoch, history)
+    return spoiled + _unchecked(earlier, epoch, recent_id, stop_id) + _taken_over(earlier, epoch, history)
+
+
+def _unchecked(earlier: Epoch, epoch: Epoch, since_id: int, stop_id: int) -> list[Invalidated]:
+    """Return the recent changes of arrays that have got their clocks back, and can now refute events."""
+    changes = epoch.calibration.changes
+    is_back = epoch.clocked & ~widened(earlier.clocked, len(epoch.clocked))[: len(epoch.clocked)]
+    changes = changes[is_back[changes["array"]] & (changes["first_id"] >= since_id)]
+    return _after_changes(changes, stop_id)
+
+
+def _after_changes(changes: Table, stop_id: int) -> list[Invalidated]:
+    """Until a step, a move or a turn was noticed, its array's reports were read wrongly."""
+    changes = changes[(changes["first_id"] != NO_ROW) & (changes["what"] != Reason.REBOOTED)]
+    return [
+        Invalidated([array], first_id, stop_id, abs(step_s))
+        for array, first_id, step_s in changes[["array", "first_id", "step_s"]].tolist()
+    ]
 
 
 def _taken_over(earlier: Epoch, epoch: Epoch, history: History) -> list[Invalidated]:

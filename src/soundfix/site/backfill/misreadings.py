@@ -16,6 +16,7 @@ from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.site.backfill.backfill_queue import BackfillQueue, as_spans, in_spans
 from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
+from soundfix.site.backfill.missing_clocks import are_unjudged
 from soundfix.site.backfill.past_calibration import postdated, reading_error_s, suited_to
 from soundfix.site.backfill.second_look import Opener
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
@@ -133,8 +134,9 @@ class Misreadings:
         found = self._refit(event.report_ids, sort)
         if not found or set(found[0].report_ids).isdisjoint(wrong_ids):
             found = self._refit(wrong_ids, sort) or found
-        # Clocks that are too vague to locate it, and too vague to refute it, are no reason to retract it.
-        if found or (wrong & misfits(most_error_s=math.inf)).any():
+        # Clocks that are missing, or too vague to locate it or to refute it, are no reason to retract it.
+        unjudged = partial(are_unjudged, event, reports, self._history, epoch)
+        if found or (wrong & misfits(most_error_s=math.inf) & ~unjudged()).any():
             yield from self._corrections.put_right(event, reports["id"][~wrong].tolist(), found)
         if (now := (yield from self._corrections.standing(event))) and (time_s := now.location.time):
             # At its right time it may be a copy of an event that the other arrays made.

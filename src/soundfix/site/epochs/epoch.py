@@ -103,11 +103,17 @@ class Epoch:
         stayed = now["from_s"] == then["from_s"]
         return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
 
+    @cached_property
+    def wrongly_tied(self) -> Ints:
+        """The arrays of a map from ties whose sounds have shown that they are not at their ties."""
+        surveyed = any(frame.is_surveyed for frame in self.calibration.frames)
+        return np.flatnonzero((self.calibration.arrays["reason"] == Reason.RESIDUALS) & surveyed)
+
     def _discredited(self) -> Ints:
         # A site of several districts may have both kinds of map, and one from ties has no `MAP_FAULTS`.
-        surveyed = any(frame.is_surveyed for frame in self.calibration.frames)
-        faults = (Reason.RESIDUALS, *MAP_FAULTS) if surveyed else MAP_FAULTS
-        return np.flatnonzero(np.isin(self.calibration.arrays["reason"], faults))
+        return np.union1d(
+            np.flatnonzero(np.isin(self.calibration.arrays["reason"], MAP_FAULTS)), self.wrongly_tied
+        )
 
     def frames_of(self, arrays: Ints) -> Ints:
         """Return the index of the frame of each of some placed arrays."""
