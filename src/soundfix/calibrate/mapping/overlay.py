@@ -13,9 +13,10 @@ from scipy.spatial.transform import Rotation
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.sim3 import Sim3
-from soundfix.calibrate.state.working_map import PLACED, TRACKED, WEATHER, FrameState, WorkingMap
+from soundfix.calibrate.state.working_map import PLACED, TRACKED, FrameState, WorkingMap
+from soundfix.calibrate.state.working_map.tables import weather_of
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import REGION, Calibration
 from soundfix.model.tables import recast
 
 OVERLAP_ARRAYS = 4  # with fewer in common, two maps cannot be compared
@@ -73,10 +74,10 @@ def overlay(linked: Table, known: Table) -> Sim3 | None:
 
 def rough_air(speed_mps: float, time_s: float) -> Table:
     """Return the `WEATHER` row of a frame that has just been linked."""
-    air = np.zeros(1, WEATHER)
+    air = np.zeros(1, REGION)
     air["speed_mps"], air["air_time_s"] = speed_mps, time_s
     air["speed_sigma_mps"], air["wind_sigma_mps"] = _ROUGH_SPEED_SIGMA_MPS, _ROUGH_WIND_SIGMA_MPS
-    return air
+    return weather_of(air)
 
 
 def local_turns(linked: Table, known: Table) -> Table:

@@ -15,10 +15,10 @@ from soundfix.calibrate.state.working_map.tables import (
     PLACED,
     TRACKED,
     WANDER,
-    WEATHER,
     FrameState,
     Rows,
     site_time_s,
+    weather_of,
     write_estimates,
 )
 from soundfix.model.arrays import Floats, Ints, Table
@@ -32,9 +32,8 @@ from soundfix.model.calibration import (
 )
 from soundfix.model.tables import joined, recast
 
-# A filter that resumed with no uncertainty would never learn, be it a clock's or the air's.
+# A filter that resumed with no uncertainty would never learn.
 _LEAST_CLOCK_SIGMAS = {"offset_sigma_s": 1e-5, "drift_sigma": 1e-9, "wander": WANDER}
-_LEAST_AIR_SIGMA_MPS = 0.05
 _LONG_AGO_S = 3600.0  # So far back a present clock is vague, and the epochs of that time are read instead.
 
 
@@ -53,13 +52,7 @@ class WorkingMap(Placements):
         working_map.frame_states = [
             FrameState(frame.scale_sigma, frame, frame.founded_s) for frame in previous.frames
         ]
-        working_map.regions = recast(previous.regions, WEATHER)
-        sigmas_mps = np.column_stack(
-            [previous.regions["speed_sigma_mps"], *[previous.regions["wind_sigma_mps"]] * 2]
-        )
-        working_map.regions["variance"] = working_map.regions["gust_variance"] = (
-            np.maximum(sigmas_mps, _LEAST_AIR_SIGMA_MPS) ** 2 / 2
-        )
+        working_map.regions = weather_of(previous.regions)
         working_map.know_arrays(len(previous.arrays))
         for name in ARRAY.names or ():
             working_map.arrays[name] = previous.arrays[name]

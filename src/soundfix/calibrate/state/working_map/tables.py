@@ -15,7 +15,7 @@ from soundfix.model.calibration import (
     Frame,
 )
 from soundfix.model.sensing import SIDES
-from soundfix.model.tables import extended, joined
+from soundfix.model.tables import extended, joined, recast
 
 # A crystal's rate follows its temperature, by about a part in a million over an hour or so.
 # This is the least that is allowed for; the tracker learns whether there is more.
@@ -52,6 +52,7 @@ WEATHER = extended(
     ("swing", "f8", 3),  # how far the estimate has moved within the life of an epoch
     ("swing_variance", "f8", 3),
 )
+_LEAST_AIR_SIGMA_MPS = 0.05  # Fits divide by the air's variance, and a filter with none would never learn.
 NUM_SYMPTOMS = 5  # a shift along x or y, and a turn about each axis
 WATCHED = extended(
     ARRAY,
@@ -104,6 +105,14 @@ def array_time_s(clocks: Table, site_time_s: Floats | float) -> Floats:
     """Return what some clocks show at these site times."""
     roughly_s = site_time_s + clocks["offset_s"]
     return np.asarray(roughly_s + clocks["drift"] * (roughly_s - clocks["reference_array_time_s"]))
+
+
+def weather_of(regions: Table) -> Table:
+    """Return `WEATHER` rows for `REGION` rows. Half of each stated variance is taken to be the gusts'."""
+    weather = recast(regions, WEATHER)
+    sigmas_mps = np.column_stack([regions["speed_sigma_mps"], *[regions["wind_sigma_mps"]] * 2])
+    weather["variance"] = weather["gust_variance"] = np.maximum(sigmas_mps, _LEAST_AIR_SIGMA_MPS) ** 2 / 2
+    return weather
 
 
 def site_time_s(clocks: Table, array_times_s: Floats | float) -> Floats:
