@@ -79,3 +79,36 @@ def test_a_node_compiles_nothing_for_its_first_reports_and_their_copies(tmp_path
             body = msgspec.json.encode(report(level_db=level_db, gateway="g1"))
             assert node.ask("POST", "/v1/reports", body, token=token).json["accepted"] == 1
     assert all(loaded) and loaded == [len(kernel.signatures) for kernel in KERNELS]
+
+
+OVERRUN = """
+import numpy as np
+from soundfix.locate.kernels.kernel import kernel
+from soundfix.model import jit
+
+@kernel
+def put(table, row):
+    table[row] = 1.0
+
+def write(table, own_row, kernels_row):
+    table[own_row] = 1.0
+    put(table, kernels_row)
+
+for compile in (jit.compiled, jit.compiled_whole, jit.brief):
+    for rows in ((5, 0), (0, 5)):
+        try:
+            compile(write)((memory := np.zeros(8))[:4], *rows)
+        except IndexError:
+            print("refused", end=" ")
+        print(memory[5])
+"""
+
+
+def test_compiled_code_never_writes_past_a_table_even_where_unchecked_code_is_cached(tmp_path):
+    def run(**more):
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache"), **more}
+        return subprocess.check_output([sys.executable, "-B", script], env=environment, text=True)
+
+    (script := tmp_path / "overrun.py").write_text(OVERRUN)
+    assert run(NUMBA_BOUNDSCHECK="0") == "1.0\n" * 6
+    assert run() == "refused 0.0\n" * 6

@@ -89,7 +89,8 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
     def prefix(self, codegen: Any) -> str:
         """Return how the names begin of the files that hold the function's present code."""
         target = (sys.version_info[:2], numba.__version__, np.__version__, codegen.magic_tuple())
-        code = _digest(repr(target), repr(self._options), *describe(self._function, set()))
+        options = self._options, numba.config.BOUNDSCHECK  # The environment can overrule that option.
+        code = _digest(repr(target), repr(options), *describe(self._function, set()))
         return f"{self._name}-{code}"
 
     def _file_name(self, signature: Any, codegen: Any) -> str:

@@ -121,7 +121,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return
-    # No step comes near filling the outbox, but nothing checks an index here.
+    # No step comes near filling the outbox.
     if memory.scratch["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
         return
     _follow_reports(scene, memory, track)

@@ -1,4 +1,8 @@
-"""The ways in which hot loops are compiled."""
+"""The ways in which hot loops are compiled.
+
+All of them check each index, as NumPy does. A wrong one would otherwise end the process, or change another
+table's memory and go unnoticed.
+"""
 
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -36,7 +40,7 @@ def brief(function: _Function) -> _Function:
 
 
 def _cached(function: _Function, nogil: bool = True, **options: Any) -> _Function:
-    dispatcher = numba.njit(nogil=nogil, error_model="numpy", **options)(function)
+    dispatcher = numba.njit(nogil=nogil, error_model="numpy", boundscheck=True, **options)(function)
     dispatcher._cache = DigestCache(dispatcher)
     return cast(_Function, dispatcher)
 
@@ -51,6 +55,12 @@ def inlined(function: _Function) -> _Function:
 
 def link_into_callers(function: _Function, *, forceinline: bool) -> _Function:
     """Let compiled code call the function, with no reference counts."""
-    options = {"_nrt": False, "no_cfunc_wrapper": True, "error_model": "numpy", "forceinline": forceinline}
+    options = {
+        "_nrt": False,
+        "no_cfunc_wrapper": True,
+        "error_model": "numpy",
+        "boundscheck": True,
+        "forceinline": forceinline,
+    }
     function.jit_options = options  # type: ignore[attr-defined]  # for the cache's digest
     return cast(_Function, register_jitable(pipeline_class=KernelCompiler, **options)(function))
