@@ -16,6 +16,7 @@ from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
+from soundfix.web.sections import own_sections
 
 MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
@@ -84,6 +85,7 @@ async def feed(request: web.Request) -> web.StreamResponse:
         cursor,
         params.choice_of(request, "marks", ("false", "true")) == "true",
     )
+    stream.own_sections, stream.marks_revision = own_sections(request), service.marks.revision
     stream.wants_far_regions = params.choice_of(request, "regions", ("all", "near")) == "all"
     response = web.StreamResponse(headers={"Content-Type": _MEDIA_TYPE, "X-Accel-Buffering": "no"})
     response.force_close()
@@ -169,7 +171,7 @@ def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: Fil
         stream.cursor, rows = first + rows[_MOST_SENT_LINES - 1], rows[:_MOST_SENT_LINES]
     hub.tell_regions(stream)
     events, now_s = (
-        b"".join(location_events(lines, rows, stream.role)) if rows else b"",
+        b"".join(location_events(lines, rows, *stream.sight)) if rows else b"",
         asyncio.get_running_loop().time(),
     )
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:

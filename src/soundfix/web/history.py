@@ -17,13 +17,12 @@ from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, F
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
-from soundfix.site.feed.incidents import Incident
 from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
 from soundfix.store.queries import MAX_PAGE, Line, Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download
-from soundfix.web.sections import own_sections, wanted_sections
+from soundfix.web.sections import is_shown, own_sections, wanted_sections
 from soundfix.web.tally import VERDICTS
 
 # Few enough rows that writing them holds up the live feed for only a few milliseconds.
@@ -99,7 +98,7 @@ calls = Calls()
 async def get_event(request: web.Request) -> web.Response:
     """Get an event's newest revision, placed by the best ties now known."""
     line = await request.app[SERVICE].event(request.match_info["id"])
-    if line is None or not _is_shown(request, line.location):
+    if line is None or not await is_shown(request, line.location):
         raise web.HTTPNotFound(text="there is no such event")
     return reply(msgspec.Raw(line.json_for(request[TOKEN].role)))
 
@@ -152,7 +151,7 @@ async def get_marks(request: web.Request) -> web.Response:
     marks = await service.marks.since(params.span_of(request)[0] or 0.0)
     if own_sections(request):
         incidents = await asyncio.gather(*map(service.incident, {mark.incident for mark in marks}))
-        shown = {each.incident for each in incidents if each and _is_shown(request, each)}
+        shown = {each.incident for each in incidents if each and await is_shown(request, each)}
         marks = [mark for mark in marks if mark.incident in shown]
     return reply(Marks(marks))
 
@@ -200,7 +199,7 @@ def _choice_of(request: web.Request) -> Choice | None:
 
 async def _incident(request: web.Request) -> StoredIncident:
     incident = await request.app[SERVICE].incident(request.match_info["id"])
-    if incident is None or not _is_shown(request, incident):
+    if incident is None or not await is_shown(request, incident):
         raise web.HTTPNotFound(text="there is no such incident")
     return incident
 
@@ -216,11 +215,6 @@ async def _marked(service: Service, incidents: Sequence[StoredIncident]) -> list
         )
         for incident, own in zip(incidents, marks, strict=True)
     ]
-
-
-def _is_shown(request: web.Request, sound: Location | Incident) -> bool:
-    """A retraction has no place, and whoever was shown the sound must be able to learn of it."""
-    return sound.status == "retracted" or is_in_any(own_sections(request), sound)
 
 
 async def _events(request: web.Request, query: Query) -> Page[Line]:

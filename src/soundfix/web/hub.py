@@ -14,11 +14,13 @@ from typing import NamedTuple
 import msgspec
 
 from soundfix.cluster.service import Service
+from soundfix.connectors.sections import Section
 from soundfix.model.location import RegionState
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import Role
 from soundfix.web.filters import FeedFilter, FilterIndex
+from soundfix.web.sections import stand_in
 
 MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
@@ -28,6 +30,8 @@ _BEHIND_BYTES = 128 << 10
 _CATCHING_UP_AT_ONCE = 8
 _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
+
+_Sight = tuple[Role, tuple[Section, ...]]
 
 
 class Framing(NamedTuple):
@@ -63,12 +67,21 @@ class Stream:
         """As it last heard of them."""
         self.region_bytes = 0
         """Their changes since it last took a batch. Past a limit, only the sum is sent, with the next."""
+        self.own_sections: tuple[Section, ...] = ()
+        """Those that its token is limited to, if any."""
         self.wants_marks = False
+        self.marks_revision = 0
+        """That of the marks when it was last told of them."""
         self.wants_far_regions = True
         self.wrote_s = 0.0
         self.ended = False
         self.left = asyncio.Event()
         """Set when it stops being live."""
+
+    @property
+    def sight(self) -> _Sight:
+        """What decides how a line is written for it."""
+        return self.role, self.own_sections
 
     def share_of(self, news: list["RegionNews"]) -> bytes:
         """Return the events of the regions that it wants."""
@@ -83,12 +96,16 @@ class Stream:
             self.wrote_s = now_s
 
 
-def location_events(stretch: Stretch, rows: list[int], role: Role) -> list[bytes]:
+def location_events(
+    stretch: Stretch, rows: list[int], role: Role, own_sections: tuple[Section, ...] = ()
+) -> list[bytes]:
     """Return the lines in some rows of a stretch, each as an unnamed event."""
     cursors = stretch.lines.heads["cursor"][rows].tolist()
-    return [
-        b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, stretch.json_for(role, rows), strict=True)
-    ]
+    texts = stretch.json_for(role, rows)
+    if own_sections:
+        lines = stretch.lines.take(rows).locations()
+        texts = [stand_in(own_sections, line) or text for line, text in zip(lines, texts, strict=True)]
+    return [b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, texts, strict=True)]
 
 
 class RegionNews(NamedTuple):
@@ -135,20 +152,19 @@ class Hub:
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
         self._num_token_changes = 0
-        self._marks_revision = service.marks.revision
         self.regions(service.regions)
 
     def lines(self, lines: Stretch) -> None:
-        """Send the next lines. Each is written out once for each role that wants it, and for no other."""
+        """Send the next lines. Each is written out once for each kind of token that wants it."""
         self.check_tokens()
         shares = self._index.shares(lines)
-        wanted_rows = defaultdict[Role, set[int]](set)
+        wanted_rows = defaultdict[_Sight, set[int]](set)
         for wanted, rows in shares.items():
-            for role in {stream.role for stream in self._live[wanted]}:
-                wanted_rows[role].update(rows)
+            for sight in {stream.sight for stream in self._live[wanted]}:
+                wanted_rows[sight].update(rows)
         events = {
-            role: dict(zip(own, location_events(lines, list(own), role), strict=True))
-            for role, own in wanted_rows.items()
+            sight: dict(zip(own, location_events(lines, list(own), *sight), strict=True))
+            for sight, own in wanted_rows.items()
         }
         first, now_s = lines.last_cursor + 1 - len(lines), self._loop.time()
         for wanted, rows in shares.items():
@@ -218,9 +234,11 @@ class Hub:
                     self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
 
     def _tell_of_marks(self, cursor: int, now_s: float) -> None:
-        if self._marks_revision != self._service.marks.revision:
-            self._marks_revision = self._service.marks.revision
-            for stream in [each for peers in self._live.values() for each in peers if each.wants_marks]:
+        """A stream that is catching up hears of them once it is live."""
+        revision = self._service.marks.revision
+        for stream in [each for peers in self._live.values() for each in peers if each.wants_marks]:
+            if stream.marks_revision != revision:
+                stream.marks_revision = revision
                 self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
 
     async def watch_tokens(self) -> None:
@@ -249,16 +267,16 @@ class Hub:
         self,
         wanted: FeedFilter,
         rows: list[int],
-        events: dict[Role, dict[int, bytes]],
+        events: dict[_Sight, dict[int, bytes]],
         cursor: int,
         now_s: float,
     ) -> None:
         """Write some rows' events to a filter's live streams in one piece, which like streams share."""
-        pieces: dict[Role, bytes] = {}
+        pieces: dict[_Sight, bytes] = {}
         for stream in tuple(self._live.get(wanted, ())):
-            if (role := stream.role) not in pieces:
-                pieces[role] = b"".join(map(events[role].__getitem__, rows))
-            self._offer(stream, pieces[role], cursor, now_s)
+            if (sight := stream.sight) not in pieces:
+                pieces[sight] = b"".join(map(events[sight].__getitem__, rows))
+            self._offer(stream, pieces[sight], cursor, now_s)
 
     def _offer(self, stream: Stream, events: bytes, cursor: int, now_s: float) -> None:
         stream.write(events, now_s)

@@ -1,13 +1,20 @@
-"""The site's sections, and what a token or a query that is limited to some of them is shown."""
+"""The site's sections, and what a token or a query that is limited to some of them is shown.
+
+Such a token is shown a sound only while that may be in one of its sections. Every route asks this module.
+"""
 
 import msgspec
 import shapely
 from aiohttp import web
 
 from soundfix.connectors.locale import Locale
-from soundfix.connectors.sections import Section
+from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.errors import InputError
-from soundfix.web.calls import TOKEN, Calls
+from soundfix.model.location import Location
+from soundfix.site.feed.incidents import Incident
+from soundfix.web.calls import SERVICE, TOKEN, Calls
+
+_BARE_FIELDS = "event", "revision", "epoch", "kind", "incident", "published", "cursor"
 
 LOCALE = web.AppKey("locale", Locale)
 calls = Calls()
@@ -30,6 +37,32 @@ def wanted_sections(request: web.Request) -> tuple[Section, ...]:
     if own and (others := [section.name for section in asked if section not in own]):
         raise web.HTTPForbidden(text=f"this token is not for the section {others[0]!r}")
     return asked or own
+
+
+async def is_shown(request: web.Request, sound: Location | Incident) -> bool:
+    """Return whether a token may see an event or an incident, and so its marks.
+
+    A retracted one has no place, so it is judged by where the feed last had it.
+    """
+    if not (own := own_sections(request)) or sound.status != "retracted":
+        return is_in_any(own, sound)
+    ending = await request.app[SERVICE].lines_after(int(sound.cursor) - 1, 1)
+    for line in reversed(ending.revisions.locations()):
+        if line.status != "retracted" and line.incident == sound.incident:
+            # Ties may since have shown that a position in metres alone was in another section.
+            return is_in_any(own, line) and (line.lat is not None or line.x is None)
+    return False
+
+
+def stand_in(own: tuple[Section, ...], line: Location) -> bytes | None:
+    """Return what a token of these sections is sent in place of a line, unless it may see that line.
+
+    The token may have had an earlier revision, so it is told that the event has left its ground.
+    """
+    if line.status == "retracted" or is_in_any(own, line):
+        return None
+    bare = {name: value for name in _BARE_FIELDS if (value := getattr(line, name)) is not None}
+    return msgspec.json.encode(bare | {"status": "retracted", "elsewhere": True})
 
 
 @calls.add("GET /v1/sections", "viewer", gives="application/geo+json")

@@ -1,0 +1,98 @@
+"""A token that is limited to a section learns nothing of any other, by any route."""
+
+import json
+import re
+
+import pytest
+
+from soundfix.cluster.files.settings import SiteSettings
+from soundfix.web import feed
+from tests.web.scripted import Node, degrees, region, wait_for
+from tests.web.test_summary import feature
+
+SECRET_M, NOTE = (1234.56, 3456.78), "a calf at the ford"
+SECRETS = (*map(str, SECRET_M), f"{degrees(*SECRET_M)[0]:.7f}"[:-2], NOTE)
+
+
+def mark(node, line, note, token="admin"):
+    body = json.dumps({"verdict": "seen", "note": note})
+    return node.ask("PUT", f"/v1/incidents/{line.incident}/mark", body, token=token).status
+
+
+@pytest.fixture
+def node(tmp_path):
+    features = [feature("North", 2000, 4000), feature("South", 0, 2000)]
+    (tmp_path / "beats.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    with Node(tmp_path, site=SiteSettings(sections=tmp_path / "beats.geojson")) as node:
+        wish = json.dumps({"role": "viewer", "label": "south post", "sections": ["South"]})
+        node.south = node.ask("POST", "/v1/tokens", wish).json["token"]
+        node.publish(regions=[region(box_m=(0, 0, 4000, 4000))])
+        yield node
+
+
+def sounds_of_the_north(node):
+    """One was first delayed, one first put in the south, one is retracted, and one has changed incident."""
+    vague, moved, doomed, first = node.publish(
+        node.line(status="delayed"), node.line(500, 500), node.line(*SECRET_M), node.line(*SECRET_M)
+    )
+    lines = [*node.publish(*(node.line(*SECRET_M, revises=each) for each in (vague, moved))), doomed, first]
+    assert {mark(node, line, NOTE) for line in lines} == {200}
+    node.publish(
+        node.line(revises=doomed, status="retracted"),
+        node.line(*SECRET_M, revises=first, incident=moved.incident),
+    )
+    return lines
+
+
+def test_its_feed_takes_back_a_sound_that_proves_to_be_elsewhere_live_and_after_a_resume(node):
+    live, whole = node.follow(token=node.south), node.follow("section=South")
+    vague, moved, *_ = sounds_of_the_north(node)
+    (own,) = node.publish(node.line(700, 700))
+    for lines in (live.until(own), node.follow("after=0", token=node.south).until(own)):
+        assert not any(secret in json.dumps(lines) for secret in SECRETS)
+        newest = {line["event"]: (line["status"], line.get("elsewhere")) for line in lines}
+        gone = "retracted", True
+        assert newest == {vague.event: gone, moved.event: gone, own.event: ("located", None)}
+    assert SECRETS[0] in json.dumps(whole.until(own))
+
+
+def test_no_call_gives_it_another_sections_places_or_notes(node):
+    lines, paths = sounds_of_the_north(node), node.ask("GET", "/openapi.json").json["paths"]
+    asked = {
+        re.sub(r"\{\w+\}", name, path) + query
+        for path in paths.keys() - {"/v1/feed"}
+        for name in [each for line in lines for each in (line.event, line.incident)]
+        for query in ("", "?format=csv", "?format=gpx", "?format=geojson", "?section=North")
+    }
+    answers = {
+        token: b"".join(node.ask("GET", path, token=token).body for path in asked)
+        for token in (node.south, "viewer")
+    }
+    for secret in SECRETS:
+        assert secret.encode() in answers["viewer"] and secret.encode() not in answers[node.south]
+    assert {mark(node, line, "mine", node.south) for line in lines} == {404}
+
+
+def test_it_still_sees_and_marks_its_own_retracted_incidents(node):
+    (line,) = node.publish(node.line(500, 500))
+    node.publish(node.line(revises=line, status="retracted"))
+    assert mark(node, line, "nothing there", node.south) == 200
+    for path in (f"/v1/events/{line.event}", f"/v1/incidents/{line.incident}"):
+        assert node.ask("GET", path, token=node.south).json["status"] == "retracted"
+    assert len(node.ask("GET", "/v1/marks", token=node.south).json["marks"]) == 1
+
+
+def test_a_feed_that_was_catching_up_hears_of_the_marks_that_it_missed(node, monkeypatch):
+    async def catch_up_after_the_mark(stream, service, *rest):
+        while not is_told:
+            await feed.asyncio.sleep(0.01)
+        await catch_up(stream, service, *rest)
+
+    is_told, catch_up = False, feed._catch_up
+    monkeypatch.setattr(feed, "_catch_up", catch_up_after_the_mark)
+    (line,) = node.publish(node.line())
+    live, behind = node.follow("marks=true"), node.follow("marks=true&after=0")
+    mark(node, line, NOTE)
+    wait_for(lambda: live.event().get("event") == "marks")
+    is_told = True
+    wait_for(lambda: behind.event().get("event") == "marks")
