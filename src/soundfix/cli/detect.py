@@ -17,6 +17,7 @@ import soundfile
 from soundfix.cli.logs import log_to_stderr
 from soundfix.cli.remote import ca_option, trusting
 from soundfix.client import Client, ClientOptions, Refused
+from soundfix.detect.audio_files import RAW_FORMATS, open_audio
 from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOptions
 from soundfix.detect.directions import spans
 from soundfix.formats.microphones import parse_microphones
@@ -26,7 +27,6 @@ from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 
-_RAW_FORMATS = {"s16le": "PCM_16", "s24le": "PCM_24", "s32le": "PCM_32", "f32le": "FLOAT"}
 _USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
 
 
@@ -39,9 +39,7 @@ _USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
     help="CSV of x,y,z in metres, a row for each channel.",
 )
 @click.option("--array", required=True, help="The array's name in its reports.")
-@click.option(
-    "--raw", type=click.Choice(list(_RAW_FORMATS)), help="The audio has no header. Give --rate too."
-)
+@click.option("--raw", type=click.Choice(list(RAW_FORMATS)), help="The audio has no header. Give --rate too.")
 @click.option("--rate", type=click.IntRange(1), help="Samples a second, with --raw.")
 @click.option(
     "--start", help="The time of the first sample. Default: now for a stream, or by the file's date."
@@ -110,18 +108,19 @@ def detect(
     options = replace(options, classifier=_load_classifier(classifier) if classifier else None)
     for kind in (options.kind, options.lasting_kind):
         _check_names(options.array, kind)
-    with _open(audio, raw, rate, len(microphones_m)) as file:
+    with open_audio(audio, raw, rate, len(microphones_m)) as (file, length_s):
         if start:
             start_s = parse_time(start)
         elif audio.is_file():
             # A recorder closes its file as the audio ends. The same file then always gives the same reports.
-            start_s = audio.stat().st_mtime - file.frames / file.samplerate
+            start_s = audio.stat().st_mtime - length_s
         else:
             start_s = time.time()
         options = replace(options, start_s=start_s, boot=max(int(start_s), 0) if boot is None else boot)
         batches = _detect(file, Detector(microphones_m, file.samplerate, options))
         if urls and token:
             log_to_stderr("detect")
+            batches = map(_with_ages, batches) if audio.is_file() else batches
             asyncio.run(_send(batches, urls, token, ClientOptions(tls=trusting(ca))))
         else:
             for batch in batches:
@@ -169,32 +168,27 @@ def _load_classifier(name: str) -> Classifier:
     return checked
 
 
-def _open(path: Path, raw: str | None, rate_hz: int | None, num_channels: int) -> soundfile.SoundFile:
-    layout = (rate_hz, num_channels, _RAW_FORMATS[raw], "LITTLE", "RAW") if raw else ()
-    try:
-        file = soundfile.SoundFile(sys.stdin.fileno() if str(path) == "-" else path, "r", *layout)
-    except soundfile.LibsndfileError as error:
-        raise InputError(
-            f"{path} cannot be read as audio: {error.error_string} With no header, give --raw."
-        ) from None
-    except TypeError:
-        raise InputError(f"{path} has no header: give --raw and --rate") from None
-    if file.channels != num_channels:
-        file.close()
-        raise InputError(
-            f"{path} has {file.channels} channels, but --geometry has {num_channels} microphones"
-        )
-    return file
-
-
 def _detect(file: soundfile.SoundFile, detector: Detector) -> Iterator[list[Report]]:
+    named = set[int]()
     try:
         while len(samples := file.read(round(BLOCK_S * file.samplerate), "float32", always_2d=True)):
             if reports := detector.take(samples):
                 yield reports
+                for channel in sorted(detector.deaf_channels - named):
+                    named.add(channel)
+                    click.echo(
+                        f"Channel {channel + 1} does not hear what the others do: check its microphone.",
+                        err=True,
+                    )
     except soundfile.LibsndfileError as error:
         raise InputError(f"the audio is damaged: {error.error_string}") from None
     yield detector.finish()
+
+
+def _with_ages(reports: list[Report]) -> list[Report]:
+    """The site would otherwise take a recording's sounds for live ones, heard by a clock that is slow."""
+    now_s = time.time()
+    return [msgspec.structs.replace(each, age_s=round(max(now_s - each.time, 0.0), 3)) for each in reports]
 
 
 async def _send(

@@ -32,6 +32,9 @@ _NUM_NOISE_FRAMES = 8
 # A bang's reliability is halved if its phases, by their weights, amount to this many independent ones.
 _FEW_PHASES = 6.0
 _LEAST_RELIABILITY = 0.01
+# A microphone has failed if it misses so many sounds in a row whose other phases agree this well.
+_MISSES_OF_A_FAULT = 3
+_CLEAR_AGREEMENT = 0.4
 # A source that has kept one direction for this long, such as a river or a pump, is reported less often.
 _FIXTURE_S = 1800.0
 _FIXTURE_EVERY_S = 60.0
@@ -74,12 +77,19 @@ class Detector:
         self._lasting_due_s = 0.0
         self._lasting_since: tuple[float, Floats] | None = None
         self._beamformer: Beamformer | None = None
+        self._num_missed = np.zeros(len(microphones_m), np.int64)
+        """By channel: how many clear sounds in a row it has not heard."""
         if spans(microphones_m) > 1:
             speed_mps, _ = speed_of_sound(options.temperature_c)
             frame_length = fft.next_fast_len(round(_FRAME_S * rate_hz), real=True)
             self._beamformer = Beamformer(microphones_m, rate_hz, speed_mps, frame_length)
             self._lasting = LastingFinder(self._beamformer, frame_length)
             self._leads_s = (microphones_m - microphones_m.mean(axis=0)) / speed_mps
+
+    @property
+    def deaf_channels(self) -> set[int]:
+        """Those whose microphones seem to have failed."""
+        return set(np.flatnonzero(self._num_missed >= _MISSES_OF_A_FAULT).tolist())
 
     def take(self, samples: Floats) -> list[Report]:
         """Take the next (samples, channels), where full scale is 1. The reports do not depend on the cuts."""
@@ -130,9 +140,9 @@ class Detector:
         gains = np.maximum(1 - 2 * powers[:, :-1].mean(axis=1) / powers[:, -1], 0.0)
         weights = beamformer.pair_weights(gains)
         cross = weights * beamformer.phases(spectra[:, -1])
-        doa, agreement = beamformer.bearing(cross, beamformer.response(cross))
+        bearing = beamformer.bearing(cross, beamformer.response(cross))
         num_phases = float(weights.mean(axis=0).sum()) * length / (_FRAME_S * self._rate_hz)
-        return Bearing(doa, agreement * num_phases / (num_phases + _FEW_PHASES))
+        return bearing._replace(agreement=bearing.agreement * num_phases / (num_phases + _FEW_PHASES))
 
     def _steady(self, now_s: float) -> Report | None:
         span_s = FRAMES_PER_SPAN * BLOCK_S
@@ -164,6 +174,11 @@ class Detector:
     ) -> Report:
         options, is_sound = self._options, kind != HEARTBEAT
         self._seq += 1
+        if bearing and bearing.agreement > _CLEAR_AGREEMENT:
+            self._num_missed = (self._num_missed + 1) * np.isin(
+                np.arange(len(self._num_missed)), bearing.deaf
+            )
+        bearing = None if bearing and bearing.is_ambiguous else bearing
         reliability = round(max(bearing.agreement, _LEAST_RELIABILITY), 2) if bearing else 0.0
         return Report(
             array=options.array,

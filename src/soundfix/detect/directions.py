@@ -25,6 +25,7 @@ _NUM_DIRECTIONS = 6000
 _POINTS_PER_PERIOD = 24
 # An array is flat if it is thinner than this share of its width.
 _FLAT_SHARE = 0.02
+_DEAF_SHARE = 0.2  # A channel with less than this share of the best one's response did not hear the sound.
 _NUM_REFINEMENTS = 5
 _STENCIL = np.array([(across, along) for across in (-1, 0, 1) for along in (-1, 0, 1)], float)
 
@@ -35,12 +36,17 @@ class Bearing(NamedTuple):
     doa: Floats
     agreement: float
     """The weighted mean cosine of the phases' residuals: 1 for a perfect plane wave, and 0 by chance."""
+    deaf: tuple[int, ...] = ()
+    """The channels that did not hear it."""
+    is_ambiguous: bool = False
+    """Whether the others cannot tell it from another direction, since they lie in a plane or a line."""
 
 
 class Beamformer:
     """Works on frames of `frame_length` samples. Cross-spectra have the shape (pairs, bins in its band)."""
 
     def __init__(self, microphones_m: Floats, rate_hz: int, speed_mps: float, frame_length: int) -> None:
+        self._microphones_m, self._spans = microphones_m, spans(microphones_m)
         self._first, self._second = np.triu_indices(len(microphones_m), 1)
         self._baselines_s = (microphones_m[self._first] - microphones_m[self._second]) / speed_mps
         self.crossing_s = float(np.linalg.norm(self._baselines_s, axis=1).max())
@@ -88,11 +94,16 @@ class Beamformer:
             tried = doa + step_rad * _STENCIL @ np.linalg.svd(doa[None])[2][1:]
             tried /= np.linalg.norm(tried, axis=1, keepdims=True)
             angles = ((tried @ self._baselines_s.T)[..., None] * self._omegas).astype(np.float32)
-            powers = (cross.real * np.cos(angles) + cross.imag * np.sin(angles)).sum(axis=(1, 2))
+            by_pair = (cross.real * np.cos(angles) + cross.imag * np.sin(angles)).sum(axis=2)
+            powers = by_pair.sum(axis=1)
             doa, step_rad = tried[powers.argmax()], step_rad / 2
         if self._up is not None:
             doa = doa - 2 * min(float(doa @ self._up), 0.0) * self._up
-        return Bearing(doa, float(powers.max() / max(np.abs(cross).sum(), np.finfo(np.float32).tiny)))
+        agreement = float(powers.max() / max(np.abs(cross).sum(), np.finfo(np.float32).tiny))
+        by_channel = np.bincount(np.append(self._first, self._second), np.tile(by_pair[powers.argmax()], 2))
+        is_deaf = by_channel.clip(0) < _DEAF_SHARE * by_channel.max()
+        is_ambiguous = bool(is_deaf.any()) and spans(self._microphones_m[~is_deaf]) < self._spans
+        return Bearing(doa, agreement, tuple(np.flatnonzero(is_deaf).tolist()), is_ambiguous)
 
 
 def spans(microphones_m: Floats) -> int:

@@ -1,0 +1,74 @@
+"""Recordings that were never closed, are old, or come from an array with a dead microphone."""
+
+import json
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+import soundfile
+
+from tests.detect.test_detect_command import audio, run  # noqa: F401
+from tests.web.scripted import Node
+
+# ruff: noqa: F811
+
+
+def recorded(name, samples, spoil=None):
+    soundfile.write(name, samples, 48_000, "PCM_24")
+    if spoil:
+        spoil(data := bytearray(Path(name).read_bytes()))
+        Path(name).write_bytes(data)
+    os.utime(name, (1.8e9, 1.8e9))
+    return run(name)
+
+
+def stating(num_bytes):
+    def spoil(data):
+        at = data.index(b"data") + 4
+        data[4:8], data[at : at + 4] = (
+            (at - 4 + num_bytes).to_bytes(4, "little"),
+            num_bytes.to_bytes(4, "little"),
+        )
+
+    return spoil
+
+
+def with_no_length(data):
+    data[21], data[22:42] = data[21] & 0xF0, bytes(20)
+
+
+def with_notes(data):
+    data += b"iXML" + (5000).to_bytes(4, "little") + b"x" * 5000
+
+
+@pytest.mark.parametrize(
+    ("name", "spoil"),
+    [
+        ("a.wav", stating(0)),
+        ("a.wav", stating(12 * 60_000)),
+        ("a.wav", with_notes),
+        ("a.flac", with_no_length),
+    ],
+)
+def test_a_header_without_the_true_length_gives_the_clean_files_reports(audio, name, spoil):
+    clean, spoiled = (recorded(name, np.vstack([audio] * 3), each) for each in (None, spoil))
+    assert len(clean.stdout.splitlines()) == 3
+    assert (spoiled.exit_code, spoiled.stdout) == (0, clean.stdout)
+
+
+@pytest.mark.parametrize("static", [0.0, 1e-5, 1e-3])
+def test_a_dead_microphone_is_named_and_gives_no_direction(audio, static):
+    samples = np.vstack([audio] * 4)
+    samples[:, 2] = np.random.default_rng(2).normal(0, static, len(samples))
+    found = recorded("a.wav", samples)
+    assert [report.get("doa") for report in map(json.loads, found.stdout.splitlines())] == [None] * 4
+    assert found.stderr.count("Channel") == found.stderr.count("Channel 3 does not hear") == 1
+
+
+def test_an_old_recording_states_its_age(tmp_path):
+    (tmp_path / "node").mkdir()
+    with Node(tmp_path / "node") as node:
+        run("shot.wav", "--start", str(time.time() - 86_400), "--to", node.url, "--token", "device")
+        assert json.loads(node.ask("GET", "/v1/reports").body)["age_s"] == pytest.approx(86_400, abs=300)
