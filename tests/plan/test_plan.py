@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from bench.plan_check import play
 from soundfix.cli.main import main
 from soundfix.formats.plans import parse_plan
+from soundfix.plan.ground import Ground
 
 
 def ring(lon, lat, radius_m):
@@ -99,3 +100,9 @@ def test_the_forecast_is_near_what_a_replay_of_the_plan_gives(plan, tmp_path):
     assert found["shots"] > 30
     assert abs(found["located"] - expected.located_share) < 0.1
     assert 0.5 < found["median_m"] / expected.median_semi_major_m < 2
+
+
+def test_a_walk_finishes_one_block_before_it_crosses_to_the_other():
+    blocks_m = shapely.union_all(shapely.box([0, 15_000], 0, [3000, 18_000], 3000))
+    is_east = Ground((0.0, 0.0), blocks_m).spread(200)[:, 0] > 9000
+    assert np.count_nonzero(np.diff(is_east)) == 1

@@ -23,6 +23,7 @@ _NUM_RELAXATIONS = 20
 # falls off over this share of the spacing.
 _EDGE_WEIGHT = 20.0
 _EDGE_DEPTH = 0.2
+_GAP_SPACINGS = 3.0  # A lane with a wider gap has left the site there.
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,7 +87,9 @@ class Ground:
         outside = ~shapely.contains_xy(self.outline_m, *points_m.T)
         points_m[outside] = cells_m[KDTree(cells_m).query(points_m[outside])[1]]
         lane = np.rint((points_m[:, 1] - points_m[:, 1].min()) / (spacing_m * math.sqrt(0.75)))
-        return points_m[np.lexsort((points_m[:, 0] * (-1) ** lane, lane))]
+        order = np.lexsort((points_m[:, 0], lane))
+        is_cut = (np.diff(lane[order]) > 0) | (np.diff(points_m[order, 0]) > _GAP_SPACINGS * spacing_m)
+        return _walk(np.split(points_m[order], np.flatnonzero(is_cut) + 1))
 
     def _lattice(self, across_m: float, up_m: float, stagger: float) -> Floats:
         parts = []
@@ -102,6 +105,17 @@ class Ground:
             inside = shapely.contains_xy(part, x_m, y_m)
             parts.append(np.column_stack([x_m[inside], y_m[inside]]))
         return np.concatenate(parts)
+
+
+def _walk(stretches_m: list[Floats]) -> Floats:
+    """Join stretches of lanes into one walk, which goes on from each to the nearest end of another."""
+    ends_m, walk_m = np.array([each[[0, -1]] for each in stretches_m]), [stretches_m[0]]
+    ends_m[0] = np.inf
+    for _ in stretches_m[1:]:
+        nearest, is_reversed = divmod(int(np.linalg.norm(ends_m - walk_m[-1][-1], axis=2).argmin()), 2)
+        walk_m.append(stretches_m[nearest][:: -1 if is_reversed else 1])
+        ends_m[nearest] = np.inf
+    return np.concatenate(walk_m)
 
 
 def spacing_of(area_m2: float, count: int) -> float:
