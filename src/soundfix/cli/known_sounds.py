@@ -7,6 +7,7 @@ from typing import Any, BinaryIO
 import click
 import msgspec
 
+from soundfix.cli.ignored import print_ignored
 from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.times import format_time, parse_time
@@ -43,6 +44,7 @@ async def test_sounds(
         raise click.UsageError("give only one of FILE, --lat with --lon, and --remove")
     if file:
         stored = await client.call("POST", _PATH, body=file.read())
+        print_ignored(stored["ignored_columns"])
     elif is_one:
         time = time or str(round((await client.call("GET", "/v1/status"))["now"]))
         csv.writer(text := io.StringIO()).writerows(

@@ -16,15 +16,17 @@ from rich.console import Console
 
 from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.calibrate.unfit import describe_unfit
+from soundfix.cli.ignored import print_ignored
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.cluster.compiling import compile_locator
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.options import DistrictOptions
-from soundfix.formats.known_sounds import parse_known_sounds
+from soundfix.formats.fix_files import ignored_columns
+from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
-from soundfix.formats.ties import parse_ties
+from soundfix.formats.ties import TIE_COLUMNS, parse_ties
 from soundfix.model.calibration import Refusal
 from soundfix.model.errors import InputError
 from soundfix.model.tie import MIRRORED
@@ -91,6 +93,8 @@ def replay(
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
     sounds = parse_known_sounds(test_sounds.read_bytes()) if test_sounds else []
+    for path, columns in ((ties, TIE_COLUMNS), (test_sounds, SOUND_COLUMNS)):
+        print_ignored(ignored_columns(path.read_bytes(), columns) if path else [])
     with ExitStack() as stack:
         stack.callback(gc.set_threshold, *gc.get_threshold())
         gc.set_threshold(_OBJECTS_A_COLLECTION)

@@ -5,6 +5,7 @@ from typing import Any, BinaryIO
 import click
 import msgspec
 
+from soundfix.cli.ignored import print_ignored
 from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.text import plain
@@ -72,6 +73,7 @@ async def ties(
             "POST", "/v1/ties", {**_AFTER_CHANGE, "moved": str(moved).lower()}, file.read()
         )
     _print_ties(stored, None)
+    print_ignored(stored["ignored_columns"])
     _print_change(stored["change"] if stored.get("changed", stored["version"] != version) else None, undo)
 
 

@@ -10,12 +10,14 @@ import itertools
 import json
 import math
 import re
+import unicodedata
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from soundfix.formats.degrees import is_angle, parse_place
 from soundfix.formats.times import parse_time
 from soundfix.formats.waypoints import read_waypoints
+from soundfix.formats.xml_text import decode_xml, is_xml
 from soundfix.model.errors import InputError
 from soundfix.model.fix_error import USUAL_ACCURACY_M
 
@@ -40,13 +42,16 @@ _SYNONYMS = {
     "x_m": "x",
     "y_m": "y",
     "z_m": "z",
-    "ns": "lat_ref",
-    "n_s": "lat_ref",
-    "latitude_ref": "lat_ref",
-    "ew": "lon_ref",
-    "e_w": "lon_ref",
-    "longitude_ref": "lon_ref",
 }
+# A heading that matches stands for a column that the file does not otherwise have.
+_STAND_INS = {
+    "lat_ref": r"n_?s|s_n|north_south|lat(itude)?_?(ref|dir|hem|n_?s).*",
+    "lon_ref": r"e_?w|w_e|east_west|(lng|lon|long|longitude)_?(ref|dir|hem|e_?w|w_e).*",
+    "time": r"(utc_|gps_)?(date_?)?time_?(stamp)?(_utc|_gmt)?|utc",
+    "time_accuracy_s": r"time_accuracy",
+}
+# These words put a place on the negative side, and those on the positive.
+_HEMISPHERES = {"lat": ({"S", "SOUTH"}, {"N", "NORTH"}), "lon": ({"W", "WEST", "O"}, {"E", "EAST"})}
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINES = 20
 _MAX_ACCURACY_M = 10_000.0
@@ -64,6 +69,14 @@ class Columns(NamedTuple):
     optional: Sequence[str]
 
 
+class _Header(NamedTuple):
+    end: int
+    """The number of its last line."""
+    delimiter: str
+    headings: list[str]
+    columns: list[str]
+
+
 class Fix(NamedTuple):
     """What every kind of row has. `accuracy_m` is the 68% radius."""
 
@@ -77,22 +90,39 @@ class Fix(NamedTuple):
 def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]], _Row]) -> dict[str, _Row]:
     """Return what `make` gives for each row and its cells, by the row's place, such as "line 3"."""
     text = decode_text(data, kind)
-    is_xml = text.lstrip().startswith("<")
-    rows: dict[str, _Row] = {}
-    for place, cells in read_waypoints(text) if is_xml else csv_rows(text, kind):
+    is_gpx = is_xml(data)
+    rows, all_cells = dict[str, _Row](), []
+    for place, cells in read_waypoints(text) if is_gpx else csv_rows(text, kind):
         try:
             if len(rows) == MAX_FIXES:
                 raise InputError(f"more than {MAX_FIXES} {kind.noun}s")
             if empty := [name for name in kind.required if not cells.get(name)]:
-                raise InputError(f"`{'name' if is_xml and empty[0] == 'array' else empty[0]}` is empty")
+                raise InputError(f"`{'name' if is_gpx and empty[0] == 'array' else empty[0]}` is empty")
             rows[place] = make(_fix(cells), cells)
         except InputError as error:
             raise InputError(f"{place}: {error}") from None
+        all_cells.append(cells)
+    _check_hemispheres(all_cells, kind)
     return rows
+
+
+def ignored_columns(data: bytes, kind: Columns) -> list[str]:
+    """Return the headings of the columns that `read_fixes` passes over, in a file that it takes."""
+    if is_xml(data):
+        return []
+    lines = itertools.islice(io.StringIO(decode_text(data, kind), newline=""), 2 * _MAX_TITLE_LINES)
+    header, known = _find_header(list(lines), kind), {*kind.required, *kind.optional, "lat_ref", "lon_ref"}
+    return [
+        heading
+        for heading, name in zip(header.headings, header.columns, strict=True)
+        if heading and name not in known
+    ]
 
 
 def decode_text(data: bytes, kind: Columns) -> str:
     """Return a file's text, by its byte-order mark or else as UTF-8."""
+    if is_xml(data):
+        return decode_xml(data)
     try:
         return data.decode(json.detect_encoding(data))
     except UnicodeDecodeError as error:
@@ -113,7 +143,12 @@ def optional_number(cells: dict[str, str], name: str, unit: str, limits: tuple[f
 def csv_rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
     """Yield each row that is not blank, with its line and its cells by column."""
     lines = io.StringIO(text, newline="").readlines()
-    header_end, delimiter, columns = _find_header(lines, kind)
+    header_end, delimiter, headings, columns = _find_header(lines, kind)
+    in_utc = [
+        place
+        for place, name in enumerate(columns)
+        if name == "time" and re.search(r"(?i)(utc|gmt)(?!\s*[-+])", headings[place])
+    ]
     reader, line = _reader(lines[header_end:], delimiter), header_end + 1
     try:
         for row in reader:
@@ -125,6 +160,10 @@ def csv_rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
                 raise InputError(
                     f"line {line}: more cells than the header has. With decimal commas, separate cells by ;"
                 )
+            for place in in_utc:
+                cells[place : place + 1] = [
+                    re.sub(r"([T ]\d+:[\d:.,]+)$", r"\1Z", each) for each in cells[place : place + 1]
+                ]
             if any(cells):
                 yield f"line {line}", dict(zip(columns, cells, strict=False))
             line = end + 1
@@ -136,13 +175,13 @@ def _reader(lines: list[str], delimiter: str) -> "Reader":
     return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
 
 
-def _find_header(lines: list[str], kind: Columns) -> tuple[int, str, list[str]]:
-    """Return the number of the header's last line, its delimiter and its columns. Titles may be above it."""
+def _find_header(lines: list[str], kind: Columns) -> _Header:
+    """Titles may be above it."""
     missing = list(kind.required)
     for above, delimiter in itertools.product(range(min(len(lines), _MAX_TITLE_LINES)), _DELIMITERS):
         reader = _reader(lines[above : above + _MAX_TITLE_LINES], delimiter)
         with contextlib.suppress(csv.Error):
-            columns = [_column(cell) for cell in next(reader)]
+            columns = _columns(headings := [cell.strip() for cell in next(reader)])
             missing = min(missing, [name for name in kind.required if name not in columns], key=len)
         if not missing:
             _check_header(columns, kind, above + 1)
@@ -150,7 +189,7 @@ def _find_header(lines: list[str], kind: Columns) -> tuple[int, str, list[str]]:
                 n for n, line in enumerate(lines[:above], 1) if _is_row(line.split(delimiter), columns)
             ]:
                 raise InputError(f"line {rows[0]}: a {kind.noun} is above the header, which must come first")
-            return above + reader.line_num, delimiter, columns
+            return _Header(above + reader.line_num, delimiter, headings, columns)
     raise InputError(
         f"the header must have {','.join(kind.required)}, but {', '.join(missing)} cannot be found"
     )
@@ -179,8 +218,39 @@ def _is_row(row: list[str], columns: list[str]) -> bool:
     return all(is_angle(cells.get(name, "").replace('"', "")) for name in ("lat", "lon"))
 
 
+def _columns(headings: list[str]) -> list[str]:
+    """Hemisphere letters often follow their angle under no heading of their own."""
+    columns = [_column(heading) for heading in headings]
+    for name, pattern in _STAND_INS.items():
+        if name not in columns and (alike := [each for each in columns if re.fullmatch(pattern, each)]):
+            columns[columns.index(alike[0])] = name
+    for place, heading in enumerate(headings):
+        before = f"{columns[place - 1]}_ref"
+        if not heading and place and before in _STAND_INS and before not in columns:
+            columns[place] = before
+    return [name or f"column {number}" for number, name in enumerate(columns, 1)]
+
+
+def _check_hemispheres(rows: list[dict[str, str]], kind: Columns) -> None:
+    """Refuse a column that may give the hemisphere, where to pass it over would drop the angles' signs."""
+    for name, (negative, positive) in _HEMISPHERES.items():
+        if (
+            rows
+            and f"{name}_ref" not in rows[0]
+            and not any(re.search("[-+\N{MINUS SIGN}NSEW]", row[name].upper()) for row in rows)
+        ):
+            for column in sorted(rows[0].keys() - {*kind.required, *kind.optional}):
+                words = {row.get(column, "").upper() for row in rows} - positive - {""}
+                if words and words <= negative:
+                    raise InputError(
+                        f"if `{column}` is the hemisphere of `{name}`, head it `{name}_ref`. "
+                        "If it is not, remove it"
+                    )
+
+
 def _column(heading: str) -> str:
-    name = "_".join(re.findall(r"[a-z]+", heading.lower()))
+    unaccented = re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", heading))
+    name = "_".join(re.findall(r"[a-z]+", unaccented.lower()))
     return _SYNONYMS.get(name, name)
 
 
@@ -189,7 +259,9 @@ def _fix(cells: dict[str, str]) -> Fix:
     for name in ("accuracy_m", "alt_m"):
         if grouping in (cell := cells.get(name, "")) and re.fullmatch(r"\D*[1-9]\d?[.,]\d{3}\D*", cell):
             raise InputError(f"`{name}` is {cell!r}: write it without a mark between the thousands")
-    lat, lon = parse_place(*(cells[name] + cells.get(f"{name}_ref", "") for name in ("lat", "lon")))
+    lat, lon = parse_place(
+        *(cells[name] + _letter(name, cells.get(f"{name}_ref", "")) for name in _HEMISPHERES)
+    )
     stated = cells.get("accuracy_m", "").removeprefix("±").removesuffix("m")
     accuracy_m = _number("accuracy_m", stated) if stated else USUAL_ACCURACY_M
     if not 0 < accuracy_m <= _MAX_ACCURACY_M:
@@ -198,6 +270,10 @@ def _fix(cells: dict[str, str]) -> Fix:
         )
     time_s = parse_time(cells["time"].replace(",", ".")) if cells.get("time") else None
     return Fix(lat, lon, accuracy_m, time_s, optional_number(cells, "alt_m", "m", _ALTITUDES_M))
+
+
+def _letter(name: str, hemisphere: str) -> str:
+    return hemisphere[0] if hemisphere.upper() in set.union(*_HEMISPHERES[name]) else hemisphere
 
 
 def _number(name: str, text: str) -> float:

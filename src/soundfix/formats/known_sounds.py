@@ -3,13 +3,13 @@
 from soundfix.formats.fix_files import Columns, Fix, optional_number, read_fixes
 from soundfix.model.known_sound import USUAL_TIME_ACCURACY_S, KnownSound
 
-_COLUMNS = Columns("test sound", ("lat", "lon", "time"), ("accuracy_m", "time_accuracy_s", "alt_m"))
+SOUND_COLUMNS = Columns("test sound", ("lat", "lon", "time"), ("accuracy_m", "time_accuracy_s", "alt_m"))
 _TIME_ACCURACIES_S = (0.001, 3600.0)  # A time that is vaguer than an hour picks no sound out.
 
 
 def parse_known_sounds(data: bytes) -> list[KnownSound]:
     """Return the test sounds of a CSV or GPX file."""
-    return list(read_fixes(data, _COLUMNS, _sound).values())
+    return list(read_fixes(data, SOUND_COLUMNS, _sound).values())
 
 
 def _sound(fix: Fix, cells: dict[str, str]) -> KnownSound:

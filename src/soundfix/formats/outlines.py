@@ -4,30 +4,38 @@ import io
 import json
 import re
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from pathlib import PurePosixPath
 from typing import Any
+from urllib.parse import unquote
 from xml.etree import ElementTree
+from xml.parsers import expat
 
+import numpy as np
 import shapely
 from shapely.geometry import shape
 
+from soundfix.formats.xml_text import decode_xml, is_xml, parse_without_namespaces
 from soundfix.model.errors import InputError
 
 MAX_OUTLINE_BYTES = 10 << 20
 _NAME_KEYS = ("name", "section", "title", "label")  # The properties that may hold a name, in any case.
+_KML_NAME = re.compile(r"[^.].*\.kml", re.IGNORECASE)  # macOS adds a hidden file of attributes beside each.
 _POLYGONS = ("Polygon", "MultiPolygon")
-_FORMAT_ERRORS = (ElementTree.ParseError, zipfile.BadZipFile, shapely.errors.ShapelyError, RecursionError)
+_FORMAT_ERRORS = (expat.ExpatError, zipfile.BadZipFile, shapely.errors.ShapelyError, RecursionError)
 
 
 def read_polygons(data: bytes) -> list[tuple[str, shapely.Geometry]]:
     """Return a file's polygons, each with its name or an empty one. Raises `InputError`."""
     try:
-        if zipfile.is_zipfile(io.BytesIO(data)):
-            data = _unzipped(data)
-        if len(data) > MAX_OUTLINE_BYTES:
+        documents = _unzipped(data) if zipfile.is_zipfile(io.BytesIO(data)) else {"": data}
+        if sum(map(len, documents.values())) > MAX_OUTLINE_BYTES:
             raise InputError(f"it is larger than {MAX_OUTLINE_BYTES >> 20} MiB: simplify its outlines")
-        is_kml = data.lstrip(b"\xef\xbb\xbf\xff\xfe\0 \t\r\n").startswith(b"<")
-        features = list(_kml_features(data) if is_kml else _geojson_features(data))
+        features = [
+            feature
+            for each in documents.values()
+            for feature in (_kml_features(each, documents) if is_xml(each) else _geojson_features(each))
+        ]
     except InputError:
         raise
     except (ValueError, LookupError, TypeError, AttributeError, *_FORMAT_ERRORS) as error:
@@ -36,19 +44,42 @@ def read_polygons(data: bytes) -> list[tuple[str, shapely.Geometry]]:
         raise InputError("it has no polygon: draw each outline as an area, and not as a line or a point")
     for name, outline in features:
         west, south, east, north = shapely.bounds(outline).tolist()
-        if not (-180 <= west <= east <= 180 and -90 <= south <= north <= 90):
+        if not (-360 <= west <= east <= 360 and -90 <= south <= north <= 90):
             what = repr(name) if name else "it"
             raise InputError(f"{what} is not in longitude and latitude: export it in WGS 84 (EPSG:4326)")
-    # An outline that was drawn by hand often crosses itself.
-    return [(name, shapely.make_valid(shapely.force_2d(each), method="structure")) for name, each in features]
+    return [(name, _tidied(each)) for name, each in features]
 
 
-def _unzipped(data: bytes) -> bytes:
+def _tidied(outline: shapely.Geometry) -> shapely.Geometry:
+    """Return an outline that does not cross itself, as a drawn one often does, and is cut at 180°."""
+    west, _, east, _ = shapely.bounds(outline := shapely.force_2d(outline)).tolist()
+    sides = np.abs(
+        np.concatenate([np.diff(ring.xy[0]) for ring in shapely.get_rings(shapely.get_parts(outline))])
+    )
+    # A side takes the shorter way round the Earth, unless it runs the whole way from -180° to 180°.
+    if west >= -180 and east <= 180 and not ((sides > 180) & (sides < 360)).any():
+        return shapely.make_valid(outline, method="structure")
+    eastward = shapely.transform(outline, lambda points: np.column_stack([points[:, 0] % 360, points[:, 1]]))
+    near, far = shapely.intersection(
+        shapely.make_valid(eastward, method="structure"), shapely.box([0, 180], -90, [180, 360], 90)
+    )
+    parts = shapely.get_parts([near, shapely.transform(far, lambda points: points - (360, 0))])
+    return shapely.union_all(parts[shapely.area(parts) > 0])
+
+
+def _unzipped(data: bytes) -> dict[str, bytes]:
+    """Return each KML by its path. The main one may only link to the others."""
     with zipfile.ZipFile(io.BytesIO(data)) as archive:
-        if not (names := [name for name in archive.namelist() if name.lower().endswith(".kml")]):
+        if not (
+            names := [name for name in archive.namelist() if _KML_NAME.fullmatch(PurePosixPath(name).name)]
+        ):
             raise InputError("it is a zip file with no KML in it: export a shapefile as GeoJSON")
-        with archive.open(names[0]) as file:
-            return file.read(MAX_OUTLINE_BYTES + 1)
+        documents, room = {}, MAX_OUTLINE_BYTES + 1
+        for name in names:
+            with archive.open(name) as file:
+                documents[name] = file.read(room)
+            room -= len(documents[name])
+        return documents
 
 
 def _name_in(properties: dict[str, Any]) -> str:
@@ -65,16 +96,28 @@ def _geojson_features(data: bytes) -> Iterator[tuple[str, shapely.Geometry]]:
                 yield _name_in(feature.get("properties") or {}), shape(part)
 
 
-def _kml_features(data: bytes) -> Iterator[tuple[str, shapely.Geometry]]:
-    for mark in ElementTree.fromstring(data).iterfind(".//{*}Placemark"):
-        fields = {each.get("name", ""): each.text for each in mark.iterfind(".//{*}SimpleData")}
-        name = (mark.findtext("{*}name") or "").strip() or _name_in(fields)
-        for polygon in mark.iterfind(".//{*}Polygon"):
+def _kml_features(data: bytes, beside: Iterable[str]) -> Iterator[tuple[str, shapely.Geometry]]:
+    root, known = parse_without_namespaces(decode_xml(data)), {PurePosixPath(name).name for name in beside}
+    for link in root.iterfind(".//NetworkLink//href"):
+        if PurePosixPath(unquote(address := (link.text or "").strip())).name not in known:
+            raise InputError(
+                f"it links to {address[:80]!r}, which is not in it: save all its layers in one file"
+            )
+    for mark in root.iterfind(".//Placemark"):
+        fields = {each.get("name", ""): each.text for each in mark.iterfind(".//SimpleData")}
+        name = (mark.findtext("name") or "").strip() or _name_in(fields)
+        for polygon in mark.iterfind(".//Polygon"):
             (outer,) = _rings(polygon, "outerBoundaryIs")
             yield name, shapely.Polygon(outer, _rings(polygon, "innerBoundaryIs"))
 
 
 def _rings(polygon: ElementTree.Element, side: str) -> list[list[list[float]]]:
-    texts = (each.text or "" for each in polygon.iterfind(f"{{*}}{side}//{{*}}coordinates"))
+    texts = (each.text or "" for each in polygon.iterfind(f"{side}//coordinates"))
     points = (re.sub(r"\s*,\s*", ",", text).split() for text in texts)
-    return [[[float(number) for number in point.split(",")[:2]] for point in ring] for ring in points]
+    return [[_point(each) for each in ring] for ring in points]
+
+
+def _point(text: str) -> list[float]:
+    if len(numbers := text.strip(",").split(",")) > 3:
+        raise InputError("its points are joined by commas: put a space between one point and the next")
+    return [float(number) for number in numbers[:2]]

@@ -6,14 +6,14 @@ from soundfix.formats.fix_files import Columns, Fix, optional_number, read_fixes
 from soundfix.model.errors import InputError
 from soundfix.model.tie import SWAPPED, Tie, by_reading
 
-_COLUMNS = Columns("tie", ("array", "lat", "lon"), ("accuracy_m", "time", "alt_m", "heading_deg", "moved"))
+TIE_COLUMNS = Columns("tie", ("array", "lat", "lon"), ("accuracy_m", "time", "alt_m", "heading_deg", "moved"))
 _MAX_NAME_CHARS = 64
 _YES, _NO = ("yes", "y", "true", "1", "x", "moved"), ("", "no", "n", "false", "0")
 
 
 def parse_ties(data: bytes) -> list[Tie]:
     """Return the ties of a CSV or GPX file. A header with no rows gives none."""
-    ties = read_fixes(data, _COLUMNS, _tie)
+    ties = read_fixes(data, TIE_COLUMNS, _tie)
     _refuse_swapped(ties)
     return list(ties.values())
 

@@ -6,8 +6,8 @@ import msgspec
 from aiohttp import web
 
 from soundfix.cluster.serving.fixes import FixSet
-from soundfix.formats.fix_files import MAX_FILE_BYTES
-from soundfix.formats.known_sounds import parse_known_sounds
+from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns
+from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.model.known_sound import KnownSound
@@ -23,6 +23,13 @@ class KnownSounds(msgspec.Struct, forbid_unknown_fields=True):
     test_sounds: list[KnownSound]
 
 
+class SoundsAdded(KnownSounds):
+    """The test sounds after a file was added."""
+
+    ignored_columns: list[str]
+    """The headings of the file's columns that were passed over."""
+
+
 calls = Calls()
 
 
@@ -33,15 +40,12 @@ async def get_test_sounds(request: web.Request) -> web.Response:
 
 
 @calls.add(
-    "POST /v1/test-sounds", "admin", takes="text/csv", gives=KnownSounds, max_body_bytes=MAX_FILE_BYTES
+    "POST /v1/test-sounds", "admin", takes="text/csv", gives=SoundsAdded, max_body_bytes=MAX_FILE_BYTES
 )
 async def add_test_sounds(request: web.Request) -> web.Response:
     """Add the test sounds of a CSV or GPX file. One that the site already has is not added again."""
-    service, sounds = (
-        request.app[SERVICE],
-        await asyncio.to_thread(parse_known_sounds, await read_body(request)),
-    )
-    if not sounds:
+    service, body = request.app[SERVICE], await read_body(request)
+    if not (sounds := await asyncio.to_thread(parse_known_sounds, body)):
         raise InputError("the file has no test sounds")
     if (
         last_s := max(sound.time - sound.time_accuracy_s for sound in sounds)
@@ -50,9 +54,8 @@ async def add_test_sounds(request: web.Request) -> web.Response:
             f"a test sound is dated after {format_time(last_s)}, which is yet to come: check its zone"
         )
     by, caller = request[TOKEN].label, request[CALLER]
-    return _answer(
-        await service.test_sounds.edit(lambda old: [*dict.fromkeys(old + sounds)], by, None, caller)
-    )
+    stored = await service.test_sounds.edit(lambda old: [*dict.fromkeys(old + sounds)], by, None, caller)
+    return reply(SoundsAdded(stored.rows, await asyncio.to_thread(ignored_columns, body, SOUND_COLUMNS)))
 
 
 @calls.add("POST /v1/test-sounds/remove", "admin", takes=KnownSounds, gives=KnownSounds)

@@ -2,14 +2,14 @@
 
 import asyncio
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import msgspec
 from aiohttp import hdrs, web
 
 from soundfix.cluster.serving.fixes import FixSet
-from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES
-from soundfix.formats.ties import parse_ties
+from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES, ignored_columns
+from soundfix.formats.ties import TIE_COLUMNS, parse_ties
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, as_moved, merged
 from soundfix.store.fix_sets import KeptSet, without
@@ -54,6 +54,8 @@ class TiesInForce(TieSet, kw_only=True):
     """The listed ties' arrays that have never reported. A name here may be misspelt."""
     to_undo: TieChange | None
     """The last change of this token that still stands."""
+    ignored_columns: list[str] = []
+    """The headings of the columns that were passed over, in a file that this request brought."""
 
 
 class TiesEdited(TiesInForce, kw_only=True):
@@ -108,7 +110,8 @@ async def get_ties(request: web.Request) -> web.Response:
 )
 async def add_ties(request: web.Request) -> web.Response:
     """Add the ties of a CSV or GPX file to those that the site has."""
-    if not (ties := await _read_ties(request)):
+    ties, ignored = await _read_ties(request)
+    if not ties:
         raise InputError("the file has no ties")
     moved, service = params.choice_of(request, "moved", ("false", "true")) == "true", request.app[SERVICE]
     now_s = round(service.now_s())
@@ -116,7 +119,9 @@ async def add_ties(request: web.Request) -> web.Response:
     def add(stored: list[Tie]) -> list[Tie]:
         return merged(stored, as_moved(ties, stored, now_s) if moved else ties)
 
-    return await _answer(request, await service.ties.edit(add, request[TOKEN].label, None, request[CALLER]))
+    return await _answer(
+        request, await service.ties.edit(add, request[TOKEN].label, None, request[CALLER]), ignored
+    )
 
 
 @calls.add(
@@ -129,7 +134,7 @@ async def add_ties(request: web.Request) -> web.Response:
 )
 async def put_ties(request: web.Request) -> web.Response:
     """Replace the ties with those of a CSV or GPX file. The earlier set is kept."""
-    stored, ties = request.app[SERVICE].ties, await _read_ties(request)
+    stored, (ties, ignored) = request.app[SERVICE].ties, await _read_ties(request)
     meant = params.choice_of(request, "empty", ("false", "true")) == "true"
     if not (ties or meant) and (await stored.in_force()).rows:
         raise InputError(
@@ -137,7 +142,9 @@ async def put_ties(request: web.Request) -> web.Response:
             "If you mean that, add `?empty=true`, or run `soundfix ties --clear`"
         )
     seen = params.count_of(request, "if_version")
-    return await _answer(request, await stored.replace(ties, request[TOKEN].label, seen, request[CALLER]))
+    return await _answer(
+        request, await stored.replace(ties, request[TOKEN].label, seen, request[CALLER]), ignored
+    )
 
 
 @calls.add("POST /v1/ties/remove", "admin", takes=UnwantedTies, gives=TiesEdited, query=_SHOWN)
@@ -177,9 +184,11 @@ async def restore_ties(request: web.Request) -> web.Response:
     return await _answer(request, await stored.restore(wish.version, by, seen, request[CALLER], wish.undo))
 
 
-async def _read_ties(request: web.Request) -> list[Tie]:
+async def _read_ties(request: web.Request) -> tuple[list[Tie], list[str]]:
+    """Return the ties of a request's file, and the columns that were passed over."""
     body, heard = await read_body(request), request.app[SERVICE].roster.arrays.index
-    return await asyncio.to_thread(lambda: [_as_reported(tie, heard) for tie in parse_ties(body)])
+    ties = await asyncio.to_thread(lambda: [_as_reported(tie, heard) for tie in parse_ties(body)])
+    return ties, await asyncio.to_thread(ignored_columns, body, TIE_COLUMNS)
 
 
 def _as_reported(tie: Tie, heard: Container[str]) -> Tie:
@@ -189,7 +198,7 @@ def _as_reported(tie: Tie, heard: Container[str]) -> Tie:
     return msgspec.structs.replace(tie, array=name) if is_eui else tie
 
 
-async def _answer(request: web.Request, ties: FixSet[Tie]) -> web.Response:
+async def _answer(request: web.Request, ties: FixSet[Tie], ignored: Iterable[str] = ()) -> web.Response:
     service = request.app[SERVICE]
     described = await _described(request, ties, ties.kept.version - 1 if ties.kept.version else None)
     heard = service.roster.arrays.index
@@ -197,7 +206,7 @@ async def _answer(request: web.Request, ties: FixSet[Tie]) -> web.Response:
     last = await service.ties.to_undo(ties.kept, request[TOKEN].label)
     to_undo = await _change(request, last.undo, last) if last else None
     fields = msgspec.structs.asdict(described)
-    fields.update(unheard=list(dict.fromkeys(unheard)), to_undo=to_undo)
+    fields.update(unheard=list(dict.fromkeys(unheard)), to_undo=to_undo, ignored_columns=list(ignored))
     is_edit = request.method == hdrs.METH_POST
     return reply(TiesEdited(**fields, changed=ties.changed) if is_edit else TiesInForce(**fields))
 
