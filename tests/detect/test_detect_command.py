@@ -70,6 +70,7 @@ def test_a_stream_gives_its_report_before_it_ends(tmp_path, audio, is_raw):
 def test_a_file_that_is_sent_twice_is_stored_once(tmp_path):
     (tmp_path / "node").mkdir()
     with Node(tmp_path / "node") as node:
+        (tmp_path / "shot.wav").touch()
         for _ in range(2):
             assert run("shot.wav", "--to", node.url, "--token", "device").exit_code == 0
         assert [json.loads(line)["array"] for line in node.ask("GET", "/v1/reports").body.splitlines()] == [

@@ -67,8 +67,9 @@ def test_a_dead_microphone_is_named_and_gives_no_direction(audio, static):
     assert found.stderr.count("Channel") == found.stderr.count("Channel 3 does not hear") == 1
 
 
-def test_an_old_recording_states_its_age(tmp_path):
+def test_an_old_recording_needs_a_boot_that_the_site_may_know_and_states_its_age(tmp_path):
     (tmp_path / "node").mkdir()
     with Node(tmp_path / "node") as node:
-        run("shot.wav", "--start", str(time.time() - 86_400), "--to", node.url, "--token", "device")
+        words = "shot.wav", "--start", str(time.time() - 86_400), "--to", node.url, "--token", "device"
+        assert "cannot learn its clock" in run(*words).stderr and run(*words, "--boot", "7").exit_code == 0
         assert json.loads(node.ask("GET", "/v1/reports").body)["age_s"] == pytest.approx(86_400, abs=300)

@@ -22,11 +22,12 @@ from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOpti
 from soundfix.detect.directions import spans
 from soundfix.formats.microphones import parse_microphones
 from soundfix.formats.text import plain
-from soundfix.formats.times import parse_time
+from soundfix.formats.times import format_time, parse_time
 from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 
+_LIVE_S = 60.0  # A site learns a new boot's clock only from reports that come promptly.
 _USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
 
 
@@ -116,6 +117,11 @@ def detect(
             start_s = audio.stat().st_mtime - length_s
         else:
             start_s = time.time()
+        if urls and boot is None and audio.is_file() and start_s + length_s < time.time() - _LIVE_S:
+            raise InputError(
+                f"{audio} ended at {format_time(start_s + length_s)}, so the site cannot learn its clock. "
+                "Use `soundfix replay`, or give the --boot under which this array was reporting then"
+            )
         options = replace(options, start_s=start_s, boot=max(int(start_s), 0) if boot is None else boot)
         batches = _detect(file, Detector(microphones_m, file.samplerate, options))
         if urls and token:
