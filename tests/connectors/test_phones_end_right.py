@@ -235,3 +235,13 @@ def test_slow_failing_and_late_tools_end_with_the_truth(seed, traits):
             named = {each.incident.last_time for each in standing}
             named |= {time_s for each in standing if each.earlier for time_s in each.earlier.times_s}
             assert told[-1].earlier.times_s[0] in named
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing tells that a gateway has delivered an old message after all")
+def test_an_alert_that_lands_a_quarter_of_an_hour_late_is_retracted_again():
+    run = Calls()
+    ghost = run.publish()
+    run.play(1, (900, 25, "failed"))
+    run.publish(revises=ghost, status="retracted")
+    run.play(7200)
+    assert run.sent[-1].news == "retracted"

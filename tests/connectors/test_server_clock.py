@@ -5,12 +5,17 @@ import json
 import pytest
 
 from soundfix.connectors.server_clock import ServerClock
+from soundfix.formats.frames import encode_frames
+from soundfix.model.report import Report
 from tests.connectors.test_uplinks import chirpstack, frame, post, stored, things_stack
 from tests.web.scripted import Node
 
 
 def stamped(server, seq, stamp):
-    message = json.loads({"chirpstack": chirpstack, "things-stack": things_stack}[server](frame(seq)))
+    time_s = 1.8e9 - 3600 * ("T11" in stamp)
+    message = json.loads(
+        {"chirpstack": chirpstack, "things-stack": things_stack}[server](frame(seq, time_s=time_s))
+    )
     if server == "chirpstack":
         message["rxInfo"][0]["nsTime"] = stamp
     else:
@@ -28,9 +33,45 @@ def test_an_uplink_that_waited_is_stored_with_its_age_and_a_bad_stamp_costs_only
     assert hours == [0, 1, 0, 0]
 
 
+def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a"):
+    """Return the age of a heartbeat that comes now, from a server whose clock has this error."""
+    made_s = now_s - waited_s
+    beat = Report(array=array, boot=boot, seq=1, time=1.8e9 + 7 * boot + made_s, kind="heartbeat")
+    return clock.waited_s(5000.0 + made_s + error_s, now_s, array, *encode_frames([beat]))
+
+
 def test_a_slower_link_is_an_age_for_as_long_as_it_lasts_and_a_clock_set_back_is_not():
     clock = ServerClock()
-    assert clock.waited_s(5000.0, 0.0) == 0
-    slow_s = [clock.waited_s(5000.0 + now_s - 2.0, now_s) for now_s in range(10, 2000, 10)]
+    assert take(clock, 0) == 0
+    slow_s = [take(clock, now_s, waited_s=2.0) for now_s in range(10, 2000, 10)]
     assert 1.75 < min(slow_s) < max(slow_s) <= 2.0
-    assert [clock.waited_s(1400.0 + now_s, now_s) for now_s in range(2000, 3000, 10)][-1] < 0.1
+    assert max(take(clock, now_s, error_s=-3600) for now_s in range(2000, 3000, 10)) < 0.1
+
+
+@pytest.mark.parametrize("step_s", [5, 20, 3600])
+@pytest.mark.parametrize(("gap_s", "reboots_at"), [(1, 20), (1, 22), (1, 40), (900, 21), (900, 40)])
+def test_a_step_back_gives_no_report_an_age_though_arrays_reboot_and_a_later_queue_does(
+    step_s, gap_s, reboots_at
+):
+    clock = ServerClock()
+    for turn in range(80):
+        given = {"error_s": -step_s * (turn >= 20), "boot": 1 + (turn >= reboots_at), "array": f"a{turn % 8}"}
+        assert take(clock, turn * gap_s, **given) < 0.1
+    assert take(clock, 80 * gap_s + 30, waited_s=30, **given) == pytest.approx(30, abs=0.2)
+
+
+@pytest.mark.parametrize("boot", [1, 2])
+def test_a_backlog_that_drains_for_an_hour_keeps_its_ages(boot):
+    clock = ServerClock()
+    take(clock, 0)
+    for now_s in range(3610, 7200, 10):
+        assert take(clock, now_s, waited_s=7200 - now_s, boot=boot) == pytest.approx(7200 - now_s, abs=1)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="With no array's clock to go by, a short step looks like a slower link"
+)
+def test_a_step_in_the_same_silence_as_a_reboot_of_every_array_gives_no_age():
+    clock = ServerClock()
+    take(clock, 0)
+    assert take(clock, 900, error_s=-20, boot=2) < 0.1

@@ -91,14 +91,21 @@ def test_a_refusal_is_told_from_a_message_that_may_have_arrived(phone, request, 
     assert failure.value.refused == is_refusal
 
 
-def test_the_message_about_a_flood_is_ended_in_tools_that_go_on_showing_it(site, monkeypatch):
+@pytest.mark.parametrize("is_retracted", [False, True])
+def test_the_message_about_a_flood_is_ended_in_tools_that_go_on_showing_it(site, monkeypatch, is_retracted):
     monkeypatch.setattr(floods, "_GATHER_S", 0)
-    monkeypatch.setattr(courier, "SHOWN_S", 0)
+    monkeypatch.setattr(courier, "SHOWN_S", 3600 * is_retracted)
+    monkeypatch.setattr(courier, "_FLOOD_END_LOOK_S", 0)
     for name in ("first", "er", "tak"):
         site.edit(f'name = "{name}",', f'name = "{name}", limit = 1,')
     with site.node() as node:
         until_placed(node)
-        node.publish(node.line(kind="chainsaw"), node.line(kind="chainsaw"))
+        node.publish(node.line(kind="chainsaw"))
+        until_served(node)
+        (folded,) = node.publish(node.line(kind="chainsaw"))
+        if is_retracted:
+            wait_for(lambda: site.counts() == (2, 2, 2, 4))
+            node.publish(node.line(revises=folded, status="retracted"))
         wait_for(lambda: site.first.news[1:] == [("notice.began", "flood"), ("notice.ended", "flood")])
         wait_for(lambda: [event["state"] for event in site.ranger.all] == ["new", "resolved"])
         wait_for(lambda: len(site.tak.replayed) == 4 and len(site.tak.items) == 2)

@@ -24,7 +24,7 @@ from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX
 from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records, page_of, pages_of
+from soundfix.connectors.told import Place, Records, ShownFlood, page_of, pages_of
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
@@ -54,7 +54,9 @@ _ROUND_S = 3 * TIMEOUT_S
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
 _FLOOD_LOOK_S = 1.0
-_MOST_FLOODS_SHOWN = 100  # The place must fit one value of the log, even if the tool takes no ending.
+_FLOOD_END_LOOK_S = 30.0
+_FEW_FOLDED = 40
+_MOST_FLOODS_SHOWN = 50  # The place must fit one value of the log, even if the tool takes no ending.
 _FILTERS_REACH_S = 3600.0  # New filters do not open what earlier ones declined longer ago than this.
 
 _logger = logging.getLogger(__name__)
@@ -335,11 +337,8 @@ class Courier:
                 has_begun = True
                 await table.tool.send(alert, memo)
         except (Undelivered, TimeoutError) as error:
-            if isinstance(error, Undelivered) and error.wait_s:
-                self._rest(error.wait_s)
-                self._left_alone_until_s = self._rest_until_s
             outbox.failed(alert, self._service.now_s(), refused=is_refusal(error) or not has_begun)
-            self._note(table, "failed", str(error) or TOO_SLOW)
+            self._note_failure(table, error)
             return False
         finally:
             records.touch(name).note = memo.note
@@ -349,24 +348,34 @@ class Courier:
         return True
 
     async def _keep_telling_of(self, flood: Flood, outbox: Outbox) -> NoReturn:
-        service, shown = self._service, outbox.place.floods
+        service, shown, looked_s = self._service, outbox.place.floods, 0.0
         while True:
             if flood.is_due(service.now_s()):
                 await self._tell_of(flood, outbox)
-            if shown and service.now_s() >= shown[0][0]:
-                notice = shown[0][1]
-                failure = await self._notify(msgspec.structs.replace(notice, revision=2, over=True))
-                shown[:1] = [(service.now_s() + PERIOD_S, notice)] if failure else []
-                await self._store(outbox)
+            if shown and time.monotonic() > looked_s + _FLOOD_END_LOOK_S:
+                for each in [each for each in shown if await self._is_over(each, outbox)]:
+                    if await self._notify(msgspec.structs.replace(each.notice, revision=2, over=True)):
+                        break
+                    shown.remove(each)
+                looked_s = max(time.monotonic(), self._left_alone_until_s)
             await service.rest.sleep(_FLOOD_LOOK_S)
+
+    async def _is_over(self, flood: ShownFlood, outbox: Outbox) -> bool:
+        _, incidents = await self._service.incidents_of_kinds(flood.incidents, outbox.place.kinds_ever)
+        return self._service.now_s() >= flood.until_s or {each.status for each in incidents} == {"retracted"}
 
     async def _tell_of(self, flood: Flood, outbox: Outbox) -> None:
         service, traits, shown = self._service, self._destination.tool.traits, outbox.place.floods
         _, newest = await service.incidents_of_kinds(flood.folded[-_FLOOD_SAMPLE:], outbox.place.kinds_ever)
+        if retracted := {each.incident for each in newest if each.status == "retracted"}:
+            flood.forget(retracted)
+        if not flood.folded:
+            return
         notice = flood.notice(newest, self._locale.link(), began_s := service.now_s())
-        if not traits.wakes_people and all(each.id != notice.id for _, each in shown):
-            shown.append((began_s + SHOWN_S, notice))
-            del shown[:-_MOST_FLOODS_SHOWN]
+        if not traits.wakes_people:
+            few = list(flood.folded) if len(flood.folded) <= _FEW_FOLDED else []
+            others = [each for each in shown if each.notice.id != notice.id]
+            shown[:] = [*others, ShownFlood(notice, began_s + SHOWN_S, few)][-_MOST_FLOODS_SHOWN:]
             await self._store(outbox)
         if failure := await self._notify(notice):
             flood.failed(traits, began_s, service.now_s(), is_refusal(failure))
@@ -380,9 +389,15 @@ class Courier:
             async with asyncio.timeout(_ROUND_S):
                 await table.tool.notify(notice, self._service.now_s(), Memo())
         except (Undelivered, TimeoutError) as error:
-            self._note(table, "failed", str(error) or TOO_SLOW)
+            self._note_failure(table, error)
             return error
         return None
+
+    def _note_failure(self, table: Table, error: Undelivered | TimeoutError) -> None:
+        if isinstance(error, Undelivered) and error.wait_s:
+            self._rest(error.wait_s)
+            self._left_alone_until_s = self._rest_until_s
+        self._note(table, "failed", str(error) or TOO_SLOW)
 
     def _rest(self, wait_s: float) -> None:
         self._rest_until_s = max(self._rest_until_s, time.monotonic() + wait_s)

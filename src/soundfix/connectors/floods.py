@@ -86,6 +86,13 @@ class Flood:
             told and told.opened and told.opened_s > now_s - PERIOD_S
         )
 
+    def forget(self, names: set[str]) -> None:
+        """Leave incidents that have been retracted out of the next message."""
+        for name in names:
+            told = self._records.touch(name)
+            told.folded, told.last_event = False, 0
+        self.folded = [name for name in self.folded if name not in names]
+
     def is_due(self, now_s: float) -> bool:
         """Return whether it is time for a message."""
         return bool(self.folded) and now_s >= self._due_s

@@ -58,12 +58,14 @@ class Held:
 class Hold:
     """Use it inside `running`. `on_held` is told once of each uplink that is found on the disk."""
 
-    def __init__(self, folder: Path, on_held: Callable[[Held], None]) -> None:
+    def __init__(
+        self, folder: Path, on_held: Callable[[Held], None], on_damage: Callable[[str], None]
+    ) -> None:
         self.num_reports = 0
         self.failure: str | None = None
         """Why the disk takes nothing, while that is so."""
         self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
-        self._on_held = on_held
+        self._on_held, self._on_damage = on_held, on_damage
         self._held: dict[Uplink, Held] = {}
         self._by_sender = Counter[str]()
         self._by_array: dict[tuple[str, str], int] = {}
@@ -187,6 +189,9 @@ class Hold:
                 held.safe = True
         if damage:
             _logger.error("setting %s aside, having read %d uplinks: %s", self._file.path, len(found), damage)
+            self._on_damage(
+                f"{self._file.path} was damaged, and may have held uplinks that no other node got"
+            )
             self._unwritten = dict(self._held)
             await asyncio.wrap_future(self._disk.submit(_set_aside, self._file))
         self._file_is_read = True

@@ -35,6 +35,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.envelopes import Opened, read_uplink
 from soundfix.connectors.hold import Held
+from soundfix.connectors.mqtt_breaks import Breaks
 from soundfix.connectors.mqtt_link import BrokerError, Link, Message, NotAdmitted, pattern_of
 from soundfix.connectors.resolver import Resolver
 from soundfix.connectors.uplinks import Arrival, Uplinks
@@ -134,7 +135,7 @@ class Subscription:
         self._batches = asyncio.Queue[list[Message]]()
         self._connection = _Connection(settings, node, place, self._batches.put_nowait, connected)
         self.session, self.is_lasting = self._connection.session, self._connection.is_lasting
-        self.leave = self._connection.leave
+        self.leave, self.breaks = self._connection.leave, self._connection.breaks
         self._topics = pattern_of(self.session.topic)
         self._owed, self._is_owing = deque[tuple[Held | None, Message]](), asyncio.Event()
 
@@ -164,7 +165,7 @@ class Subscription:
         count = 0
         while True:
             for message in await self._batches.get():
-                held = None
+                held, self.breaks.has_qos_0 = None, not message.packet_id
                 try:
                     arrival = self._read(message)
                     while arrival and not (held := self._hold(arrival, message)) and not message.link.lost:
@@ -235,7 +236,7 @@ class _Connection:
         receive: Callable[[list[Message]], None],
         connected: Gauge,
     ) -> None:
-        self.session = Session.of(settings, place)
+        self.session, self.breaks = Session.of(settings, place), Breaks(place.group(settings))
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         self.is_lasting = settings.server == "chirpstack"
         self._settings, self._receive, self._resolver = settings, receive, Resolver()
@@ -325,7 +326,11 @@ class _Connection:
             self._complaints = _Complaints(self._settings.name)
             if lasting:
                 self._tidied = {chosen}
-            await self._watch(link, is_spare)
+            self.breaks.subscribed(link)
+            try:
+                await self._watch(link, is_spare)
+            finally:
+                self.breaks.ended(link, link.heard_s)
 
     async def _watch(self, link: Link, is_spare: bool) -> None:
         is_working = True

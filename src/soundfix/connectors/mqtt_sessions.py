@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
-from typing import NoReturn
 
 import msgspec
 
@@ -17,6 +16,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.connectors import node_checks
 from soundfix.connectors.mqtt import Session, Subscription
+from soundfix.connectors.mqtt_breaks import share_breaks
 
 _PREFIX = "mqtt-sessions/"
 _LOOK_EVERY_S = 1.0
@@ -31,16 +31,17 @@ class Sessions:
     def __init__(self, service: Service, node: str, subscriptions: Sequence[Subscription]) -> None:
         self._service, self._node = service, node
         self._subscriptions = [each for each in subscriptions if each.is_lasting]
+        self._breaks = {each.session.name: each.breaks for each in subscriptions}
         self._due_s: dict[tuple[str, str], float] = {}
         """By node and broker's name: when its session may next be wound up, by the monotonic clock."""
 
-    async def run(self) -> NoReturn:
-        """Work until cancelled."""
-        if not self._subscriptions:
-            await asyncio.Event().wait()
-        while True:
+    async def run(self) -> None:
+        """Work until cancelled, if there is any broker."""
+        while self._breaks:
             with contextlib.suppress(Unavailable):
                 if self._service.ready:
+                    await share_breaks(self._service, self._breaks)
+                if self._service.ready and self._subscriptions:
                     await self._tend_own()
                     await self._tend_others()
             await asyncio.sleep(_LOOK_EVERY_S)

@@ -12,6 +12,7 @@ from soundfix.connectors import node_checks
 from soundfix.connectors.alert import box_round
 from soundfix.connectors.device_faults import site_device_faults
 from soundfix.connectors.locale import Locale
+from soundfix.connectors.mqtt_breaks import recent_losses
 from soundfix.connectors.node_checks import Findings
 from soundfix.districts.overview import Overview
 from soundfix.formats.times import format_time
@@ -148,5 +149,8 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
             f"The newest backup is of {format_time(backup_s)}" if backup_s else "No backup has been taken"
         )
         yield Sign("backup", f"{newest}: run `soundfix backup`")
+    for broker, time_s in recent_losses(service):
+        text = f"Uplinks at QoS 0 from the broker {broker} may have been lost at {format_time(round(time_s))}"
+        yield Sign(f"uplinks/{broker}", text)
     for key, value in service.known_values(FAILING_PREFIX).items():
         yield Sign(key, value.decode())

@@ -30,6 +30,15 @@ _IN_SIGHT_M = 10.0  # An ellipse that grows by less than this sends no ranger an
 _MISDATED_S = 60.0
 
 
+class ShownFlood(msgspec.Struct, frozen=True):
+    """A message about a flood that a tool may still show."""
+
+    notice: Notice
+    until_s: float
+    incidents: list[str]
+    """Those that it counts, if they are few. It ends early once they are all retracted."""
+
+
 class Place(msgspec.Struct, kw_only=True):
     """Every line up to `cursor` has either left its mark in a record, or does not concern the tool."""
 
@@ -55,8 +64,7 @@ class Place(msgspec.Struct, kw_only=True):
     """Releases that kept no records may have sent the tool any incident that began by then."""
     first_pending_page: int = 0
     """No earlier page has a record that `is_pending`, so a new leader need not read those."""
-    floods: list[tuple[float, Notice]] = []
-    """The messages about floods that the tool may still show, each after the time when it is to be ended."""
+    floods: list[ShownFlood] = []
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,7 +11,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from cachetools import LRUCache
 from prometheus_client import CollectorRegistry, Counter, Gauge
@@ -21,18 +21,19 @@ from soundfix.cluster.files.settings import RadioServer
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
 from soundfix.cluster.serving.lanes import RECORD_REPORTS
-from soundfix.cluster.tasks import keep_running
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
-from soundfix.connectors.hold import Held, Hold
+from soundfix.connectors.hold import HOLD_FILE, Held, Hold
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
-from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender
+from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
 from soundfix.store.uplink_file import Uplink
 
 _RETRY_S = 0.2
+_DEFERRED_S = 10.0
 _LEAST_AGE_S = 0.1  # a shorter wait is lost in the radio's own spread, and is not worth its room in the log
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
 
@@ -61,15 +62,18 @@ class Uplinks:
     """One node's way from uplinks to the log. `brokers` are the senders that are no tokens, by name."""
 
     def __init__(self, folder: Path, brokers: Mapping[str, Sender], registry: CollectorRegistry) -> None:
-        self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]))
-        self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
         self.faults = DeviceFaults()
+        note_damage = functools.partial(self.faults.note, HOLD_FILE, None)
+        self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]), note_damage)
+        self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
         self._brokers = brokers
         self._clocks = defaultdict[str, ServerClock](ServerClock)
         self._batteries = LRUCache[tuple[str, str], float](MAX_ARRAYS)
         """By sender and array: a level that came by itself, and goes with the array's next uplinks."""
         self._service: Service | None = None
         self._queues: dict[_Queue, deque[Held]] = {}
+        self._deferred: dict[Held, None] = {}
+        """Those that were answered as taken, and cannot be stored until an admin acts."""
         self._workers: dict[_Queue, asyncio.Task[None]] = {}
         held = Gauge(
             "soundfix_held_reports", "Uplinks' reports that the log does not have", registry=registry
@@ -96,13 +100,19 @@ class Uplinks:
             return None
         heard_s = time.monotonic()
         if found.stamped_s is not None:
-            heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s)
+            heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s, found.array, found.frame)
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)
 
     def take(self, arrival: Arrival, sender: Sender) -> Held:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
+        is_allowed = sender.arrays is None or arrival.uplink.array in sender.arrays
+        if not (is_allowed or (self._service and self._service.ready)):
+            self.outcomes.labels("dropped").inc()
+            raise Unavailable(
+                "this node is not ready, and does not know that the token may report for that array"
+            )
         held = self.hold.take(uplink := arrival.uplink)
         if held.copies == 1:
             held.heard_s = arrival.heard_s
@@ -123,7 +133,8 @@ class Uplinks:
         for queue in self._queues:
             self._start(queue)
         try:
-            yield
+            async with running(self._keep_retrying()):
+                yield
         finally:
             self._service = None
             for worker in self._workers.values():
@@ -132,6 +143,13 @@ class Uplinks:
             self._workers.clear()
             for queue in [queue for queue in self._queues if queue.limits]:
                 self._put(_Queue(queue.sender), self._queues.pop(queue))
+
+    async def _keep_retrying(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_DEFERRED_S)
+            deferred, self._deferred = self._deferred, {}
+            for held in deferred:
+                self._put(_Queue(held.uplink.sender, late=True), [held])
 
     def _put(self, queue: _Queue, uplinks: Sequence[Held]) -> None:
         if (waiting := self._queues.get(queue)) is None:
@@ -156,7 +174,7 @@ class Uplinks:
                     await asyncio.sleep(_RETRY_S)
             finally:
                 for held in batch:
-                    if not held.settled:
+                    if not (held.settled or held in self._deferred):
                         array = held.uplink.array if held.uplink.array in flooding else queue.flooding
                         self._put(_Queue(queue.sender, flooding=array), [held])
             if flooding and queue.flooding:
@@ -164,7 +182,7 @@ class Uplinks:
         del self._queues[queue], self._workers[queue]
 
     async def _store(self, service: Service, queue: _Queue, batch: list[Held]) -> frozenset[str]:
-        """Settle the uplinks, except those of the arrays that are returned as flooding."""
+        """Settle the uplinks, except the deferred, and those of the arrays that are returned as flooding."""
         if not service.ready:
             raise Unavailable
         refused: Mapping[str, str] = {held.uplink.array: REVOKED for held in batch}
@@ -173,14 +191,28 @@ class Uplinks:
             refused, flooding = await self._submit(service, batch, sender)
         # One that is safe may have been answered 202, and nobody will send it again.
         barred = [held for held in batch if held.safe and refused.get(held.uplink.array) in _BARRED]
+        # Even a withdrawn report brings a retired array back, which a barred token must not do.
+        retired = {held.uplink.array for held in barred if _is_retired(service, held.uplink.array)}
+        barred, quota = (
+            [held for held in barred if held.uplink.array not in retired],
+            (sender or Sender()).max_unplaced,
+        )
         if barred and not queue.sender.startswith(BROKER_PREFIX):
-            keeper = Sender(HELD_PREFIX + queue.sender, max_unplaced=(sender or Sender()).max_unplaced)
+            keeper = Sender(HELD_PREFIX + queue.sender, max_unplaced=quota)
             await _withdraw_from_now(service, keeper.name)
+            for held in barred:
+                held.gateways, held.battery_percent = (), None  # A withdrawal does not take hints back.
             lost, waiting = await self._submit(service, barred, keeper)
             note = f"; what a node had taken is stored as withdrawn, under the token {keeper.name}"
             kept = {held.uplink.array: refused[held.uplink.array] + note for held in barred}
             refused, flooding = {**refused, **kept, **lost}, flooding | waiting
-        self._settle([held for held in batch if held.uplink.array not in flooding], refused)
+        judged, full = [held for held in batch if held.uplink.array not in flooding], over_quota(quota)
+        for held in judged if refused else ():
+            if held.safe and ((array := held.uplink.array) in retired or refused.get(array) == full):
+                self._deferred[held] = None
+                if array not in retired:
+                    self.faults.note(queue.sender, array, f"{full}; what a node had taken is still held")
+        self._settle([held for held in judged if held not in self._deferred], refused)
         return flooding
 
     async def _look_up(self, service: Service, name: str) -> Sender | None:
@@ -212,6 +244,11 @@ class Uplinks:
         except Flooding as error:
             return error.refused, error.arrays
         return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
+
+
+def _is_retired(service: Service, array: str) -> bool:
+    number = service.roster.arrays.index.get(array)
+    return number is not None and bool(service.heard["is_awaited"][number])
 
 
 def _take_newest(waiting: deque[Held]) -> list[Held]:

@@ -1,0 +1,159 @@
+"""A held uplink is kept whatever becomes of its token, and a loss that cannot be helped is shown."""
+
+import asyncio
+import json
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from soundfix.cluster.service import Service
+from soundfix.connectors import uplinks
+from soundfix.connectors.hold import HOLD_FILE
+from soundfix.connectors.mqtt_breaks import Breaks, recent_losses, share_breaks
+from tests.connectors.test_uplinks import (
+    EUI,
+    broker,
+    chirpstack,
+    frame,
+    metric,
+    post,
+    refuse,
+    stored,
+    until_connected,
+)
+from tests.web.scripted import Node, wait_for
+
+__all__ = ["broker"]
+
+
+@pytest.fixture(autouse=True)
+def prompt(monkeypatch):
+    monkeypatch.setattr(uplinks, "_DEFERRED_S", 0.1, raising=False)
+
+
+def issue(node, **limits):
+    return node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None} | limits)).json
+
+
+def post_as(node, issued, seq):
+    return node.ask(
+        "POST", "/v1/uplinks/chirpstack", chirpstack(frame(seq), at="thief"), token=issued["token"]
+    )
+
+
+def test_a_held_uplink_that_proves_past_its_quota_is_stored_once_that_is_raised(tmp_path, monkeypatch):
+    with Node(tmp_path) as node:
+        issued = issue(node, max_unplaced=0)
+        with monkeypatch.context() as patch:
+            patch.setattr(node.service, "submit", refuse)
+            assert post_as(node, issued, 1).status == 202
+        wait_for(lambda: b"max_unplaced" in node.ask("GET", "/v1/device-faults").body)
+        assert metric(node, "held_reports") == 1
+    with Node(tmp_path) as node:
+        assert node.ask("PATCH", f"/v1/tokens/{issued['id']}", '{"max_unplaced": 5}').status == 200
+        wait_for(lambda: stored(node))
+        assert [(each["seq"], "withdrawn" in each) for each in stored(node)] == [(1, False)]
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_revoked_token_s_held_uplink_changes_nothing_of_its_array(tmp_path, monkeypatch, is_retired):
+    with Node(tmp_path) as node:
+        issued = issue(node)
+        post(node, chirpstack(frame(1)))
+        wait_for(lambda: stored(node))
+        with monkeypatch.context() as patch:
+            patch.setattr(node.service, "submit", refuse)
+            assert post_as(node, issued, 2).status == 202
+            node.ask("DELETE", f"/v1/tokens/{issued['id']}")
+            if is_retired:
+                assert node.ask("POST", "/v1/retired", json.dumps({"arrays": [EUI.lower()]})).status < 300
+        wait_for(lambda: len(stored(node)) == 2 or getattr(node.radios.uplinks, "_deferred", None))
+        assert "thief" not in node.service.roster.gateways.values()
+        assert node.service.heard["is_awaited"][0] == is_retired
+        post(node, chirpstack(frame(3)))
+        wait_for(lambda: len(stored(node)) == 3)
+        assert [each["seq"] for each in stored(node) if each.get("withdrawn")] == [2]
+
+
+def test_a_node_that_is_not_ready_holds_nothing_beyond_a_token_s_known_limit(tmp_path, monkeypatch):
+    with Node(tmp_path) as node, monkeypatch.context() as patch:
+        issued = issue(node, arrays=["another"])
+        patch.setattr(Service, "ready", False)
+        assert (post_as(node, issued, 1).status, metric(node, "held_reports")) == (503, 0)
+
+
+def hold_and_damage(folder, monkeypatch):
+    with Node(folder) as node:
+        monkeypatch.setattr(node.service, "submit", refuse)
+        assert post(node, chirpstack(frame(1))).status == 202
+    (folder / HOLD_FILE).write_bytes(b"\xff" * 16384)
+
+
+def test_damage_to_the_held_uplinks_is_listed(tmp_path, monkeypatch):
+    hold_and_damage(tmp_path, monkeypatch)
+    with Node(tmp_path) as node:
+        wait_for(lambda: b"was damaged" in node.ask("GET", "/v1/device-faults").body)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Only the nodes that got an uplink hold it while the log takes nothing"
+)
+def test_a_held_uplink_outlasts_the_only_disk_that_has_it(tmp_path, monkeypatch):
+    hold_and_damage(tmp_path, monkeypatch)
+    with Node(tmp_path) as node:
+        wait_for(lambda: metric(node, "held_reports") == 0)
+        assert stored(node)
+
+
+def test_a_break_of_the_only_subscription_at_qos_0_is_a_problem(broker, tmp_path):
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+        until_connected(node)
+        broker.publish(chirpstack(frame(1)))
+        wait_for(lambda: stored(node))
+        assert b"QoS 0" not in node.ask("GET", "/v1/problems").body
+        broker.stop()
+        broker.start()
+        wait_for(lambda: b"chirpstack may have been lost" in node.ask("GET", "/v1/problems").body)
+
+
+@pytest.mark.xfail(strict=True, reason="A broker keeps no copy of an uplink at QoS 0")
+def test_an_uplink_at_qos_0_outlasts_a_break_of_every_subscription(broker, tmp_path):
+    for seq in (1, 3):
+        with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+            until_connected(node)
+            broker.publish(chirpstack(frame(seq)))
+            wait_for(lambda: seq in [each["seq"] for each in stored(node)])  # noqa: B023
+            assert len(stored(node)) == seq
+        broker.publish(chirpstack(frame(2)))
+        broker.publish(b"", "elsewhere", qos=1)  # By its answer, the broker has dealt with the one before.
+
+
+@pytest.mark.parametrize(
+    ("broken", "is_loss"),
+    [
+        ({"n1": (50, 40), "n2": (45, 30)}, True),
+        ({"n1": (50, 40), "n3": (45, 30)}, False),
+        ({"n1": (50, 40), "n2": (35, 30)}, False),
+        ({"n1": (5000, 4000), "n2": (5000, 4000)}, False),
+        ({"n1": (110, 90)}, True),
+    ],
+)
+def test_breaks_lose_uplinks_only_if_every_group_has_one_at_once(broken, is_loss):
+    """Each break is in seconds ago. The nodes form two groups, and n4 failed 100 s ago."""
+    values, now_s = {}, time.monotonic()
+
+    async def share_value(key, value):
+        values[key] = value
+
+    nodes = [SimpleNamespace(name=f"n{n}", alive=n < 4, silent_s=100.0 * (n == 4)) for n in (1, 2, 3, 4)]
+    service = SimpleNamespace(
+        now_s=time.time, known_values=lambda _: values, share_value=share_value, health=lambda: nodes
+    )
+    for number, node in reversed(list(enumerate(nodes))):
+        service.name, breaks = node.name, Breaks(number % 2)
+        breaks.has_qos_0 = True
+        if span := broken.get(node.name):
+            breaks.unshared = [(now_s - span[0], now_s - span[1])]
+        asyncio.run(share_breaks(service, {"forest": breaks}))
+    assert len(list(recent_losses(service))) == is_loss
