@@ -97,7 +97,8 @@ def test_an_archive_with_a_damaged_old_block_can_be_copied(tmp_path):
 
 
 def test_the_rest_of_an_archive_with_a_damaged_old_block_can_be_restored(tmp_path):
-    soundfix(*RESTORE_REAL, back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
+    said = soundfix(*RESTORE_REAL, back_up_with_a_damaged_old_block(tmp_path), "--dir", tmp_path / "new")
+    assert "4096 of those reports, and 0 more lines, were LOST" in said
 
 
 def test_a_single_node_goes_on_by_itself_after_failed_syncs(site, tmp_path):

@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from soundfix.cluster.backup.backups import BACKUP_MARK_FILE
 from soundfix.cluster.backup.stopped import read_set_aside, read_survivors
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import identity_of
@@ -39,6 +40,7 @@ from soundfix.store.atlas import moved_since
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
+from soundfix.store.versions import FORMAT
 from tests.cluster.folders import (
     RESTORE_REAL,
     add_reports,
@@ -386,6 +388,30 @@ def test_a_restore_gives_no_version_of_the_ties_again_and_keeps_the_later_sets(o
     soundfix(*one.restore)
     sets = TIES.history(history_of(one.n1).settings)
     assert [(each.version, each.pieces) for each in sets] == [(2, []), (1, ties), (0, [])]
+
+
+def test_no_version_of_the_ties_is_given_again_though_no_archive_shows_it(one):
+    def next_version():
+        with writing(one.n1) as store:
+            store.state.format = FORMAT
+            assert store.apply(Put(TIES_KEY, TIES.version(store.ledger.settings), b"\x90")).taken
+            return TIES.version(store.ledger.settings)
+
+    given = [next_version()]
+    for _ in range(2):
+        cursor = history_of(one.n1).state.cursor
+        shutil.rmtree(one.n1)
+        soundfix(*one.restore, "--restored-since", cursor)
+        given.append(next_version())
+    assert given[0] < given[1] < given[2]
+
+
+def test_a_backup_that_may_be_behind_does_not_count_as_the_newest(four, tmp_path):
+    (mark := four.dir / "n1" / BACKUP_MARK_FILE).unlink(missing_ok=True)
+    command = "backup", tmp_path / "behind", "--dir", four.dir, "--name", "n1"
+    assert "may lack what the site has acknowledged" in refusal(*command)
+    soundfix(*command, "--incomplete")
+    assert not mark.exists()
 
 
 def test_a_restore_is_undone_by_restoring_what_it_set_aside(one):

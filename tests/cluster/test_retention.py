@@ -136,7 +136,7 @@ def test_nothing_from_behind_the_horizon_is_located_again(cluster):
 def test_a_clock_that_falls_back_into_the_deleted_days_loses_no_report(cluster):
     keep_one_day(cluster)
     old = cluster.shots[0][0]
-    live = [msgspec.convert(old | {"seq": seq, "time": old["time"] - 0.001}, Report) for seq in range(3)]
+    live = [msgspec.convert(old | {"seq": old["seq"] + more}, Report) for more in (1, 2, 3)]
     assert ask(cluster, lambda service: service.submit(live, HONEST)) == {}
     assert len(stored_reports(cluster, cluster.nodes[0])) == 2 + 3
 

@@ -114,6 +114,11 @@ def restore(
             "Then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
     click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")
+    if (state := restored.state).num_lost_reports or state.num_lost_lines:
+        click.echo(
+            f"{state.num_lost_reports} of those reports, and {state.num_lost_lines} more lines, were LOST to "
+            "damage before this backup was made. An earlier backup may have them.\n"
+        )
     _tell_of_settings(site_dir, restored, trial)
     _tell_of_retention(restored)
     _tell_of_tokens(site_dir, restored)

@@ -20,11 +20,13 @@ from aiohttp.typedefs import Handler
 
 from soundfix.cluster.backup.flushing import answer_flushes
 from soundfix.cluster.backup.restore_peers import FolderHistories
+from soundfix.cluster.backup.trials import check_trial
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.files.tls import Renewable, server_context
+from soundfix.cluster.late_histories import heed_set_aside
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.interface import Backing
@@ -33,12 +35,12 @@ from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
 from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.splits import Splits
-from soundfix.cluster.tasks import running
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.log import Trimmed
-from soundfix.store.segments.files import SegmentAwaited
+from soundfix.store.segments.files import SegmentAwaited, SegmentGone
 from soundfix.store.settings import Role
 from soundfix.store.versions import NewerFormat
 
@@ -76,6 +78,7 @@ async def run_node(
     """
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
+        check_trial(settings, node)
         port = Port(listener, _client_tls(settings.http))
         async with front.running(), head_start() as start_worker:
             options = ServiceOptions(
@@ -158,7 +161,8 @@ class _Node:
         self.backing.seats = lambda: service.seats if service.ready else None
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
-            chores = flushes, keep_scrubbing(self.folder), self._splits.run(service)
+            heeding = keep_running(lambda: heed_set_aside(self.folder.path, service))
+            chores = flushes, heeding, keep_scrubbing(self.folder), self._splits.run(service)
             async with running(service.run(), *chores), self.port.serving(app):
                 await not_ready.aclose()
                 try:
@@ -187,7 +191,7 @@ class _Node:
         if isinstance(failure, Trimmed):
             while not await self.backing.refill(str(failure)):
                 await self._wait_with(f"the log has moved on from its archive ({failure})")
-        elif isinstance(failure, ArchiveDamaged):
+        elif isinstance(failure, ArchiveDamaged | SegmentGone):
             folder.damage = str(failure)
             # A check may miss what a read has met, so another node's copy is the better choice.
             self.copy_after_s = 0.0

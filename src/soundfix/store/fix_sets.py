@@ -111,6 +111,11 @@ class Register(Generic[Row]):
         author = self._read(settings, f"{self.author_prefix}{version}")
         return msgspec.structs.replace(author, pieces=found.pieces) if found and author else found
 
+    def as_of(self, settings: Settings, version: int) -> KeptSet[Row] | None:
+        """Return the last set up to a version. After a restore, many versions have none."""
+        versions = (*self._kept_versions(settings), self.version(settings))
+        return self.kept(settings, max((each for each in versions if each <= version), default=version))
+
     def history(self, settings: Settings) -> list[KeptSet[Row]]:
         """Return every set, newest first."""
         versions = sorted({*self._kept_versions(settings), self.version(settings)}, reverse=True)

@@ -49,7 +49,7 @@ from soundfix.store.records import (
     seat_number,
 )
 from soundfix.store.reports.applier import ReportsApplier, ReportsOutcome
-from soundfix.store.settings import counter_of
+from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY, counter_of
 from soundfix.store.state import (
     NOBODY,
     Changes,
@@ -57,7 +57,7 @@ from soundfix.store.state import (
     Setting,
     fingerprint,
 )
-from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, DIGEST_FORMAT, GUARDED_KEY
+from soundfix.store.versions import ALWAYS_GUARDED_FORMAT, DIGEST_FORMAT, GUARDED_KEY, JUMPING_SETS_FORMAT
 
 _pack_effects = struct.Struct("<7q").pack
 
@@ -149,6 +149,14 @@ class Ledger:
     def setting(self, key: str) -> Setting:
         """Return a setting, which has version 0 if it was never written."""
         return self.settings.get(key) or Setting(key)
+
+    def next_version(self, key: str) -> int:
+        """Return the version that a setting's next write gives it.
+
+        Clients see those of ties and test sounds, so these pass any that a restore may have lost.
+        """
+        jumps = key in (TIES_KEY, TEST_SOUNDS_KEY) and self.state.format >= JUMPING_SETS_FORMAT
+        return max(self.setting(key).version, self.state.revision_floor if jumps else 0) + 1
 
     def num_settings(self, prefix: str) -> int:
         """Return how many keys begin so. It goes through all of them."""
@@ -263,9 +271,9 @@ class Ledger:
             each: self.num_settings(each) for each in put.counts
         }:
             return Outcome(taken=False)
-        outcome = Outcome(replaced=self.setting(put.key))
-        self._store(Setting(counter, put.version + 1, put.value if counter == put.key else None))
-        self._changes.settings[put.key] = Setting(put.key, put.version + 1, put.value)
+        outcome, version = Outcome(replaced=self.setting(put.key)), self.next_version(counter)
+        self._store(Setting(counter, version, put.value if counter == put.key else None))
+        self._changes.settings[put.key] = Setting(put.key, version, put.value)
         for key, value in beside.items():
             self._store(Setting(key, 1, value))
         return outcome

@@ -76,6 +76,7 @@ def salvage_archive(
     ):
         state = _copy_essentials(source, writer, copy)
         _copy_reports(source, writer, state, lost)
+        state.num_lost_reports += lost.reports
         _copy_lines(source, writer, state, lost)
         versions = SalvagedVersions(writer)
         versions.copy(source)

@@ -102,6 +102,7 @@ class State(msgspec.Struct, dict=True):
     """For each restore, (a, b): no line has a < cursor <= b."""
     lost_lines: list[tuple[int, int]] = []
     """The same for those that were lost to damage."""
+    num_lost_reports: int = 0
     cursor: int = 0
     epoch: int = 0
     """In force. epoch <= stored_epoch."""
@@ -231,6 +232,11 @@ class State(msgspec.Struct, dict=True):
     def num_lines(self) -> int:
         """How many lines the feed has."""
         return self.cursor - self.cursor_base - sum(stop - start for start, stop in self.holes)
+
+    @property
+    def num_lost_lines(self) -> int:
+        """How many it has lost to damage."""
+        return sum(stop - start for start, stop in self.lost_lines)
 
     def head(self) -> Head:
         """Return the end of the feed, as a part's core sees it."""

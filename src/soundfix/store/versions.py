@@ -5,7 +5,7 @@
 | 1 | 0.1.0 to 0.5.0 | Its log may hold `PlainBeat`, and `Reports` and `Put` that no guard protects. |
 | 2 | 0.5.0 | From the setting `GUARDED_KEY` on, unguarded records are void. |
 | 3 | 0.6.0 | Every record that a client causes is guarded. Later entries of earlier formats are void. |
-| 4 | 0.7.0 | The state has a digest of what the entries did, from the first entry of this format on. |
+| 4 | 0.7.0 | The state has a digest of what the entries did. Versions of ties jump after a restore. |
 
 Releases do not run side by side. Every entry of the log and every archive names its format, and a release
 refuses a later one. So the first entry that a node writes stops every node of an earlier release, and what
@@ -23,6 +23,9 @@ ALWAYS_GUARDED_FORMAT = 3
 
 DIGEST_FORMAT = 4
 """The first format whose entries enter `State.digest`."""
+
+JUMPING_SETS_FORMAT = 4
+"""The first format in which the versions of ties and of test sounds jump after a restore."""
 
 GUARDED_KEY = "guarded"
 """The setting by which release 0.5.0 recorded that no node of an earlier release was left."""

@@ -1,7 +1,8 @@
 """Gets from other nodes the segments that this one lacks, or has a damaged file of.
 
 Those that a reader is waiting for come first. A replica then fetches all the rest, the newest first.
-Any other node does not. When its disk runs short, it evicts segments that a majority of the replicas have.
+Any other node does not. When its disk runs short, it evicts segments that a majority of the replicas have,
+and if that leaves no room for one that is wanted, the reader goes without.
 
 The work is on a thread of its own, so that even the event loop's thread may wait for a segment.
 """
@@ -27,6 +28,7 @@ from soundfix.cluster.quorum.rejoin import majority
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import holding_lock
 from soundfix.store.segments.files import (
+    NOWHERE,
     folder_of,
     make_folder,
     names_in,
@@ -42,7 +44,8 @@ _SURVEY_EVERY_S = 60.0  # A segment that no node sends may have been deleted by 
 _RETRY_S = 2.0  # For a segment that no node has sent.
 _SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the queue.
 _LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
-_LEAST_KEPT_S = 600.0  # A file that came more lately is probably still being read.
+_LEAST_KEPT_S = 600.0  # A file that came more lately may still be read, so it goes only to make way.
+_ENOUGH_FREE_BYTES = 2**30  # It fetches nothing that would leave less than both this and half of that share.
 _NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
 
 _FAILURES = (OSError, http.client.HTTPException, ArchiveDamaged)
@@ -109,7 +112,7 @@ class Fetcher:
 
     def _get(self, name: str) -> None:
         folder = self._folder
-        if self._is_sound(name) or any(self._fetch(peer, name) for peer in list(self._peers)):
+        if self._is_sound(name) or self._fetch_from_any(name):
             folder.note_segment(name)
             self._retry_s.pop(name, None)
         else:
@@ -129,16 +132,39 @@ class Fetcher:
                     self._folder.survey_segments(damaged=[name])
             return False
 
-    def _fetch(self, peer: NodeSettings, name: str) -> bool:
+    def _fetch_from_any(self, name: str) -> bool:
+        answers = set()
+        for peer in list(self._peers):
+            if (status := self._fetch(peer, name)) == HTTPStatus.OK:
+                return True
+            answers.add(status)
+        with contextlib.suppress(OSError), (self._wanted / name).open("r+b") as request:
+            request.truncate(request.write(NOWHERE if answers - {None} == {HTTPStatus.NOT_FOUND} else b""))
+        return False
+
+    def _fetch(self, peer: NodeSettings, name: str) -> int | None:
+        """Return the status of the attempt, or None if the peer has failed."""
         try:
             with self._asking(peer, "GET", name) as answer:
                 if answer.status == HTTPStatus.OK:
+                    if not self._make_way(answer.length or 0):
+                        return HTTPStatus.INSUFFICIENT_STORAGE
                     store_copy(answer, self._files / name)
-                return answer.status == HTTPStatus.OK
+                return answer.status
         except _FAILURES as error:
             _logger.debug("could not fetch %s from %s: %r", name, peer.name, error)
             self._peers.sort(key=lambda each: each is peer)
-            return False
+            return None
+
+    def _make_way(self, size: int) -> bool:
+        """Return whether to store a file of this size. A replica must, and so must a node that refills."""
+        if self._node.replica:
+            return True
+        with contextlib.suppress(BlockingIOError):
+            self._evict(size)
+        disk = shutil.disk_usage(self._folder.path)
+        least_bytes = min(_LEAST_FREE_SHARE / 2 * disk.total, _ENOUGH_FREE_BYTES)
+        return self._folder.is_refilling or disk.free - size >= least_bytes
 
     @contextlib.contextmanager
     def _asking(self, peer: NodeSettings, method: str, name: str) -> Iterator[http.client.HTTPResponse]:
@@ -150,9 +176,9 @@ class Fetcher:
             with link.getresponse() as answer:
                 yield answer
 
-    def _evict(self) -> None:
+    def _evict(self, coming_bytes: int = 0) -> None:
         """A node that is no replica deletes the files that it has had longest, until it has room."""
-        if self._node.replica or self._has_room():
+        if self._node.replica or self._has_room(coming_bytes):
             return
         replicas = list(self._settings.replicas)
         by_series = itertools.groupby(
@@ -160,16 +186,17 @@ class Fetcher:
         )
         older = [name for _, names in by_series for name in list(names)[:-_NEEDED_TO_START]]
         for since_s, name in sorted(((self._files / name).stat().st_mtime, name) for name in older):
-            if self._has_room() or self._stopping.is_set() or since_s > time.time() - _LEAST_KEPT_S:
+            is_kept = not coming_bytes and since_s > time.time() - _LEAST_KEPT_S
+            if self._has_room(coming_bytes) or self._stopping.is_set() or is_kept:
                 return
             if self._num_copies(replicas, name) >= majority(len(self._settings.replicas)):
                 with holding_lock(self._files, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     (self._files / name).unlink()
                 self._folder.lacking[name] = 0
 
-    def _has_room(self) -> bool:
+    def _has_room(self, coming_bytes: int) -> bool:
         disk = shutil.disk_usage(self._folder.path)
-        return disk.free >= _LEAST_FREE_SHARE * disk.total
+        return disk.free - coming_bytes >= _LEAST_FREE_SHARE * disk.total
 
     def _num_copies(self, replicas: list[NodeSettings], name: str) -> int:
         """Count the replicas that have a segment. One that does not answer is taken off the list."""

@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from soundfix.cluster.errors import CursorGone
+from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
@@ -21,6 +21,7 @@ from soundfix.store.feed.stretch import Stretch, unpack
 from soundfix.store.ledger import Outcome
 from soundfix.store.queries import Line
 from soundfix.store.records import Put, Record
+from soundfix.store.segments.files import SegmentAwaited
 from soundfix.store.settings import TOKEN_PREFIX
 
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
@@ -32,7 +33,10 @@ _LEAST_SHARED_LINES = 1024  # A shorter stretch counts as this many, since it ma
 
 
 class Listener(Protocol):
-    """Hears what is committed, in order, on the event loop. It must return quickly and never raise."""
+    """Hears what is committed, in order, on the event loop. It must return quickly.
+
+    It may raise only the `Unavailable` of a stretch whose earlier revisions this node has yet to fetch.
+    """
 
     def lines(self, lines: Stretch) -> None:
         """The next lines of the feed."""
@@ -41,7 +45,7 @@ class Listener(Protocol):
         """Every region's state, after any has changed."""
 
     def cut_off(self) -> None:
-        """The node has stopped being ready: end every stream. The subscription itself goes on."""
+        """The node cannot go on serving: end every stream. The subscription itself goes on."""
 
 
 class FeedTail:
@@ -127,7 +131,10 @@ class FeedTail:
         if outcome.lines:
             stretch, statuses = self._stretch(outcome.lines), outcome.lines.statuses().tobytes()
             for listener in list(self.listeners):
-                listener.lines(stretch)
+                try:
+                    listener.lines(stretch)
+                except Unavailable:
+                    listener.cut_off()  # Its clients resume from their cursors, once the segment has come.
             if self._presence.ready:
                 published_s = float(outcome.lines.heads["published_s"][0])
                 self._metrics.delivery.observe(self._presence.now_s() - published_s)
@@ -136,7 +143,13 @@ class FeedTail:
             self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:
-        return Stretch(lines, self._feed.lines.with_earlier, self._array_names)
+        return Stretch(lines, self._with_earlier, self._array_names)
+
+    def _with_earlier(self, lines: PackedLines) -> PackedLines:
+        try:
+            return self._feed.lines.with_earlier(lines)
+        except SegmentAwaited as error:
+            raise Unavailable(str(error)) from error
 
     def _forget(self) -> None:
         last = min(self._state.cursor - _RECENT_LINES, self._replica.archiver.stored.cursor)

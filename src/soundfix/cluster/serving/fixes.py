@@ -93,7 +93,7 @@ class Fixes(Generic[Row]):
     async def difference(self, version: int | None, new: KeptSet[Row]) -> Difference[Row]:
         """Return what a set changed of an earlier version. An open page asks the same every few seconds."""
         if self._last_difference is None or self._last_difference[0] != (version, new.version):
-            old = None if version is None else self._register.kept(self._settings, version)
+            old = None if version is None else self._register.as_of(self._settings, version)
             found = await asyncio.to_thread(self._register.difference, self._settings, old, new)
             self._last_difference = (version, new.version), found
         return self._last_difference[1]
@@ -225,7 +225,9 @@ class Fixes(Generic[Row]):
                 old_pieces, old_blocks = register.packed(old_rows)
                 old, blocks = msgspec.structs.replace(old, pieces=old_pieces), blocks | old_blocks
             beside[key] = _encode(old)
-        new = KeptSet(old.version + 1, pieces, undo=old.version, undoes=undoes)
+        new = KeptSet(
+            self._replica.ledger.next_version(register.key), pieces, undo=old.version, undoes=undoes
+        )
         if back_to is not None:
             new = msgspec.structs.replace(
                 back_to, version=new.version, pieces=pieces, made_as=back_to.first_version

@@ -1,5 +1,7 @@
 """What an admin may do about those who bring reports: limit a token, withdraw reports, retire arrays."""
 
+import contextlib
+import functools
 import itertools
 import math
 from collections.abc import Sequence
@@ -27,7 +29,8 @@ from soundfix.store.senders import (
     read_all,
     withdrawal_id,
 )
-from soundfix.store.settings import Token
+from soundfix.store.settings import TOKEN_PREFIX, Token, decode_token
+from soundfix.store.state import Setting
 from soundfix.store.unfounded import unfounded_arrays
 
 _ID_BYTES = 6
@@ -54,6 +57,34 @@ class SendersDesk(SettingsDesk):
             return self._read((await write(self._replica, caller, decide)).key, Token)
         except NotFound:
             return None
+
+    async def take_away_as(self, site: int, settings: Sequence[Setting]) -> int:
+        """Take away what admins did in another history, if it is this site's. Return how much was new."""
+        ledger, count = self._replica.ledger, 0
+        await self._replica.barrier()
+        for setting in settings if site == ledger.state.cursor_base else ():
+            own = ledger.setting(key := setting.key)
+            if key.startswith(TOKEN_PREFIX) and not setting.value and (token := decode_token(own.value)):
+                with contextlib.suppress(
+                    InputError
+                ):  # The last admin stays, since nobody could issue another.
+                    await self.revoke_token(token.id)
+            elif isinstance(self._restriction(setting), Change):
+                await write(self._replica, SERVICE_ITSELF, functools.partial(self._restriction, setting))
+            count += ledger.setting(key) != own
+        return count
+
+    def _restriction(self, setting: Setting) -> Change | str:
+        """Return what to write of another history's limit, withdrawal or retirement, or else its key."""
+        key, value, own = setting.key, setting.value, self._replica.ledger.setting(setting.key).value
+        if key.startswith(TOKEN_PREFIX):
+            ours, theirs = decode_token(own), decode_token(value)
+            return Change(key, value) if ours and theirs and theirs.limited_s > ours.limited_s else key
+        if value and not own and key.startswith(WITHDRAWAL_PREFIX):
+            # The ids of that history's reports mean nothing here.
+            withdrawal = msgspec.msgpack.decode(value, type=Withdrawal)
+            return Change(key, _encode(msgspec.structs.replace(withdrawal, first_report=0)))
+        return Change(key, value) if value and not own and key.startswith(RETIREMENT_PREFIX) else key
 
     async def unplaced(self) -> dict[str, int]:
         """Return, by sender, how many of the names that it has brought have no place yet."""

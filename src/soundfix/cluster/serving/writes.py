@@ -77,7 +77,7 @@ async def write(replica: Replica, caller: Caller, decide: Callable[[], Change | 
             # Else a copy that was held up on its way could act once things have changed.
             change = Change(receipt_key, msgspec.msgpack.encode(receipt), (change,))
         else:
-            receipt = Receipt(change.key, ledger.setting(change.key).version + 1)
+            receipt = Receipt(change.key, ledger.next_version(change.key))
             if caller.request is not None:
                 change = change._replace(
                     beside={**change.beside, receipt_key: msgspec.msgpack.encode(receipt)}

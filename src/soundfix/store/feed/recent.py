@@ -79,7 +79,14 @@ class RecentLines:
         return self._at(self._search(np.array([event]))[-1:])
 
     def with_earlier(self, lines: PackedLines) -> PackedLines:
-        """Return some consecutive lines of the feed, after all the earlier lines of their events."""
+        """Return some consecutive lines of the feed, after all the earlier lines of their events.
+
+        It runs on the event loop, so it raises `SegmentAwaited` rather than wait for a segment.
+        """
+        with self._archive.blocks.files.without_waiting():
+            return self._with_earlier(lines)
+
+    def _with_earlier(self, lines: PackedLines) -> PackedLines:
         cursors, events = _follow_links(lines.heads, self._links, self._unlinked, self.forgotten)
         if len(events):
             # These events began before the lines in memory, so they have no links.

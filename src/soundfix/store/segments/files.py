@@ -4,12 +4,15 @@ A file holds its blocks end to end, then their directory as one more block, and 
 The files lie in a folder beside the SQLite file. A backup has them in a ZIP that follows its SQLite pages.
 
 A reader that lacks a file, or finds it damaged, leaves an empty file of that name in the folder `wanted`.
-The node's fetcher, which holds a lock on that folder, removes it once there is a sound copy.
+The node's fetcher, which holds a lock on that folder, removes it once there is a sound copy. While
+the other nodes answer that they have none, it leaves `NOWHERE` in the file.
 """
 
 import contextlib
+import errno
 import fcntl
 import functools
+import math
 import os
 import re
 import shutil
@@ -17,7 +20,7 @@ import struct
 import time
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, TypeVar
 
@@ -37,6 +40,10 @@ NAME = re.compile(r"(reports|lines|epochs|versions)-([0-9]+)-([0-9]+)-[0-9a-f]{1
 TRAILER = struct.Struct("<II")
 """The length and the checksum of a file's directory."""
 
+NOWHERE = b"nowhere"
+
+# A bad sector, or a checksum or a structure of the file system that fails, shows as one of these.
+_DAMAGE_CODES = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _LOOK_EVERY_S = 0.02  # A segment takes ten times as long to fetch.
 
 _Result = TypeVar("_Result")
@@ -48,6 +55,10 @@ class SegmentMissing(OldBlockDamaged):
 
 class SegmentAwaited(TimeoutError):
     """The node is still trying to fetch a segment. The same read may work later."""
+
+
+class SegmentGone(SegmentAwaited):
+    """The nodes that answer lack it too, as when retention has deleted it."""
 
 
 def name_of(series: Series, unit: Unit) -> str:
@@ -172,6 +183,15 @@ class SegmentFiles:
             bases = [base for (base,) in db.select("SELECT base FROM backup") if base]
         return self._open_files.enter_context(contextlib.closing(Carriers(self._archive, bases)))
 
+    @contextlib.contextmanager
+    def without_waiting(self) -> Iterator[None]:
+        """Within the block, ask for a missing file, but raise `SegmentAwaited` at once."""
+        usual_s, self._patience_s = self._patience_s, -math.inf
+        try:
+            yield
+        finally:
+            self._patience_s = usual_s
+
     def use(self, name: str, work: Callable[[IO[bytes]], _Result]) -> _Result:
         """Return what `work` makes of a segment's file. Raises `OldBlockDamaged` or `SegmentAwaited`."""
         try:
@@ -192,6 +212,10 @@ class SegmentFiles:
             ) from None
         except (ArchiveDamaged, zipfile.BadZipFile) as error:
             raise OldBlockDamaged(f"in the segment {name}, {error}") from error
+        except OSError as error:
+            if error.errno in _DAMAGE_CODES:
+                raise OldBlockDamaged(f"in the segment {name}, the disk fails: {error.strerror}") from error
+            raise
 
     def _ask_for(self, name: str) -> bool:
         """Return whether a fetcher has dealt with it."""
@@ -201,9 +225,17 @@ class SegmentFiles:
         request.touch()
         while request.exists():
             if time.monotonic() > until_s or not _has_fetcher(request.parent):
-                raise SegmentAwaited(f"this node has yet to fetch that part of history ({name})")
+                raise (SegmentGone if _is_nowhere(request) else SegmentAwaited)(
+                    f"this node has yet to fetch that part of history ({name})"
+                )
             time.sleep(_LOOK_EVERY_S)
         return True
+
+
+def _is_nowhere(request: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return request.read_bytes() == NOWHERE
+    return False
 
 
 def _has_fetcher(wanted: Path) -> bool:

@@ -1,0 +1,40 @@
+"""Gives a restored site what admins had taken away in a history that only this node knew.
+
+A restore reads the histories of the nodes that are running when it begins. A node that comes later sets its
+own aside, and once it serves, makes any revocation, limit, withdrawal or retirement that the site lacks.
+"""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+from soundfix.cluster.backup.stopped import History, read_survivors
+from soundfix.cluster.errors import RETRY_AFTER_S, Unavailable
+from soundfix.cluster.files.origin import archives_set_aside, write_durably
+from soundfix.cluster.service import Service
+
+_DONE_FILE = "heeded"
+_MARKS_TRIALS_FORMAT = 3  # A history of an earlier format may be a trial that has no mark.
+
+_logger = logging.getLogger(__name__)
+
+
+async def heed_set_aside(node_dir: Path, service: Service) -> None:
+    """Do so once for each history that the node has set aside."""
+    for done in (path.with_name(_DONE_FILE) for path in archives_set_aside(node_dir)):
+        if not done.exists():
+            for history in await asyncio.to_thread(read_survivors, [done.parent]):
+                is_real = history.state.format >= _MARKS_TRIALS_FORMAT and not history.is_trial()
+                if is_real and (count := await _heed(history, service)):
+                    _logger.warning("keeping %d later settings from %s", count, history.path)
+            await asyncio.to_thread(write_durably, done, b"")
+
+
+async def _heed(history: History, service: Service) -> int:
+    settings = [each for key, each in history.settings.items() if not history.has_withheld(key)]
+    while True:
+        with contextlib.suppress(Unavailable):
+            if service.ready:
+                return await service.take_away_as(history.state.cursor_base, settings)
+        await asyncio.sleep(RETRY_AFTER_S)

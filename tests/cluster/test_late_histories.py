@@ -1,0 +1,82 @@
+"""What admins took away outlasts a restore that could not read the history which had it."""
+
+import subprocess
+
+import pytest
+
+from soundfix.cluster.backup.trials import check_trial
+from soundfix.cluster.files.origin import Origin, adopt_origin
+from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
+from soundfix.cluster.late_histories import heed_set_aside
+from soundfix.cluster.serving.writes import write_once
+from soundfix.store.archive_files import (
+    RESTORED_POSITION,
+    export_archive,
+    export_state,
+    import_archive,
+    restore_archive,
+)
+from soundfix.store.settings import hash_token, token_id_of
+from tests.cluster.folders import add_reports, soundfix
+from tests.cluster.logs import DEADLINE_S
+from tests.cluster.simulation import Cluster
+from tests.cluster.test_retention import ask
+from tests.store.ledgers import START_S, report
+from tests.web.locating import calibration
+
+STOLEN, LIMITED = (token_id_of(hash_token(secret)) for secret in ("stolen", "limited"))
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_a_node_that_comes_after_a_restore_takes_away_what_only_it_knew_of(monkeypatch, tmp_path, is_trial):
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.first_tokens = {hash_token(secret): "device" for secret in ("stolen", "limited")}
+        cluster.start()
+        first, _, late = cluster.nodes
+        ask(cluster, lambda service: service.submit([report("oak"), report("elm")]))
+        cluster.run(1)
+        export_archive(first.archive, backup := tmp_path / "backup")
+        ask(cluster, lambda service: service.revoke_token(STOLEN))
+        ask(cluster, lambda service: service.limit_token(LIMITED, arrays=frozenset(["oak"])))
+        ask(cluster, lambda service: service.withdraw(None, "oak", 0.0, None, "Ada", places="keep"))
+        ask(cluster, lambda service: service.retire(["elm"]))
+        if is_trial:
+            ask(cluster, lambda service: write_once(service._replica, "trial", b"1"))
+        cluster.run(1)
+        for node in cluster.nodes:
+            node.stop()
+        cluster.run(1)
+        adopt_origin(late.archive.parent, Origin(1, RESTORED_POSITION))
+        restore_archive(backup, first.archive, cluster.wall_s)
+        for node in cluster.nodes[1:]:
+            export_state(first.archive, tmp_path / "copy")
+            import_archive(tmp_path / "copy", node.archive)
+        cluster.base, cluster.records = RESTORED_POSITION, []
+        cluster.start()
+        cluster.call(late, heed_set_aside(late.archive.parent, late.service))
+        limits = {token.id: token.arrays for token in ask(cluster, lambda service: service.tokens())}
+        withdrawn = [each.array for each, _ in ask(cluster, lambda service: service.withdrawals())]
+        assert (limits, withdrawn, ask(cluster, lambda service: service.retired())) == (
+            ({STOLEN: None, LIMITED: None}, [], []) if is_trial else ({LIMITED: {"oak"}}, ["oak"], ["elm"])
+        )
+
+
+def test_a_trial_alerts_nobody_until_it_is_restored_as_the_real_site(site, tmp_path):
+    add_reports(tmp_path / "old" / "n1", 3)
+    soundfix("backup", tmp_path / "first", "--dir", tmp_path / "old")
+    soundfix("restore", "--trial", tmp_path / "first", "--dir", site.folder)
+    site.up()
+    site.launcher.terminate()
+    site.launcher.wait()
+    with (site.folder / SETTINGS_FILE).open("a") as file:
+        url = site.nodes[0]["url"]
+        file.write(
+            f'\n[[alerts]]\nname = "rangers"\ntool = "webhook"\nsecret_file = "secret"\nurl = "{url}"\n'
+        )
+    (site.folder / "secret").write_text("a long enough secret for a test")
+    refused = subprocess.run(site.nodes[0]["command"], capture_output=True, text=True, timeout=DEADLINE_S)
+    assert refused.returncode and "is from `restore --trial`" in refused.stderr
+    soundfix("backup", tmp_path / "second", "--dir", site.folder)
+    soundfix("restore", tmp_path / "second", "--dir", site.folder, "--real", "--replace")
+    settings = load_settings(site.folder / SETTINGS_FILE)
+    check_trial(settings, settings.nodes[0])

@@ -1,0 +1,115 @@
+"""A segment that cannot be read, fetched or found room for costs a node only the reads that need it."""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import io
+import shutil
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.quorum.fetching import Fetcher
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import damaged_segments
+from soundfix.store.archive_files import read_catalogue
+from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.disk import holding_lock
+from soundfix.store.feed.recent import RecentLines
+from soundfix.store.ledger import Ledger
+from soundfix.store.reports.drafts import Draft
+from soundfix.store.segments.directory import DAY_S
+from soundfix.store.segments.files import SegmentAwaited, folder_of, make_folder, names_in, wanted_folder
+from tests.cluster.folders import writing
+from tests.cluster.test_fetching import add_sealed_days
+from tests.store.ledgers import START_S, report
+from tests.store.test_segments import fresh, segment_file
+
+
+class BadSector(io.BytesIO):
+    def read(self, *_):
+        raise OSError(errno.EIO, "Input/output error")
+
+
+def test_a_bad_sector_counts_as_damage_and_the_check_goes_on(tmp_path, monkeypatch):
+    path, open_path = add_sealed_days(tmp_path, range(4)), Path.open
+    bad = [segment_file(path, "reports", number) for number in (0, 1)]
+    monkeypatch.setattr(
+        Path, "open", lambda file, *rest: BadSector() if file in bad else open_path(file, *rest)
+    )
+    with fresh(path) as archive:
+        assert {name for name, _ in damaged_segments(archive, read_catalogue(path))} == {
+            each.name for each in bad
+        }
+
+
+@pytest.mark.parametrize("holders", [["n1"], ["n1", "n2"]])
+def test_a_worker_that_reads_all_of_history_never_fills_its_disk(check, tmp_path, monkeypatch, holders):
+    async def test(cluster):
+        own = folder_of(add_sealed_days(tmp_path / "worker", range(9)))
+        for name in holders:
+            shutil.copytree(own, cluster.folder(name) / own.name)
+        wanted = sorted(own.glob("reports-*"))
+        total = 6 * max(path.stat().st_size for path in wanted)
+        for path in list(own.iterdir()):
+            path.unlink()
+
+        def disk_usage(_):
+            return SimpleNamespace(
+                total=total, free=total - sum(each.stat().st_size for each in own.iterdir())
+            )
+
+        monkeypatch.setattr("soundfix.cluster.quorum.fetching.shutil", SimpleNamespace(disk_usage=disk_usage))
+        worker = msgspec.structs.replace(cluster.settings.node("n3"), replica=False)
+        fetcher, fetched = Fetcher(cluster.settings, worker, NodeFolder(own.parent, has_peers=True)), []
+        for path in wanted:
+            await asyncio.to_thread(fetcher._get, path.name)
+            fetched.append(path.exists())
+            assert disk_usage(own).free >= total / 10
+        assert any(fetched) and all(fetched) == (len(holders) == 2)
+
+    check(test)
+
+
+def test_a_node_whose_start_needs_a_segment_that_no_node_has_takes_a_copy(site):
+    site.up("--nodes", "3")
+    site.report(last := site.nodes[2])
+    site.assert_every_report_is_kept_once()
+    site.kill(last)
+    path = site.folder / last["name"] / ARCHIVE_FILE
+    # It is given a segment that the others lack, as they would once retention had deleted it.
+    with contextlib.closing(ArchiveWriter(path)) as writer, fresh(path) as archive:
+        state = (ledger := Ledger(archive)).state
+        draft = Draft([report("b")], [""], ledger.roster)
+        ledger.apply(state.position, draft.record(draft.rows, time.time() + DAY_S, state.next_report_id))
+        (changes := ledger.take_changes()).marks = None
+        changes.state.checks = ((0, 0.0),)
+        writer.write(changes)
+        writer.seal_all()
+    segment_file(path, "reports", 0).write_bytes(bytes(999))
+    site.restart(last)
+    site.report(last)
+    site.assert_every_report_is_kept_once()
+
+
+def test_a_revision_s_past_is_asked_for_but_not_waited_for(tmp_path, monkeypatch):
+    with writing(tmp_path) as store:
+        (first,) = store.publish({})
+        later = {"first": first, "revision": 2, "published": START_S + DAY_S}
+        (last,) = store.publish(later, published_s=START_S + DAY_S)
+        store.flush()
+        store.writer.seal_all()
+    (missing := segment_file(store.path, "lines", 0)).unlink()
+    monkeypatch.setattr(time, "sleep", lambda _: pytest.fail("it waited"))
+    wanted = make_folder(wanted_folder(store.path))
+    with holding_lock(wanted, fcntl.LOCK_EX), contextlib.closing(Archive(store.path, 3.0)) as archive:
+        lines = archive.lines([last])
+        with pytest.raises(SegmentAwaited):
+            RecentLines(archive, last).with_earlier(lines)
+    assert names_in(wanted) == {missing.name}
