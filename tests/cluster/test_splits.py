@@ -125,6 +125,15 @@ def test_three_that_all_differ_go_by_the_first_and_keep_the_reports_of_each(clus
     assert_all_have(cluster, ["a1", "n2", "n3", "n3"])
 
 
+@pytest.mark.xfail(strict=True, reason="of the history before format 4, only counts enter the digest")
+def test_an_earlier_split_is_noticed_though_each_side_has_as_many_reports(cluster):
+    for node, arrays in zip(cluster.nodes, ("xy", "yx", "yx"), strict=True):
+        store_alone(node.archive, [report(array) for array in arrays])
+        node.start()
+    cluster.run(10)
+    assert_refuses(cluster.nodes[0])
+
+
 def test_a_beat_that_speaks_of_an_entry_which_this_log_never_had_is_no_difference(cluster):
     cluster.start()
     applied = Applied((len(cluster.records) - 1, 1234), 5678, True, 2**40, False)

@@ -19,12 +19,12 @@ from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive, damaged_segments
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
-from soundfix.store.blocks import seal, unseal
+from soundfix.store.blocks import ArchiveDamaged, seal, unseal
 from soundfix.store.database import Database, connect
 from soundfix.store.disk import holding_lock
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
-from soundfix.store.segments.files import folder_of, store_copy
+from soundfix.store.segments.files import SegmentGone, folder_of, store_copy
 from soundfix.store.segments.sealing import catalogue_of, forget_positions
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
 from soundfix.store.state import Changes, Seat, Setting, State
@@ -178,6 +178,7 @@ def has_all_of(
     release 0.6.0 could then make different things of one log.
     """
     with (
+        _giving_up_on_segments(),
         contextlib.closing(Archive(path, patience_s, earlier_path)) as later,
         contextlib.closing(Archive(earlier_path, patience_s)) as earlier,
     ):
@@ -206,6 +207,15 @@ def has_all_of(
             # The ledger's own settings differ between releases.
             if not key.startswith((SENDER_PREFIX, RETURN_PREFIX, REGAINED_PREFIX))
         )
+
+
+@contextlib.contextmanager
+def _giving_up_on_segments() -> Iterator[None]:
+    """An archive that needs a segment which no node has is damaged, since waiting would never end."""
+    try:
+        yield
+    except SegmentGone as error:
+        raise ArchiveDamaged(str(error)) from error
 
 
 def restore_archive(

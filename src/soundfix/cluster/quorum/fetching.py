@@ -44,7 +44,8 @@ _SURVEY_EVERY_S = 60.0  # A segment that no node sends may have been deleted by 
 _RETRY_S = 2.0  # For a segment that no node has sent.
 _SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the queue.
 _LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
-_LEAST_KEPT_S = 600.0  # A file that came more lately may still be read, so it goes only to make way.
+_EVICT_EVERY_S = 10.0
+_LEAST_KEPT_S = 10.0  # A file that came more lately may still be read, so it goes only to make way.
 _ENOUGH_FREE_BYTES = 2**30  # It fetches nothing that would leave less than both this and half of that share.
 _NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
 
@@ -86,12 +87,15 @@ class Fetcher:
                 self._stopping.wait(_RETRY_S)
 
     def _work(self) -> None:
-        folder, surveyed_s = self._folder, time.monotonic()
+        folder, surveyed_s, evicted_s = self._folder, time.monotonic(), time.monotonic()
         while not self._stopping.is_set():
+            if time.monotonic() > evicted_s + _EVICT_EVERY_S:
+                with contextlib.suppress(BlockingIOError):
+                    self._evict()
+                evicted_s = time.monotonic()
             if time.monotonic() > surveyed_s + _SURVEY_EVERY_S:
                 surveyed_s = time.monotonic()
-                with contextlib.suppress(sqlite3.Error, ArchiveDamaged, BlockingIOError):
-                    self._evict()
+                with contextlib.suppress(sqlite3.Error, ArchiveDamaged):
                     if self._retry_s:
                         self._retry_s.clear()
                         folder.survey_segments()
