@@ -28,6 +28,8 @@ _SHUTDOWN_S = 0.5
 # A busy node's turns of the loop are long, so it accepts this many in each.
 _ACCEPTS_PER_TURN = 32
 _LOOK_EVERY_S = 1.0
+# TLS drops whatever is unsent this long after a close. Meanwhile the connection counts as idle.
+_CLOSING_S = 1800.0
 # A writer waits once this much is unsent. TLS's own limit, 512 KiB, is too much for 5,000 slow clients.
 _UNSENT_BYTES = 16 << 10
 
@@ -116,7 +118,10 @@ class Port:
     async def _connect(self, link: socket.socket, protocol_for: _ProtocolFor) -> None:
         with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: protocol_for(link), link, ssl=self._tls() if self._tls else None
+                lambda: protocol_for(link),
+                link,
+                ssl=self._tls() if self._tls else None,
+                ssl_shutdown_timeout=_CLOSING_S if self._tls else None,
             )
             if not transport.is_closing():
                 transport.set_write_buffer_limits(_UNSENT_BYTES)
