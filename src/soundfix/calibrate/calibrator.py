@@ -34,7 +34,7 @@ from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
-from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.state.working_map import WorkingMap, site_time_s
 from soundfix.calibrate.tracking.ages import Ages
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.calibrate.validate.checker import Checker
@@ -49,6 +49,7 @@ from soundfix.model.tie import Tie
 
 __all__ = ["Calibrator", "CalibratorOptions", "Round"]
 
+_MOST_HEARD_AGAIN = 50_000  # So many reports take a few seconds, and are a minute of Fernmoor's peak.
 _ROUND_OVERHEAD_ARRAYS = 1000  # an empty round costs as much as so many arrays add
 _MEMORY_REPORTS_PER_ARRAY = 20
 
@@ -171,10 +172,7 @@ class Calibrator:
         effort, steps = Effort(len(self._working_map.arrays)), list[Step]()
         effort.spend(Task.ROUND_ARRAY, len(self._working_map.arrays) + _ROUND_OVERHEAD_ARRAYS)
         if self._previous is not None and len(self._intake.reports):
-            newest_s = float(self._intake.reports["received_s"][-1])
-            self._tracker.skip_to(
-                self._intake.first_id_after(newest_s - self.memory_s(self._previous, now_s))
-            )
+            self._skip_followed_past(self._previous, now_s)
             self._previous = None
         if self._repairer.find_steps(effort):
             self._listen_s = self._due_s = now_s
@@ -206,6 +204,14 @@ class Calibrator:
         self._working_map.note_unfit(restless, Refusal.CLOCK_RESTARTS)
         unfit = np.flatnonzero(muted | restless)
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
+
+    def _skip_followed_past(self, previous: Calibration, now_s: float) -> None:
+        """Hear only a little of what the last calibrator had followed, since all repairs wait for that."""
+        intake, clocks = self._intake, previous.clocks[~previous.clocks["rough"]]
+        followed_s = site_time_s(clocks, clocks["reference_array_time_s"]).max(initial=-np.inf)
+        kept_s = intake.reports["received_s"][-1] - self.memory_s(previous, now_s)
+        recent_s = intake.reports["received_s"][-_MOST_HEARD_AGAIN:][0]
+        self._tracker.skip_to(intake.first_id_after(max(kept_s, min(followed_s, recent_s))))
 
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + self._rounds.pause_s
