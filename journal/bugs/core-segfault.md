@@ -1,22 +1,10 @@
-# A core died of SIGSEGV, and the cause is not known
+# A core died of SIGSEGV, and so did its standby
 
-- **Found by** a [run at scale](../scale.md) of commit a927337e, with 65,000 arrays. It has been seen once.
-- **How it showed.** The core that held one part ended with exit code -11, 16 s after the traffic had stopped at its peak. It had been nearly
-  idle for 4 s, and its memory was steady. Another node held the part 26 ms later. The log had no stack.
-- **State.** It is open, and has no test, since it has not been repeated. If the cause is an index out of bounds in a kernel, that could
-  also give wrong lines.
-- **Changed.** Python child processes now call `faulthandler.enable()`, so the next such crash will name the call in the node's log.
-- **Tried.** With `NUMBA_BOUNDSCHECK=1`, no index was out of bounds in 122 tests: those of warm standbys, shedding, parts, handovers,
-  cold cores, stragglers, grouping, repeats, packed lines and time bounds. The check does reach inner kernels and a record's arrays.
-  It needs an empty `NUMBA_CACHE_DIR`, because the cache's digest leaves that setting out. It lets small negative indexes pass.
-  SciPy's `KDTree` also bears the empty and tiny trees that the end of shedding gives it.
-- **Read, with no cause found.** These were the told lines of a warm standby, the intake of reports, the spots and grouping behind
-  `may_repeat`, the packing of lines, live spans and reachability. Shedding and waiting stragglers have no kernels. The heap of
-  deadlines was only moved to another file. The locator's rings never shrink.
-- **Not tried.** No busy world was stopped abruptly under the check, and no test is near this size. Most kernels of searches, fits and
-  runs were not read, nor were those of the store.
-- **Where to look next.** Two places in `locate/associate/tracks.py` do not check what they assume. Neither is known to have failed.
-  - `_give_up` assumes that a report's track lists it. If an empty track did not, its count would turn negative, and `_empty` would run
-    out of the table.
-  - `check` and `adopt` share the heap of deadlines, and `check` pushes without asking for room. On a full heap, a new track or an orphan
-    could take the freed place first.
+- **Found by** a [run at scale](../scale.md), once, and then by an independent search for crashes (by a model).
+- **How it showed.** Two sounds that could not be placed came 6 s apart, on either side of a border of parts. The core ended with exit code -11, and its standby 80 ms later.
+- **Cause.** The second burst was added to the neighbour's event. That event listed arrays beyond this part's margin, which are numbered from 2³⁰, and compiled code indexed a table with them.
+- **Fix.** A part extends only an event whose arrays it all reads. And [all compiled code now checks its indexes](../checking-indexes.md), so any other such number raises an error that names the call, and changes no memory. Each crash is a problem in `status` for a day.
+- **Whether the crash at scale was this one** is not known, since it left no stack. It fits, though. It came 16 s after the traffic had stopped, on a site of several parts, and bursts are sought only while a site is quiet.
+- **Still open.** A standby reads the same reports with the same code, so whatever ends a core ends it too. After three crashes a core leaves the earlier reports to the backfill, which takes some seconds.
+- **Tried in vain.** The queue of deadlines looked as if it could overflow. With room for only 4, 8 or 16, a world of busy camps did not overrun it.
+- **Tests.** `tests/site/test_unplaced_on_borders.py` and `tests/cluster/test_crashes.py`, whose case of the standby is expected to fail.

@@ -131,8 +131,8 @@ class Service(SendersDesk):
         self._options = options = options or ServiceOptions()
         self.rest = options.rest
         metrics = Metrics()
-        self.registry = metrics.registry
-        """This node's metrics; others may add theirs."""
+        self.registry, self.crashes = metrics.registry, metrics.crashes
+        """This node's metrics, to which others may add, and `Metrics.crashes`."""
         if not archive_path.exists():
             create_archive(archive_path)
         with contextlib.ExitStack() as files:

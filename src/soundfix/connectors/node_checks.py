@@ -1,4 +1,4 @@
-"""What only a node itself can see going wrong: its disk, its certificates, its brokers and its backups.
+"""What only a node itself can see going wrong: its disk, certificates, brokers, backups and processes.
 
 Each node shares what it finds through the log, so that any node can tell the operator.
 """
@@ -29,6 +29,7 @@ _LEAST_FREE_BYTES = 2 << 30  # This much must be free, and a share of the archiv
 _LEAST_FREE_SHARE = 0.25  # at a steady rate, that lasts a quarter of the site's age.
 # Automatic renewal comes with a third of the life left, so a certificate with less than this has missed it.
 _LAST_SHARE_OF_LIFE = 0.2
+_CRASH_SHOWN_S = 86_400.0  # A process is restarted at once, but somebody should still read why it ended.
 _MOST_WARNING_S = 30 * 86_400.0
 
 _logger = logging.getLogger(__name__)
@@ -43,6 +44,8 @@ class Findings(msgspec.Struct):
     """When it was last backed up, if ever."""
     problems: dict[str, str] = {}
     """Each in words, by a key that is the same for as long as it lasts."""
+    crashes: dict[str, float] = {}
+    """As in `Metrics`. They are kept here so that a restart of the node does not hide them."""
 
 
 class NodeChecks:
@@ -68,10 +71,21 @@ class NodeChecks:
         backup_s, problems = await asyncio.to_thread(self._check)
         for name in self._silent_brokers():
             problems[f"broker/{name}"] = f"{service.name} is not connected to the broker {name}"
+        crashes = {
+            worker: last
+            for worker, last in (old.crashes | service.crashes).items()
+            if last > time.time() - _CRASH_SHOWN_S
+        }
+        for worker, time_s in crashes.items():
+            problems[f"crash/{worker}"] = (
+                f"The {worker} on {service.name} crashed at {format_time(time_s)}: read its log"
+            )
         for text in set(problems.values()).difference(old.problems.values()):
             _logger.warning("%s", text)
         if (
-            new := msgspec.msgpack.encode(Findings(old.since_s, max(backup_s, old.backup_s), problems))
+            new := msgspec.msgpack.encode(
+                Findings(old.since_s, max(backup_s, old.backup_s), problems, crashes)
+            )
         ) != value:
             await service.share_value(key, new)
 

@@ -231,7 +231,7 @@ class CoreRole:
                     await self._attend(process, core)
             except WorkerEnded as ended:
                 _logger.error("the core ended, and will be restarted: %s", ended)
-                self._node.metrics.restarts.labels("core").inc()
+                self._node.metrics.note_ending("core", crashed=ended.crashed)
                 await self._crashes[seat].back_off(ended)
 
     async def _attend(self, process: _Process, core: Core) -> None:

@@ -1,5 +1,6 @@
 """What a node measures of itself. The histograms are the service's parts of a ranger's wait, in order."""
 
+import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
@@ -56,6 +57,14 @@ class Metrics:
         )
         self.terms = self._count("terms", "Times that this node took a seat", "seat")
         self.restarts = self._count("worker_restarts", "Times that a child process ended", "worker")
+        self.crashes: dict[str, float] = {}
+        """By kind of child process: the Unix time of its last crash."""
+
+    def note_ending(self, worker: str, *, crashed: bool) -> None:
+        """Count the ending of a child process."""
+        self.restarts.labels(worker).inc()
+        if crashed:
+            self.crashes[worker] = time.time()
 
     def gauge(self, name: str, meaning: str, read: Callable[[], float]) -> None:
         """Add a value that is read when the metrics are."""
