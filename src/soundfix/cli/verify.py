@@ -14,6 +14,7 @@ from soundfix.evidence.record import Fix
 from soundfix.evidence.solve import solve_again
 from soundfix.formats.text import plain
 from soundfix.model.calibration import Frame
+from soundfix.model.cautions import cautions_of
 from soundfix.model.errors import InputError
 from soundfix.model.location import SIGMAS_95, Location
 from soundfix.site.epochs.epoch import geolocate
@@ -62,6 +63,8 @@ def verify(file: Path, key: str | None) -> None:
     place, apart, side = _compare(incident, summarise(lines), standing[0])
     reach = f"95% ellipse of ±{incident.ellipse.semi_major_m:.1f} m"
     click.echo(f"{name} is solved again at {place}: {apart} from its given position, {side} its {reach}.")
+    for caution in cautions_of(incident):
+        click.echo(f"WARNING, {caution.brief}: {caution.meaning}")
     if side != "inside":
         sys.exit(NOT_REPRODUCED)
 

@@ -9,6 +9,7 @@ import msgspec
 from soundfix.cli.remote import filter_options, with_client
 from soundfix.client import Client, Lost
 from soundfix.formats.text import plain
+from soundfix.model.cautions import cautions_of
 from soundfix.model.location import Location, RegionState
 
 
@@ -53,4 +54,5 @@ def _describe(line: Location) -> str:
         return f"{head} heard in region {line.region}, not located yet"
     in_frame = f"x {line.x:.0f} m, y {line.y:.0f} m in {line.frame}"
     place = in_frame if line.lat is None else f"{line.lat:.5f}, {line.lon:.5f}"
-    return f"{head} {place}  ±{line.ellipse.semi_major_m:.0f} m" + ("  delayed" if line.delayed else "")
+    remarks = ["delayed"] * bool(line.delayed) + [each.brief for each in cautions_of(line)]
+    return "  ".join([f"{head} {place}", f"±{line.ellipse.semi_major_m:.0f} m", *remarks])

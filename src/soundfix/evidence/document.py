@@ -17,6 +17,7 @@ from soundfix.evidence.plot import plots
 from soundfix.evidence.record import EpochNote, Evidence, Fix, Sound
 from soundfix.evidence.solve import Fit
 from soundfix.formats.times import format_time
+from soundfix.model.cautions import cautions_of
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location, Position
 from soundfix.site.feed.incidents import Incident
@@ -130,6 +131,8 @@ def _facts(evidence: Evidence) -> Iterator[tuple[str, object]]:
     yield "Not after", local(incident.time_latest)
     yield "Position", _place(incident)
     yield "95% ellipse", _ellipse(incident)
+    for caution in cautions_of(incident):
+        yield f"Warning: {caution.brief}", caution.meaning
     yield "Map", incident.ellipse and incident.lat is None and "not tied to the Earth"
     if first := incident.as_published:
         yield "As published, before newer ties or a newer map", f"{_place(first)}; {_ellipse(first)}"
@@ -180,7 +183,18 @@ def _sound(sound: Sound) -> Iterator[Element]:
         (
             line.revision,
             _moment(line.published),
-            ", ".join(filter(None, (line.status, line.kind, line.sort, line.incident))),
+            ", ".join(
+                filter(
+                    None,
+                    (
+                        line.status,
+                        line.kind,
+                        line.sort,
+                        line.incident,
+                        *(each.brief for each in cautions_of(line)),
+                    ),
+                )
+            ),
             line.time and _moment(line.time),
             _place(line),
             _ellipse(line),

@@ -18,6 +18,7 @@ import pyproj
 
 from soundfix.formats.times import describe_doubt, format_time
 from soundfix.model.arrays import Floats, Mask
+from soundfix.model.cautions import cautions_of
 
 Row = Mapping[str, Any]
 """An event, an incident or an array: its values by column, None where unknown, times in Unix seconds."""
@@ -228,7 +229,11 @@ def _array_tags(row: Row) -> dict[str, str]:
 
 def _sound_tags(row: Row) -> dict[str, str]:
     name = row.get("event") or row["incident"]
-    remarks = [f"95% within {math.ceil(row['semi_major_m'])} m", row.get("verdict"), row.get("note")]
+    remarks = [
+        f"95% within {math.ceil(row['semi_major_m'])} m",
+        *(f"{each.fields[0]}: {each.brief}" for each in cautions_of(row)),
+    ]
+    remarks += [row.get("verdict") or "", row.get("note") or ""]
     remarks.append(describe_doubt(row.get("time_earliest"), row.get("time_latest"), *_span_s(row)))
     if row.get("marks"):
         remarks.append(f"marks: {row['marks']}")

@@ -1,0 +1,38 @@
+"""Every warning on a position travels with it: to the evidence page, `verify` and every export."""
+
+import msgspec
+import pytest
+
+from soundfix.evidence import document
+from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, flatten
+from soundfix.model.cautions import CAUTIONS
+from soundfix.model.location import Location
+from soundfix.site.feed.incidents import Incident, summarise
+from tests.web.scripted import Author
+from tests.web.test_evidence import OTHER_SECRET, file, site, verify  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_no_flag_is_left_out_of_the_list():
+    fields = (*msgspec.structs.fields(Location), *msgspec.structs.fields(Incident))
+    flags = {field.name for field in fields if field.type in (bool, bool | None)}
+    assert flags - {name for each in CAUTIONS for name in each.fields} == {"delayed"}
+
+
+@pytest.mark.parametrize("caution", CAUTIONS)
+def test_every_export_has_it(caution):
+    lines = [Author().line(**{caution.fields[0]: True})] * 2
+    for sound, columns in ((lines[0], EVENT_COLUMNS), (summarise(lines), INCIDENT_COLUMNS)):
+        assert set(caution.fields) & set(columns)
+        assert caution.brief in FORMATS["gpx"].item(flatten(sound, columns))
+
+
+@pytest.mark.parametrize("caution", CAUTIONS)
+def test_the_evidence_page_and_its_check_have_it(file, caution):
+    evidence, _ = document.read(file.read_bytes())
+    assert caution.meaning not in file.read_text() + verify(file).stdout
+    name = caution.fields[-1]
+    incident = msgspec.structs.replace(evidence.incident, **{name: 1 if name == "possible_repeats" else True})
+    file.write_bytes(document.write(msgspec.structs.replace(evidence, incident=incident), OTHER_SECRET))
+    assert caution.meaning in file.read_text() and caution.meaning in verify(file).stdout
