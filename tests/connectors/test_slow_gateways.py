@@ -111,9 +111,10 @@ def test_the_message_about_a_flood_is_ended_in_tools_that_go_on_showing_it(site,
         wait_for(lambda: len(site.tak.replayed) == 4 and len(site.tak.items) == 2)
 
 
-def test_new_ties_open_no_old_incident_that_narrower_filters_declined(site, phone, monkeypatch):
-    monkeypatch.setattr(courier, "_FILTERS_REACH_S", -60)
-    ask_for(site, "max_ellipse_m = 0.5")
+@pytest.mark.parametrize("key", ["max_ellipse_m = 0.5", 'sections = ["North"]', 'hours = "{}:00-{}:00"'])
+def test_new_ties_open_no_old_incident_that_narrower_filters_declined(site, phone, key):
+    hour = time.gmtime().tm_hour
+    ask_for(site, key := key.format((hour + 8) % 24, (hour + 12) % 24))
     with site.node() as node:
         until_placed(node)
         beat(node)
@@ -121,7 +122,7 @@ def test_new_ties_open_no_old_incident_that_narrower_filters_declined(site, phon
         node.publish(shot(node, wrong))
         until_served(node)
         epoch = node.epoch
-    site.edit("max_ellipse_m = 0.5", "max_ellipse_m = 500")
+    site.edit(f", {key}", "")
     with site.node() as node:
         node.epoch = epoch
         adopt(node, Axes("f2"))

@@ -57,7 +57,6 @@ _FLOOD_LOOK_S = 1.0
 _FLOOD_END_LOOK_S = 30.0
 _FEW_FOLDED = 40
 _MOST_FLOODS_SHOWN = 50  # The place must fit one value of the log, even if the tool takes no ending.
-_FILTERS_REACH_S = 3600.0  # New filters do not open what earlier ones declined longer ago than this.
 
 _logger = logging.getLogger(__name__)
 
@@ -278,7 +277,7 @@ class Courier:
         can_show = table.tool.can_show(incident)
         if outbox.is_opening(incident, can_show) or outbox.repeats_opening(incident):
             willing = [each for each in fitting if each.opens(incident, told.heard_s)]
-            if not (told.sent or told.refused) and self._declines(outbox, incident, bool(willing), now_s):
+            if not (told.sent or told.refused) and self._declines(outbox, incident, fitting, bool(willing)):
                 outbox.pass_over(incident)
                 return None
             # An incident that several tables want is folded only if none of them has room.
@@ -309,13 +308,14 @@ class Courier:
             )
         return None
 
-    def _declines(self, outbox: Outbox, incident: Incident, is_wanted: bool, now_s: float) -> bool:
+    def _declines(self, outbox: Outbox, incident: Incident, tables: Sequence[Table], is_wanted: bool) -> bool:
         """Filters that were widened must not open all of history as soon as new ties have it looked at."""
         told, filters = outbox.records[incident.incident], self._destination.filters
-        if told.declined_by not in (0, filters) and told.heard_s < now_s - _FILTERS_REACH_S:
+        if told.declined_by not in (0, filters):
             return True
-        if not is_wanted and told.declined_by != filters:
-            outbox.records.touch(incident.incident).declined_by = filters
+        if not is_wanted and not told.declined_by:
+            is_on_duty = any(table.is_on_duty(told.heard_s) for table in tables)
+            outbox.records.touch(incident.incident).declined_by = filters if is_on_duty else -1
         return not is_wanted
 
     async def _send(self, outbox: Outbox, table: Table, alert: Alert, deadline_s: float) -> bool:

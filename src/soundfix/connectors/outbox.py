@@ -117,10 +117,14 @@ class Outbox:
             elif new.incident and new.kind and self._is_news(line):
                 record = self.records.setdefault(new.incident, Told(new.kind, new.published))
                 if not any(self._is_same_sound(new, old) for old in line.earlier):
-                    record.heard_s = new.published
+                    record.heard_s, record.declined_by = new.published, 0
                     if is_shot(new.kind) and not record.sent:
                         # It may have been folded while it passed for another kind.
                         record.kind, record.last_event = new.kind, 0
+                elif record.declined_by > 0 and new.published < record.heard_s + NEW_S:
+                    record.declined_by = (
+                        0  # A position that is still settling is judged by the present filters.
+                    )
             for at in (new, *line.earlier[-1:]):
                 if told := self.records.get(at.incident or ""):
                     self._owe_line(at.incident or "", told, self._is_same_sound(at, new), now_s)

@@ -186,7 +186,7 @@ class Told(msgspec.Struct, array_like=True, gc=False):
     refused: bool = False
     """Whether the tool refused the last write, which is then still owed however old it grows."""
     declined_by: int = 0
-    """The `Destination.filters` that last kept it from being opened, or 0."""
+    """The `Destination.filters` that kept it from being opened, -1 if it was the hour, or else 0."""
     # The rest are kept only for a tool that wakes people.
     tried: Summary | None = None
     """What the last write said that was not refused."""
