@@ -5,4 +5,4 @@
 - **Cause.** Only EarthRanger and TAK were sent an incident again after a write in doubt.
 - **Fix.** If an unanswered message said something else, the present one is repeated after one and five minutes. A message that lands later still is
   the last.
-- **Test.** `test_slow_failing_and_late_tools_end_with_the_truth`.
+- **Tests.** `test_an_alert_that_lands_after_its_retraction_is_retracted_again` and `test_slow_failing_and_late_tools_end_with_the_truth`.

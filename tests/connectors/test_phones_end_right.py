@@ -237,11 +237,14 @@ def test_slow_failing_and_late_tools_end_with_the_truth(seed, traits):
             assert told[-1].earlier.times_s[0] in named
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing tells that a gateway has delivered an old message after all")
-def test_an_alert_that_lands_a_quarter_of_an_hour_late_is_retracted_again():
+TOO_LATE = pytest.mark.xfail(strict=True, reason="Nothing tells that a gateway has delivered an old message")
+
+
+@pytest.mark.parametrize("late_s", [40, 280, pytest.param(900, marks=TOO_LATE)])
+def test_an_alert_that_lands_after_its_retraction_is_retracted_again(late_s):
     run = Calls()
     ghost = run.publish()
-    run.play(1, (900, 25, "failed"))
+    run.play(1, (late_s, 25, "failed"))
     run.publish(revises=ghost, status="retracted")
     run.play(7200)
     assert run.sent[-1].news == "retracted"

@@ -166,6 +166,8 @@ class Memo:
     note: bytes = b""
     store: Callable[[], Awaitable[None]] = _do_nothing
     """Returns once the next leader would know the note. Raises `Undelivered` if this node no longer leads."""
+    is_from_backup: bool = False
+    """If so, the note may lack later writes."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

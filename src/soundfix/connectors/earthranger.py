@@ -93,6 +93,8 @@ class EarthRangerTool(HttpTool):
             return
         event = _event_in(found)
         written = _read(memo) if memo.note else Written.inherited(event, wish.closed_as)
+        if memo.is_from_backup:
+            written.catch_up(event, wish.closed_as)
         try:
             await self._revise(path, event, wish, written, memo)
         finally:

@@ -127,6 +127,13 @@ class Written(msgspec.Struct, array_like=True):
             says_closed=bool(closed_as) and (event.title or "").startswith(closed_as),
         )
 
+    def catch_up(self, event: Event, closed_as: str) -> None:
+        """Learn from the event's history whose the changes are that these records have missed."""
+        by_history = self.inherited(event, closed_as)
+        self.ours, self.says_closed = by_history.ours, by_history.says_closed
+        self.theirs = [*dict.fromkeys([*self.theirs, *by_history.theirs])]
+        self.their_state = self.their_state or by_history.their_state
+
     def observe(self, event: Event) -> None:
         """Learn from a look at the event."""
         digests, state = _digests(event), _digest("state", event.state)

@@ -231,6 +231,10 @@ class Outbox:
             self._schedule(name, now_s, Rank.CORRECTION if is_recent else Rank.OLD)
         return self._agenda.take(now_s, limit, extra_shots)
 
+    def is_from_backup(self, name: str) -> bool:
+        """Return whether a restore may have undone part of an incident's record."""
+        return 0 < self.records[name].sent_s < self._place.restored_s
+
     def is_on_its_way(self, name: str) -> bool:
         """Return whether an incident has an alert that has neither been `delivered` nor `failed`."""
         return name in self._drafts
@@ -267,6 +271,8 @@ class Outbox:
         """Return the alert for an incident that is due. With None, nothing is to be sent now."""
         name, new = incident.incident, Summary.of(incident, can_show)
         told = self.records[name]
+        if self.is_from_backup(name) and (new.stands or not self._traits.wakes_people):
+            told.shown = None
         was_unplaced = bool(told.shown and told.shown.status == "delayed" != new.status)
         has_news = new.stands and (
             not told.opened or was_unplaced or last_event_of(incident) > told.last_event

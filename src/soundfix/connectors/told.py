@@ -65,6 +65,10 @@ class Place(msgspec.Struct, kw_only=True):
     first_pending_page: int = 0
     """No earlier page has a record that `is_pending`, so a new leader need not read those."""
     floods: list[ShownFlood] = []
+    floor_cursor: int = 0
+    restored_s: float = 0.0
+    """The cursor that the last restore jumped to, and when that was noticed. The records went back with the
+    backup, so the tool may since have been told anything of an incident that was last sent before then."""
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):

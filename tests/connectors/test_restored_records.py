@@ -1,0 +1,36 @@
+"""A restore takes the records of what tools were told back in time, but not the tools."""
+
+import shutil
+import time
+
+from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.store.archive_files import RESTORED_POSITION, restore_archive
+from tests.connectors.test_alerts import site, until_placed, until_served
+from tests.connectors.test_waking_the_right_ranger import phone
+from tests.web.scripted import Node, wait_for
+
+__all__ = ["phone", "site"]
+
+
+def test_a_restore_takes_back_what_tools_were_told_since_the_backup(site, phone, tmp_path_factory):
+    def longitudes():
+        newest = max(site.first.all, key=lambda each: int(each["data"]["revision"]))
+        marker = site.tak.items[f"soundfix-{line.incident}"].find("point").get("lon")
+        text = phone.messages[-1]["message"].splitlines()[1].split(", ")[1]
+        return {newest["data"]["lon"], site.event["location"]["longitude"], float(marker), float(text)}
+
+    with site.node() as node:
+        until_placed(node)
+        (line,) = node.publish(node.line())
+        until_served(node)
+    backup = shutil.copytree(site.folder, tmp_path_factory.mktemp("backup") / "site")
+    with site.node() as node:
+        (moved,) = node.publish(node.line(900, revises=line))
+        until_served(node)
+    assert longitudes() == {moved.lon}
+    site.ranger.edit(site.event, title="Ada went")
+    restored = tmp_path_factory.mktemp("restored")
+    restore_archive(backup / ARCHIVE_FILE, restored / ARCHIVE_FILE, time.time())
+    with Node(restored, log_base=RESTORED_POSITION, **node._connectors):
+        wait_for(lambda: longitudes() == {line.lon})
+    assert (site.event["title"], site.event["state"], site.event["notes"]) == ("Ada went", "active", [])
