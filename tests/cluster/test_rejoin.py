@@ -164,8 +164,8 @@ def test_a_disk_is_another_sites_if_a_majority_says_so(sites, found):
 
 def test_an_old_disk_that_counts_three_voters_of_five_never_resumes():
     """It and one other old disk would be a majority by its count."""
-    holdings = {name: replace(kept(ENDS[2]), num_voters=5) for name in "123"}
-    holdings |= {"4": replace(kept(ENDS[1]), num_voters=3), "5": replace(kept(ENDS[0]), num_voters=5)}
+    logs = dict.fromkeys("123", (ENDS[2], "12345")) | {"4": (ENDS[1], "145"), "5": (ENDS[0], "12345")}
+    holdings = {name: replace(kept(end), url=name, voters=tuple(urls)) for name, (end, urls) in logs.items()}
     assert [name for name in holdings if decide(name, holdings) is Start.RESUME] == list("1235")
     assert can_be_spared(4, 5, has_log=True) and not can_be_spared(3, 5, has_log=True)
 

@@ -18,10 +18,12 @@ from soundfix.cluster.files.settings import load_settings
     "--without",
     metavar="NAME",
     multiple=True,
-    help="Tell the waiting nodes to go on without this one. It is refused beside a disk that is a copy.",
+    help="Go on without this replica until it returns. It is refused beside a disk that is a copy.",
 )
 @click.option(
-    "--accept-loss", is_flag=True, help="With --without: go on though a disk that is left may be an old copy."
+    "--accept-loss",
+    is_flag=True,
+    help="Go on though a disk that is left may be an old copy, or with --remove, lacks history.",
 )
 @click.option(
     "--from-archive",
@@ -49,8 +51,9 @@ def recover(
         position = begin_from_archive(settings, from_archive, trust_clock)
         click.echo(f"The site will go on from position {position}. Start every node.")
     elif remove:
-        asyncio.run(recovery.remove_replica(settings, remove))
+        asyncio.run(recovery.remove_replica(settings, remove, accept_loss))
         click.echo(f"{remove} no longer has a vote.")
     else:
         told = asyncio.run(recovery.go_on_without(settings, without, accept_loss))
+        asyncio.run(recovery.take_votes(settings, without))
         click.echo(f"{', '.join(told)} will go on without {', '.join(without)}.")

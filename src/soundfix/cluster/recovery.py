@@ -9,17 +9,19 @@ import aiohttp
 from aetcd import rpc
 
 from soundfix.cluster.files.keys import any_identity
-from soundfix.cluster.files.settings import Settings
-from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.quorum.channel import Peers, Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
-from soundfix.cluster.quorum.rejoin import Holding, majority
+from soundfix.cluster.quorum.rejoin import Holding, lacks_voters, majority, proved_outside, way_on
 from soundfix.model.errors import InputError
 from soundfix.store.etcd_quorum import Member
 
 _FEWEST_VOTERS = 3
 # The replica that has just been stopped may have led, and a read fails while the others elect another.
 _SEARCHES = 8
+_GOING_ON_S = 90.0  # Replicas resume in seconds, or within a minute by satellite.
+_ASK_EVERY_S = 0.2
 
 
 async def go_on_without(settings: Settings, lost: Sequence[str], accept_loss: bool = False) -> list[str]:
@@ -27,19 +29,74 @@ async def go_on_without(settings: Settings, lost: Sequence[str], accept_loss: bo
 
     Unless `accept_loss`, it refuses if the disks that are left may lack an acknowledged record.
     """
-    lost_nodes = [settings.node(name) for name in lost]
-    left = [node for node in settings.replicas if node not in lost_nodes]
+    left = _replicas_but(settings, lost)
     if len(left) < majority(len(settings.replicas)):
         raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+        holdings = await peers.holdings(settings.replicas)
         if not accept_loss:
-            _check_disks(await peers.holdings(left), len(settings.replicas))
-        for node in left:
-            try:
-                await peers.tell_to_go_on(node, lost)
-            except (aiohttp.ClientError, OSError) as error:
-                raise InputError(f"{node.name} must be running, but did not answer: {error}") from error
+            _check_disks({node.name: holdings[node.name] for node in left}, len(settings.replicas))
+        await _tell_to_go_on(peers, left, lost, holdings)
     return [node.name for node in left]
+
+
+async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
+    """Follows `go_on_without`. Returns once the others run, and no restart would wait for the `lost` ones.
+
+    A lost replica that does return joins like any other that has no place.
+    """
+    identity, left = any_identity(settings), _replicas_but(settings, lost)
+    async with connect(settings, identity) as members, contextlib.aclosing(Peers(identity)) as peers:
+        patience_s = peers.links.allow_s(settings.log.election_timeout_s)
+
+        async def is_done() -> bool:
+            holdings = await peers.holdings(settings.replicas)
+            await _tell_to_go_on(peers, left, lost, holdings)
+            live = await find_majority([members[node.name] for node in left], patience_s)
+            if live is None or live.origin is None:
+                return False
+            places, urls = await live.places(), {node.name: raft_url(node) for node in settings.replicas}
+            # With fewer voters than this, a record could be acknowledged from one disk.
+            if sum(not p.learner and p.url in map(raft_url, left) for p in places) < majority(len(urls)):
+                return False
+            silent = {name for name in lost if name in urls and holdings[name] is None}
+            for place in places:
+                is_replaced = place.name in lost and place.url not in urls.values()
+                if is_replaced or place.url in map(urls.get, silent):
+                    if await peers.etcd.members([place.url]):
+                        raise InputError(f"a member is running at {place.url}, so it keeps its vote")
+                    await peers.etcd.remove(live, place)
+                    return False
+            return silent <= proved_outside(holdings, urls)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_GOING_ON_S):
+                while True:
+                    with contextlib.suppress(rpc.AioRpcError):
+                        if await is_done():
+                            return
+                    await asyncio.sleep(_ASK_EVERY_S)
+    raise InputError(
+        "the other replicas have been told, but do not all vote yet, so a restart may wait again. "
+        "Each node's /readyz says what it waits for. See to that, and run this command again"
+    )
+
+
+def _replicas_but(settings: Settings, names: Sequence[str]) -> list[NodeSettings]:
+    nodes = [settings.node(name) for name in names]
+    return [node for node in settings.replicas if node not in nodes]
+
+
+async def _tell_to_go_on(
+    peers: Peers, left: Sequence[NodeSettings], lost: Sequence[str], holdings: Mapping[str, Holding | None]
+) -> None:
+    if all(holdings[node.name] for node in left) and lacks_voters(holdings):
+        raise InputError(f"a replica that is left has no vote, since it was rejoining. {way_on(holdings)}")
+    for node in left:
+        try:
+            await peers.tell_to_go_on(node, lost)
+        except (aiohttp.ClientError, OSError) as error:
+            raise InputError(f"{node.name} must be running, but did not answer: {error}") from error
 
 
 def _check_disks(left: Mapping[str, Holding | None], num_replicas: int) -> None:
@@ -58,7 +115,8 @@ def _check_disks(left: Mapping[str, Holding | None], num_replicas: int) -> None:
         )
 
 
-async def remove_replica(settings: Settings, name: str) -> None:
+async def remove_replica(settings: Settings, name: str, accept_loss: bool = False) -> None:
+    """Unless `accept_loss`, it refuses until the replicas that remain have all of history."""
     url = raft_url(settings.node(name))
     identity = any_identity(settings)
     async with connect(settings, identity) as members, contextlib.aclosing(Peers(identity)) as peers:
@@ -66,14 +124,30 @@ async def remove_replica(settings: Settings, name: str) -> None:
         live = await _await_majority(others, settings.log.election_timeout_s)
         try:
             places = await live.places()
-            if sum(place.url != url and not place.learner for place in places) < _FEWEST_VOTERS:
+            voters = {place.url for place in places if place.url != url and not place.learner}
+            if len(voters) < _FEWEST_VOTERS:
                 raise InputError(f"that leaves fewer than {_FEWEST_VOTERS} voters: replace {name} instead")
+            if not accept_loss:
+                left = [node for node in settings.replicas if raft_url(node) in voters]
+                _check_copies(name, await peers.progress(left), len(voters))
             await live.dismiss(url)
             for place in places:
                 if place.url == url:
                     await peers.etcd.remove(live, place)
         except rpc.AioRpcError as error:
             raise InputError(f"etcd refused: {error.details()}") from error
+
+
+def _check_copies(name: str, left: Mapping[str, Progress | None], num_voters: int) -> None:
+    answers = {other: each for other, each in left.items() if each}
+    if copying := [other for other, each in answers.items() if each.lacks_history(answers.values())]:
+        raise InputError(
+            f"{name} may have one of the last copies of history that has yet to reach {', '.join(copying)}. "
+            f"Keep {name} running until `soundfix status` shows no fault for those, and try again. "
+            "If what they lack is lost everywhere, add --accept-loss"
+        )
+    if len(answers) < majority(num_voters):
+        raise InputError("most of the other replicas must be running, to show that they have all of history")
 
 
 async def _await_majority(members: Sequence[Member], election_timeout_s: float) -> Majority:

@@ -13,7 +13,8 @@ from typing import get_args
 
 import msgspec
 
-from soundfix.cluster.backup.stopped import TRIAL_KEY, WITHHELD_PREFIX, History
+from soundfix.cluster.backup.stopped import WITHHELD_PREFIX, History
+from soundfix.cluster.files.origin import TRIAL_KEY
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
 from soundfix.store.retention import DAYS_KEY, days_of
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all

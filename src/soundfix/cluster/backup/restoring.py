@@ -20,7 +20,6 @@ import msgspec
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.backup.restore_settings import Outlasting, keep_reports, outlast, tokens_in_force
 from soundfix.cluster.backup.stopped import (
-    TRIAL_KEY,
     UNREADABLE,
     History,
     local_folders,
@@ -36,6 +35,7 @@ from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identit
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     ETCD_FOLDER,
+    TRIAL_KEY,
     UNTRIED_FILE,
     Untried,
     declare_origin,

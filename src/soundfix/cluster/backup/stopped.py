@@ -14,6 +14,7 @@ from soundfix.cluster.files.log_end import load_log_end
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
+    TRIAL_KEY,
     archives_set_aside,
     load_origin,
     load_untried,
@@ -30,11 +31,6 @@ from soundfix.store.log import Entry, Trimmed
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.state import Setting, State
 
-TRIAL_KEY = "trial"
-"""The setting that marks a history as a trial's, wherever it is copied or set aside.
-
-Its value is the time until which the trial knows what the real site's admins did.
-"""
 WITHHELD_PREFIX = "withheld/"
 """Before a token's key: a restore left it out, and no admin revoked it. In a trial this holds the token."""
 UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)

@@ -21,6 +21,7 @@ from soundfix.cluster.files.origin import (
     ETCD_FOLDER,
     LOG_END_FILE,
     SITE_FILE,
+    TRIAL_KEY,
     UNTRIED_FILE,
     Origin,
     adopt_origin,
@@ -35,6 +36,7 @@ from soundfix.cluster.files.origin import (
     write_durably,
 )
 from soundfix.model.errors import InputError
+from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import take_over
 from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
@@ -117,6 +119,7 @@ class NodeFolder:
         self._archived = archived
         self._unread = False
         self._site = 0
+        self._is_trial: bool | None = None
         self._served = (0, 0.0)
         self._synced: Callable[[], int] | None = None
         self._origin_is_fixed = False
@@ -151,6 +154,17 @@ class NodeFolder:
                 with contextlib.suppress(OSError):
                     write_durably(self.path / SITE_FILE, b"%d" % self._site)
         return self._site or (self._noted_site() if self.is_unread or self._has(ETCD_FOLDER) else 0)
+
+    @property
+    def is_trial(self) -> bool:
+        """Whether its archive is known to come from `restore --trial`."""
+        if self._is_trial is None and self.archived:
+            with (
+                contextlib.suppress(ArchiveDamaged, sqlite3.Error),
+                contextlib.closing(Archive(self.archive)) as archive,
+            ):
+                self._is_trial = bool((mark := archive.settings().get(TRIAL_KEY)) and mark.value)
+        return bool(self._is_trial)
 
     def _noted_site(self) -> int:
         try:
@@ -301,7 +315,7 @@ class NodeFolder:
 
     def note_refill(self, archived: int) -> None:
         self._archived, self._site, self._unread, self.damage = archived, 0, False, None
-        self._served, self._outvoted_by = (0, 0.0), ()
+        self._served, self._outvoted_by, self._is_trial = (0, 0.0), (), None
 
     def join(self, origin: Origin, *, for_good: bool = False) -> None:
         """Makes the folder one of this generation. After `for_good`, only a restart can change it."""

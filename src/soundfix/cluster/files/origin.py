@@ -30,6 +30,11 @@ _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"
 SITE_FILE = "site-id"
 """Which site of several nodes the folder belongs to, for when its archive cannot say."""
+TRIAL_KEY = "trial"
+"""The setting that marks a history as a trial's, wherever it is copied or set aside.
+
+Its value is the time until which the trial knows what the real site's admins did.
+"""
 _INCOMING_FOLDER = "history.incoming"
 _OUTGOING_FOLDER = "outgoing"
 _ASIDE_FOLDER = "set-aside"

@@ -6,19 +6,21 @@ from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.rejoin import (
     Wait,
+    lacks_voters,
     majority,
-    way_on_without,
+    way_on,
 )
 from soundfix.cluster.quorum.roster import Roster
 
 
-async def explain_isolation(node: NodeSettings, replicas: Roster) -> str:
-    """Returns what to do about a member that has voted, and now finds no majority."""
-    names, reason = replicas.names, "its etcd member is paused, or cut off from a majority"
-    silent = set(names) - {node.name, *await replicas.ask(replicas.others)}
-    if len(names) - len(silent) >= majority(len(names)):
-        return reason
-    return f"{reason}. Start or reconnect the others if you can. {way_on_without(silent, names)}"
+async def explain_silence(replicas: Roster, peers: Peers) -> str | None:
+    """Returns what to do if a running member finds no majority because voters are missing."""
+    if any(each.voting for each in (await replicas.ask(replicas.others)).values()):
+        return None
+    holdings = await peers.holdings(replicas.nodes)
+    if any(holdings.values()) and lacks_voters(holdings):
+        return f"Start or reconnect the others if you can. {way_on(holdings)}"
+    return None
 
 
 async def explain_move(node: NodeSettings, replicas: Roster, peers: Peers) -> str | None:

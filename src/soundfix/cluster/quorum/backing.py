@@ -27,6 +27,7 @@ from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.roster import Roster
+from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
 from soundfix.cluster.serving.relay import Relay
@@ -50,6 +51,7 @@ _LOOK_FOR_COPY_S = 1.0
 _MOST_BETWEEN_COPIES_S = 3600.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
+_ASK_EVERY_S = 1.0
 _PLACE_EVERY_S = 0.5
 _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
@@ -114,7 +116,9 @@ class Replicated:
         self._peers = peers
         self._replicas = replicas = Roster(settings, node.name, members, peers)
         self._voter = (
-            Voter(settings, node, folder, replicas, peers, histories, self.rest) if node.replica else None
+            Voter(settings, node, folder, replicas, peers, histories, self.rest, self.progress)
+            if node.replica
+            else None
         )
         self._home = members.get(node.name)
         # A replica starts with its own member, and the other nodes share the members out.
@@ -231,9 +235,11 @@ class Replicated:
         burden = None if seats is None else Burden(self._disk.sync_s, seats)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
-        known = self._folder.taken_up, list(self._named_members), served, *self._lacks()
+        known = self._folder.taken_up, self._replicas.urls, served, *self._lacks()
         return Progress(
             *(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known),
+            num_lacking=len(self._folder.lacking),
+            is_trial=self._folder.is_trial,
             voting=self._voter is not None and self._voter.waiting_for is None,
             sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,
         )
@@ -297,12 +303,22 @@ class Replicated:
             if self._folder.archived > await _first_head(log):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
             await self._check_last_entry(log)
+            await self._check_not_superseded()
             self._log.set_result(log)
             chores = (self._keep_trimming(log), self._keep_placing(log)) if self._voter else ()
             async with running(*chores):
-                await asyncio.Event().wait()
+                while True:
+                    await self.rest.sleep(_ASK_EVERY_S, self._settings.log.keep_s)
+                    await self._check_not_superseded()
         finally:
             await log.close()
+
+    async def _check_not_superseded(self) -> None:
+        """A site may have been recovered without replicas that were only cut off. Workers stop with them."""
+        if self._voter is not None:
+            peers, url = await self._replicas.ask(self._others), self._replicas.urls[self._name]
+            if reason := why_superseded(self.progress(), url, peers):
+                raise InputError(reason)
 
     async def _check_last_entry(self, log: Log) -> None:
         """Replicas that went on from old disks have given this node's last positions to other records.

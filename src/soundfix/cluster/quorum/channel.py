@@ -8,7 +8,7 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -65,8 +65,8 @@ class Progress(msgspec.Struct, frozen=True):
     wall_s: float | None = None
     # As `NodeFolder.taken_up`.
     taken_up: list[Origin] = []
-    # The names that its settings list as replicas.
-    replicas: list[str] = []
+    # The Raft addresses of the replicas that its settings list, by name.
+    replicas: dict[str, str] = {}
     # As `archived`, though an old block be damaged. 0 unless the node is ready.
     served: int = 0
     # Whether it lacks a segment with records that the log still holds, and so may not vouch for them.
@@ -77,6 +77,15 @@ class Progress(msgspec.Struct, frozen=True):
     voting: bool = False
     # How long its disk takes to make a write durable. None unless it has an etcd member.
     sync_s: float | None = None
+    # How many segments it has no sound file of.
+    num_lacking: int = 0
+    # As `NodeFolder.is_trial`.
+    is_trial: bool = False
+
+    def lacks_history(self, replicas: Iterable["Progress"]) -> bool:
+        """Returns whether it has yet to copy some. One that is not ready may not know which."""
+        is_behind = not (self.archived and self.served) and any(each.served for each in replicas)
+        return is_behind or self.num_lacking > 0
 
 
 class Histories(Protocol):

@@ -54,18 +54,18 @@ def read_last(path: Path, after: int) -> tuple[int, bool, list[bytes]]:
         return _applied(read), agrees, values
 
 
-def read_cluster(path: Path) -> tuple[int, list[str], str]:
-    """Returns the last Raft index applied, the members' addresses, and their agreed version of etcd."""
+def read_version(path: Path) -> str:
+    """Returns the version of etcd that the members had agreed on."""
     with _opened(path) as read:
-        members = sorted(json.loads(member)["peerURLs"][0] for _, member in read(b"members"))
-        return _applied(read), members, dict(read(b"cluster")).get(b"clusterVersion", b"").decode()
+        return dict(read(b"cluster")).get(b"clusterVersion", b"").decode()
 
 
-def read_voters(path: Path) -> tuple[int, set[int]]:
-    """Returns the last Raft index applied, and the ids of the members that vote."""
+def read_voters(path: Path) -> tuple[int, set[int], dict[int, str]]:
+    """Returns the last Raft index applied, the ids of the members that vote, and all addresses by id."""
     with _opened(path) as read:
         members = [json.loads(member) for _, member in read(b"members")]
-        return _applied(read), {member["id"] for member in members if not member.get("isLearner")}
+        voters = {member["id"] for member in members if not member.get("isLearner")}
+        return _applied(read), voters, {member["id"]: member["peerURLs"][0] for member in members}
 
 
 @contextlib.contextmanager

@@ -20,17 +20,17 @@ from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_cluster, read_database, read_last, read_voters
+from soundfix.cluster.quorum.etcd_db import read_database, read_last, read_version, read_voters
 from soundfix.cluster.quorum.etcd_wal import (
     FOUNDING_TERM,
     PUT,
     RaftEnd,
     fits,
     kinds_of,
+    members_after,
     read_end,
     read_puts,
     read_requests,
-    voters_after,
 )
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.tasks import running
@@ -97,7 +97,8 @@ class Stored(NamedTuple):
     """Of the last write in its log."""
     version: str = ""
     """Of etcd, as its cluster had agreed on it."""
-    num_voters: int = 0
+    voters: tuple[str, ...] = ()
+    """The addresses of those that it would count in an election."""
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -208,14 +209,16 @@ class EtcdMember:
         if (end := read_end(self._wal_dir)) is None or not (self.running or self._is_verified(end)):
             return Stored()
         with contextlib.suppress(*_UNREADABLE):
-            index, members, version = read_cluster(self._database)
-            requests = [request for request, _ in read_requests(self._wal_dir, index)]
+            index, voter_ids, urls = read_voters(self._database)
+            later = read_requests(self._wal_dir, index)
+            requests = [request for request, _ in later]
             revision = 0 if self.running else read_database(self._database, sys.maxsize)[1]
             if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
                 # The origin comes before any put, and may not have reached the database either.
                 revision = max(revision, ORIGIN_REVISION) + num_puts
-            voters = voters_after(self._wal_dir, *read_voters(self._database))
-            return Stored(end, None if None in requests else members, revision, version, len(voters))
+            members, voters = members_after(self._wal_dir, index, voter_ids, urls)
+            is_changing, version = (None, False) in later, read_version(self._database)
+            return Stored(end, None if is_changing else members, revision, version, tuple(voters))
         return Stored(end)
 
     def _is_verified(self, end: RaftEnd) -> bool:

@@ -7,6 +7,7 @@ protobuf record, and each record holds the CRC-32C of the data of all records up
 
 import collections
 import contextlib
+import json
 import operator
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -26,7 +27,7 @@ _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
 _ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _STATE_COMMIT = 3
-_CHANGE_TYPE, _CHANGE_MEMBER = 2, 3
+_CHANGE_TYPE, _CHANGE_MEMBER, _CHANGE_CONTEXT = 2, 3, 4
 _ADD_VOTER, _REMOVE_MEMBER = 0, 1
 _REQUEST_HEADER = 100
 PUT, PUT_VALUE = 4, 2
@@ -78,8 +79,10 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
     ]
 
 
-def voters_after(wal_dir: Path, index: int, voters: set[int]) -> set[int]:
-    """Returns the ids of the voters, given those at an index, after each later committed change."""
+def members_after(
+    wal_dir: Path, index: int, voters: set[int], urls: dict[int, str]
+) -> tuple[list[str], list[str]]:
+    """Returns the addresses of all members and of the voters, after each committed change past an index."""
     entries, commit = _last_entries(wal_dir)
     # An id is never used again, so the order of the changes does not matter.
     named = collections.defaultdict[int, set[int]](set)
@@ -87,7 +90,11 @@ def voters_after(wal_dir: Path, index: int, voters: set[int]) -> set[int]:
         if index < each <= commit and entry.get(_ENTRY_TYPE):
             change = fields_of(entry[_ENTRY_DATA])
             named[change[_CHANGE_TYPE]].add(change[_CHANGE_MEMBER])
-    return (voters | named[_ADD_VOTER]) - named[_REMOVE_MEMBER]
+            if added := json.loads(change.get(_CHANGE_CONTEXT) or "{}").get("peerURLs"):
+                urls = urls | {change[_CHANGE_MEMBER]: added[0]}
+    members = {each: url for each, url in urls.items() if each not in named[_REMOVE_MEMBER]}
+    voting = members.keys() & (voters | named[_ADD_VOTER])
+    return sorted(members.values()), sorted(members[each] for each in voting)
 
 
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:

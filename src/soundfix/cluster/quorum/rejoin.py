@@ -48,12 +48,15 @@ class Holding(msgspec.Struct, frozen=True):
     logged: int = 0
     # Its etcd folder was put back from a copy, and has not caught up since.
     copied: bool = False
-    # How many voters its member would count in an election. 0 if that is unknown.
-    num_voters: int = 0
+    # Its own Raft address, and those of the voters that its member would count in an election, if known.
+    url: str = ""
+    voters: tuple[str, ...] = ()
+    # The replicas that the operator has given up, and that have had no place since.
+    given_up: list[str] = []
 
     def needs_votes(self, count: int) -> bool:
         """Returns whether its member could not be elected by fewer than so many."""
-        return not self.num_voters or majority(self.num_voters) >= count
+        return not self.voters or majority(len(self.voters)) >= count
 
     @property
     def reach(self) -> int:
@@ -161,7 +164,8 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     """Returns the silent replicas that the others' disks prove to have no vote, and so nothing newer.
 
     That takes a list of members on which all of its members' disks agree. A later change would have been
-    stored by a majority of them, which must be more disks than can be old.
+    stored by a majority of them, which must be more disks than can be old. Otherwise it takes the
+    operator's word on each disk, and none that is a copy.
     """
     answers = {name: each for name, each in holdings.items() if each is not None}
     members = next((each.members for each in answers.values() if each.members), [])
@@ -169,21 +173,48 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     may_be_old = len(holdings) // 2
     sites = {each.site for each in answers.values() if each.site}
     one_history = len({each.origin for each in answers.values()}) == 1 and len(sites) <= 1
-    if members and agreeing == members and majority(len(members)) > may_be_old and one_history:
-        return holdings.keys() - answers.keys()
+    silent = holdings.keys() - answers.keys()
+    has_word = all(silent <= set(each.given_up) and not each.copied for each in answers.values())
+    if members and agreeing == members and (majority(len(members)) > may_be_old or has_word) and one_history:
+        return silent
     return set()
 
 
-def way_on_without(silent: Collection[str], names: Collection[str]) -> str:
-    """Returns the sentence that names the command for going on without some of these replicas."""
-    lost, left = ", ".join(sorted(silent)), sorted(set(names) - set(silent))
-    if len(left) >= majority(len(names)):
-        options = " ".join(f"--without {name}" for name in sorted(silent))
-        return f"To go on without {lost}, run `soundfix recover {options}`"
-    return (
-        f"Only if {lost} are lost for good, give them new machines, stop every node, and run "
-        f"`soundfix recover --from-archive {left[0] if len(left) == 1 else 'NAME'}`"
+def lacks_voters(holdings: Mapping[str, Holding | None]) -> bool:
+    """Returns whether the replicas that answer are too few to go on with their log.
+
+    One that is rejoining has no vote, so they may be most of the replicas, and yet only half of the voters.
+    """
+    answers = [each for each in holdings.values() if each is not None]
+    if len(answers) < majority(len(holdings)):
+        return True
+    voters = _newest(answers).voters
+    return bool(voters) and sum(each.url in voters and not each.learner for each in answers) < majority(
+        len(voters)
     )
+
+
+def way_on(holdings: Mapping[str, Holding | None]) -> str:
+    """Returns the sentence that names the command for going on with only the replicas that answer."""
+    answers = {name: each for name, each in holdings.items() if each is not None}
+    silent = sorted(holdings.keys() - answers.keys())
+    if not lacks_voters(holdings):
+        options = " ".join(f"--without {name}" for name in silent)
+        return f"To go on without {', '.join(silent)}, run `soundfix recover {options}`"
+    best = max(answers, key=lambda name: (answers[name].archived > 0, *_rank(answers[name]), name))
+    first = "replace those machines, " if len(answers) < majority(len(holdings)) else ""
+    return (
+        f"Too few voters are left without {', '.join(silent) or 'those at earlier addresses'}. Only if that "
+        f"is for good, {first}stop every node, run `soundfix recover --from-archive {best}`, and start them"
+    )
+
+
+def _rank(holding: Holding) -> tuple[Origin, RaftEnd, int]:
+    return holding.origin, holding.end or _NOTHING, holding.reach
+
+
+def _newest(holdings: Collection[Holding]) -> Holding:
+    return max(holdings, key=_rank)
 
 
 def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
@@ -191,7 +222,7 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
     if silent := sorted(other for other, holding in holdings.items() if holding is None):
         return Wait(
             f"no majority is running, and {', '.join(silent)} may hold the newest records. "
-            f"Start every replica, even with an empty disk. {way_on_without(silent, holdings)}"
+            f"Start every replica, even with an empty disk. {way_on(holdings)}"
         )
     answers = {other: holding for other, holding in holdings.items() if holding is not None}
     origin = max(holding.origin for holding in answers.values())
@@ -204,7 +235,10 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
 
 
 def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | Wait:
-    voters = {other: holding for other, holding in holdings.items() if not holding.learner}
+    latest = _newest(holdings.values())
+    voters = {
+        other: each for other, each in holdings.items() if not (each.learner or _was_removed(each, latest))
+    }
     ends = {other: holding.end for other, holding in voters.items() if holding.end is not None}
     needed = majority(len(voters))
     if not ends or len(voters) - len(ends) >= needed:
@@ -216,7 +250,7 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
         )
     newest = max(ends.values())
     # A member goes by the voters that its own log names, and those may be fewer than the replicas.
-    if counted := max(voters[other].num_voters for other in ends if ends[other] == newest):
+    if counted := max(len(voters[other].voters) for other in ends if ends[other] == newest):
         needed = min(needed, majority(counted))
     ends = {other: end for other, end in ends.items() if end == newest or voters[other].needs_votes(needed)}
     # One that is running keeps its turn, since it may have voted already.
@@ -234,6 +268,12 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
     if has_turn and len(ends) < needed:
         return Start.STAND_IN
     return Wait("replicas with newer logs go first")
+
+
+def _was_removed(holding: Holding, latest: Holding) -> bool:
+    """Its log does not know that, and its member would take the turn of one whose vote counts."""
+    is_behind = holding.end is not None and holding.end != latest.end and not holding.running
+    return is_behind and bool(latest.voters) and holding.url not in latest.voters
 
 
 def _is_unused(holding: Holding) -> bool:

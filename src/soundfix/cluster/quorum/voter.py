@@ -3,8 +3,7 @@
 While a majority runs without this node, its disk is not trusted: the member is removed, wiped, added as a
 learner, and promoted once it has caught up. The wipe comes after the removal has been committed, and that
 commit puts everything this member ever acknowledged on a majority of the others. With no majority, `rejoin`
-decides who may start. Only a member that was killed under a living node simply starts again. A machine
-that the operator has removed or replaced stays out for as long as it has its etcd folder.
+decides who may start. Only a member that was killed under a living node simply starts again.
 """
 
 import asyncio
@@ -13,23 +12,25 @@ import logging
 import shutil
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from aetcd import rpc
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.quorum.admission import Admission
 from soundfix.cluster.quorum.advice import (
     beside_workers,
-    explain_isolation,
     explain_move,
+    explain_silence,
     with_workers,
 )
-from soundfix.cluster.quorum.channel import Histories, Peers
+from soundfix.cluster.quorum.channel import Histories, Peers, Progress
 from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.etcd_remains import read_remains
+from soundfix.cluster.quorum.given_up import load_given_up, save_given_up
 from soundfix.cluster.quorum.heeding import heed
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
 from soundfix.cluster.quorum.rejoin import (
@@ -46,8 +47,8 @@ from soundfix.cluster.quorum.rejoin import (
     strangers,
 )
 from soundfix.cluster.quorum.roster import Roster
+from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.tasks import running
-from soundfix.model.errors import InputError
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
 from soundfix.store.log import Trimmed
@@ -66,7 +67,8 @@ _QUIET_WAIT_S = 5.0
 _CHECK_EVERY_S = 1.0
 _RESTING_CHECK_EVERY_S = 30.0  # A member in use that fails wakes the node.
 _CATCHING_UP = "catching up with the other replicas"
-_STILL_CATCHING_UP = f"{_CATCHING_UP}. If this lasts, check that they can reach its `etcd_peer_port`"
+_CHECK_PORT = "If this lasts, check that they can reach its `etcd_peer_port`"
+_ISOLATED = "its etcd member is paused, or cut off from a majority"
 
 _logger = logging.getLogger(__name__)
 
@@ -81,6 +83,7 @@ class Voter:
         peers: Peers,
         histories: Histories | None,
         rest: Rest,
+        progress: Callable[[], Progress],
     ) -> None:
         self.joining = False
         # The voters that the settings do not list as replicas, as last seen.
@@ -96,7 +99,8 @@ class Voter:
         self._histories = histories
         self._rest = rest
         self.member = self._member = EtcdMember(settings, node, peers.links)
-        self._replicas = replicas
+        self._replicas, self._progress = replicas, progress
+        self._admission = Admission(node, self._member, replicas, peers)
         self._own, self._others = replicas.own_member, replicas.other_members
         # The member was killed under this process, so its disk cannot have been swapped for another.
         self._interrupted = False
@@ -142,12 +146,19 @@ class Voter:
             wall_s=now_s,
             logged=stored.revision and stored.revision - ORIGIN_REVISION + folder.origin.base,
             copied=is_copy(folder.path / ETCD_FOLDER),
-            num_voters=stored.num_voters,
+            url=raft_url(self._node),
+            voters=stored.voters,
+            given_up=load_given_up(folder.path / ETCD_FOLDER),
         )
 
     def go_on_without(self, names: Sequence[str]) -> None:
-        """Takes the operator's word that these nodes' disks are lost, until there is a majority again."""
+        """Takes the operator's word that these nodes' disks are lost, until there is a majority again.
+
+        The copy on disk counts only once they have been removed: see `proved_outside`.
+        """
         self._given_up.update(names)
+        with contextlib.suppress(OSError):  # The command asks whether it has been kept.
+            save_given_up(folder := self._folder.path / ETCD_FOLDER, {*load_given_up(folder), *names})
 
     def _note_wait(self, reason: str | None) -> None:
         if self.waiting_for is None:
@@ -193,7 +204,8 @@ class Voter:
             if wait := self._wait_for_version(await self._peers.etcd.cluster_version(others)):
                 return wait
             dismissed = await live.dismissed(self._replicas.urls.values())
-            await self._check_right_to_join(live, places, dismissed)
+            if wait := await self._admission.claim_name(live, places, dismissed):
+                return wait
             own = await self.holding()
             has_log = own.end is not None and own.needs_votes(majority(len(voters)))
             if self._gives_up_place(voters, dismissed, has_log):
@@ -218,9 +230,9 @@ class Voter:
             peers = (await self._replicas.ask(self._replicas.others)).values()
             if not (lists := [each.replicas for each in peers if each.origin == origin]):
                 return Wait("no replica of the restored site answers")
-            is_listed = any(self._node.name in each for each in lists)
+            is_listed = any(each.get(self._node.name) == raft_url(self._node) for each in lists)
             if self._member.has_folder and not is_listed:
-                raise self._removed()
+                raise self._admission.refusal()
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
                 folder.forget_untried()
@@ -231,28 +243,8 @@ class Voter:
         reason = self._member.why_too_old(cluster_version)
         return Wait(reason) if reason else None
 
-    def _removed(self) -> InputError:
-        return InputError(
-            f"{self._node.name} at this address was removed from the site, or replaced by another machine. "
-            f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
-        )
-
     def _is_mine(self, place: Place) -> bool:
         return place.name == self._node.name or place.url == raft_url(self._node)
-
-    async def _check_right_to_join(self, live: Majority, places: list[Place], dismissed: set[str]) -> None:
-        name, own_url = self._node.name, raft_url(self._node)
-        is_dismissed = own_url in dismissed and not any(place.url == own_url for place in places)
-        # A disk that joined at the node's later address is that node's own, which has moved back.
-        later = {place.url for place in places if place.name == name}
-        if is_dismissed and self._member.has_folder and self._member.joined_at not in later:
-            raise self._removed()
-        for url in [place.url for place in places if place.name == name and place.url != own_url]:
-            if await self._peers.etcd.members([url]):
-                raise InputError(f"another machine is running as {name}, at {url}: stop one of the two")
-            await live.dismiss(url)
-        if own_url in dismissed:
-            await live.readmit(own_url)
 
     def _gives_up_place(self, voters: list[Place], dismissed: set[str], has_log: bool) -> bool:
         others = [place.name for place in voters if not self._is_mine(place)]
@@ -360,11 +352,34 @@ class Voter:
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
         step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
+        if isinstance(step, Start) and (wait := await self._wait_if_left_behind(heard, answers)):
+            return wait
         if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
             return wait
         if len(heard) < len(others) and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return await with_workers(step, self._replicas, origin) if isinstance(step, Wait) else step
+
+    async def _wait_if_left_behind(
+        self, heard: list[NodeSettings], holdings: dict[str, Holding]
+    ) -> Wait | None:
+        """Machines that the site has gone on without can be a majority by their own settings."""
+        peers, url = await self._replicas.ask([*heard, *self._replicas.workers]), raft_url(self._node)
+        if reason := why_superseded(self._progress(), url, peers):
+            return Wait(reason)
+        own = holdings[self._node.name]
+        for name in (node.name for node in heard):
+            if name not in peers:
+                return Wait(f"{name} has stopped answering")
+            other = holdings[name]
+            is_newer = own.end and other.end and (other.origin, other.end) > (own.origin, own.end)
+            if (
+                is_newer
+                and other.site == own.site
+                and url not in (*peers[name].replicas.values(), *other.voters)
+            ):
+                return Wait(str(self._admission.refusal()))
+        return None
 
     async def _wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
         """A replica whose member runs on without a place could be elected by this one's old log."""
@@ -390,11 +405,15 @@ class Voter:
             voted_s = time.monotonic() - _CHECK_EVERY_S
             while (live := await find_majority([self._own], self._peers.links.patience_s)) is None:
                 if time.monotonic() - voted_s > _QUIET_WAIT_S:
-                    self._note_wait(await explain_isolation(self._node, self._replicas))
+                    advice = await explain_silence(self._replicas, self._peers)
+                    self._note_wait(f"{_ISOLATED}. {advice}" if advice else _ISOLATED)
                 await asyncio.sleep(_CHECK_EVERY_S)
-            with contextlib.suppress(rpc.AioRpcError):
+            with contextlib.suppress(rpc.AioRpcError, OSError):
+                given_up = set(load_given_up(folder := self._folder.path / ETCD_FOLDER))
                 voters = {place.name for place in await live.places() if place.name and not place.learner}
                 self.unlisted = sorted(voters - self._replicas.urls.keys())
+                if given_up & voters:
+                    save_given_up(folder, given_up - voters)
 
     async def _until_voting(self) -> None:
         explained_s = time.monotonic()
@@ -408,7 +427,8 @@ class Voter:
                     return
             if time.monotonic() - explained_s > _QUIET_WAIT_S:
                 moved = None if self.joining else await explain_move(self._node, self._replicas, self._peers)
-                self._note_wait(moved or _STILL_CATCHING_UP)
+                advice = await explain_silence(self._replicas, self._peers) or _CHECK_PORT
+                self._note_wait(moved or f"{_CATCHING_UP}. {advice}")
                 explained_s = time.monotonic()
             await asyncio.sleep(_RETRY_S)
 

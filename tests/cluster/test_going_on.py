@@ -1,0 +1,74 @@
+"""`recover --without` is said once, and is refused where it could not work."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from soundfix.cluster.quorum.membership import Majority
+from soundfix.model.errors import InputError
+from tests.cluster.logs import assert_kept, until_waiting, write
+from tests.cluster.test_lost_replicas import go_on_without
+
+
+@pytest.mark.parametrize(("count", "lost"), [(3, ["n3"]), (5, ["n4", "n5"])])
+def test_the_operator_says_only_once_that_replicas_are_lost(check, count, lost):
+    async def test(cluster):
+        left = cluster.names[: -len(lost)]
+        await cluster.voting(*cluster.names)
+        acknowledged = await write(cluster, "n2", b"before")
+        await cluster.kill(*cluster.names)
+        await cluster.start(*left)
+        await until_waiting(cluster, "n1", f"`soundfix recover --without {' --without '.join(lost)}`")
+        await go_on_without(cluster, *lost)
+        for names in (left, ["n1"]):
+            await cluster.kill(*names)
+            await cluster.start(*names)
+            await cluster.voting(*left)
+            acknowledged |= await write(cluster, "n1", b"after %d" % len(names))
+        await cluster.start(*lost)
+        await assert_kept(cluster, acknowledged)
+        while (await cluster.backings["n1"].holding()).given_up:
+            await asyncio.sleep(0.05)
+
+    check(test, count)
+
+
+def test_a_replica_that_was_given_up_does_not_hold_up_a_site_that_has_lost_a_disk(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        await cluster.kill("n3")
+        await go_on_without(cluster, "n3")
+        acknowledged = await write(cluster, "n1", b"on two voters")
+        await cluster.kill("n1", "n2")
+        shutil.rmtree(cluster.folder("n2"))
+        await cluster.start(*cluster.names)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+@pytest.mark.parametrize("stopped", [["n3"], ["n1", "n2", "n3"]])
+def test_a_replica_that_dies_while_another_rejoins_is_not_gone_on_without(check, monkeypatch, stopped):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        with monkeypatch.context() as rejoining:
+            rejoining.setattr(Majority, "committed", lambda _: asyncio.sleep(0, 1 << 60))
+            await cluster.kill("n2")
+            acknowledged = await write(cluster, "n1", b"without n2")
+            await cluster.start("n2")
+            while not (
+                cluster.backings["n2"].progress().joining and cluster.backings["n2"]._voter.member.running
+            ):
+                await asyncio.sleep(0.05)
+            acknowledged |= await write(cluster, "n1", b"on two voters")
+            await cluster.kill(*stopped)
+            await cluster.start(*stopped[:-1])
+            for name in ("n1", "n2"):
+                await until_waiting(cluster, name, "`soundfix recover --from-archive n1`")
+            with pytest.raises(InputError, match="--from-archive n1"):
+                await go_on_without(cluster, "n3")
+        await cluster.start("n3")
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
