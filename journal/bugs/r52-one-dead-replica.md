@@ -1,4 +1,4 @@
-# After a power cut, two sound replicas of three wait for the dead one (open)
+# After a power cut, two sound replicas of three wait for the dead one (open for the first restart)
 
 - **Found by** an independent test of the operator's tools (by a model), and known before.
 - **How it shows.** n3 dies, n1 and n2 go on, and then lose power. Started again, they wait until n3 answers or the operator
@@ -7,7 +7,10 @@
   answer, each disk has that same list with no change pending, and a majority of the list is more disks than can be old. Any
   later change would then be on a sound one of them. That covers a replica that was removed, or was between two places, as with a
   full disk. The message and `deploy/alerts.yml` say what to do otherwise.
-- **Tests.** `test_after_a_power_cut_nobody_waits_for_a_replica_that_had_no_vote`,
+- **The operator's word is kept.** `recover --without` used to be needed at every restart. It now takes the replica's vote, so that proof holds from then on.
+  Three voters of five are too few for the proof, so the word is also stored on their disks, and counts if none is a copy. It is dropped once that replica votes again.
+  The cost is that if n1 dies before a returning n3 has rejoined, n2 and n3 need `--from-archive n2`. And three voters of five acknowledge from two disks.
+- **Tests.** `test_the_operator_says_only_once_that_replicas_are_lost`, `test_after_a_power_cut_nobody_waits_for_a_replica_that_had_no_vote`,
   `test_a_silent_replica_is_passed_over_only_on_proof_that_it_has_no_vote`. The rest is
   `test_after_a_power_cut_two_sound_replicas_go_on_without_a_dead_one`, which is expected to fail.
 
