@@ -86,6 +86,34 @@ def test_a_worker_that_empty_replicas_could_not_ask_does_not_follow_their_new_lo
     check(test)
 
 
+def test_a_node_that_stayed_up_does_not_follow_a_log_that_went_on_from_old_disks(check, ports):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        await write(cluster, "n1", b"shared")
+        await cluster.kill(*cluster.names)
+        copies = {
+            each: shutil.copytree(each, each.with_suffix(".old"))
+            for each in map(cluster.folder, cluster.names)
+        }
+        await cluster.start(*cluster.names)
+        async with add_worker(cluster, ports, 0) as worker:
+            last = max(await write(cluster, "n1", b"lost"))
+            async with contextlib.aclosing((await worker.log()).follow(0)) as batches:
+                while (await anext(batches))[-1][0] < last:
+                    pass
+                await cluster.kill(*cluster.names)
+                for folder, copy in copies.items():
+                    shutil.rmtree(folder)
+                    copy.rename(folder)
+                await cluster.start(*cluster.names)
+                await write(cluster, "n1", b"instead", 10 * last)
+                with pytest.raises(InputError, match="gone on without"):
+                    async for batch in batches:
+                        assert not batch[-1][1].startswith(b"instead")
+
+    check(test)
+
+
 OWN_RECORDS = {
     "nothing": lambda store: None,
     "a report": lambda store: store.submit([report("own")]),

@@ -85,6 +85,8 @@ class EtcdLog:
         # base <= _overdue <= _known. Both are committed; the watch has had time to deliver up to _overdue.
         self._known = self._overdue = base
         self._watched = base
+        self._num_breaks = 0
+        """How often a watch has ended. The replicas may have restarted each time."""
         self._recent: dict[int, bytes] = {}
         self._arrivals = deque[tuple[float, int]]()
         """When each of those came, and its position."""
@@ -109,19 +111,38 @@ class EtcdLog:
     async def follow(self, after: int) -> AsyncGenerator[list[Entry], None]:
         if after < self._base:
             raise Trimmed(f"the log begins after position {self._base}")
+        last: Entry | None = None
+        num_breaks = self._num_breaks
         while not self._quorum.replaced.done():
             batch = self._from_memory(after)
             if not batch and after < max(self._overdue, self._watched):
                 batch = await self._read(after)
             elif not batch:
                 await self._grown.wait()
+            if batch and last and (seen := self._num_breaks) != num_breaks:
+                if not await self._still_has(last):
+                    continue
+                num_breaks = seen
             if batch:
-                after = batch[-1][0]
+                after = (last := batch[-1])[0]
                 yield batch
         raise InputError(
             "the replicas have founded or restored a site while this node ran, and its history is no part of "
             "theirs. Back up its data folder if that is wanted, and start it again"
         )
+
+    async def _still_has(self, entry: Entry) -> bool:
+        """Returns false if no member can say just now. Raises InputError if another has its position."""
+        try:
+            batch = await self._read(entry[0] - 1)
+        except Trimmed:
+            return True  # Only the nodes' digests can tell now.
+        if batch and batch[0] != entry:
+            raise InputError(
+                "this node has records that the site has gone on without, from older disks: move its data "
+                "folder away. `soundfix restore` can open its archive in a new folder"
+            )
+        return bool(batch)
 
     async def head(self) -> int:
         self._quorum.require()
@@ -233,6 +254,7 @@ class EtcdLog:
             try:
                 await self._until_stale(member, watching)
             finally:
+                self._num_breaks += 1
                 watching.cancel()
 
     async def _until_stale(self, member: Member, watching: asyncio.Task[None]) -> None:
@@ -256,6 +278,7 @@ class EtcdLog:
                     self._remember(event.kv.mod_revision + self._position_from_revision, event.kv.value)
                 self._quorum.note_commit(answer.header.raft_term)
                 self._wake_followers()
+        self._num_breaks += 1
         await asyncio.sleep(self._quorum.tick_s)
 
     def _watched_to(self, position: int) -> None:
