@@ -88,6 +88,13 @@ def test_up_refuses_two_nodes_and_says_how_to_get_etcd(tmp_path):
     assert not (tmp_path / "soundfix.toml").exists()
 
 
+def test_a_refused_up_leaves_the_cluster_file(tmp_path):
+    assert run("init", tmp_path, LOOPBACK, "--data", tmp_path).exit_code == 0
+    before = (tmp_path / "cluster.json").read_bytes()
+    assert "not 3" in run("up", "--dir", tmp_path, "--nodes", 3).output
+    assert (tmp_path / "cluster.json").read_bytes() == before
+
+
 @pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.5.2", "3.5.3", "3.5.21", "3.6.5", "3.7.4"])
 def test_an_etcd_that_would_not_start_or_can_skip_a_write_is_refused(tmp_path, version):
     program = tmp_path / "etcd"

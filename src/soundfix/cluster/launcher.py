@@ -33,6 +33,7 @@ from soundfix.cluster.files.site_folder import (
     NodeEntry,
     count_replicas,
     create_settings,
+    keeping_cluster_file,
     prepare_site,
     publish,
 )
@@ -66,7 +67,7 @@ class Plan:
 async def site_running(plan: Plan) -> AsyncIterator[ClusterFile]:
     """Enters once every node is ready and `cluster.json` is written."""
     site_dir = plan.site_dir.absolute()
-    with locked(site_dir), Ports() as ports:
+    with locked(site_dir), keeping_cluster_file(site_dir), Ports() as ports:
         is_new = not has_nodes(site_dir)
         if is_new:
             nodes = _lay_out(plan, ports)

@@ -245,10 +245,14 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
 
     Clients may have seen more than the archive holds, so cursors, epochs and revisions jump as in a restore.
     """
-    folder = _replica(settings, name).dir
-    if not (path := folder / ARCHIVE_FILE).exists():
-        raise InputError(f"there is no archive at {path}: run this on the machine of {name}")
+    path = (folder := _replica(settings, name).dir) / ARCHIVE_FILE
+    missing = InputError(f"there is no archive at {path}: run this on the machine of {name}")
+    if not folder.exists():
+        raise missing
     with _stopped(settings, folder) as site:
+        # Only taking the lock finishes a recovery that was cut short.
+        if not path.exists():
+            raise missing
         try:
             source = _furthest_from(folder, site.folders)
             if not trust_clock:

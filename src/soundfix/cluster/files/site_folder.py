@@ -1,9 +1,10 @@
 """A site's own folder: its settings, its keys and `cluster.json`. No node's data folder holds any of them."""
 
+import contextlib
 import os
 import shutil
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -99,6 +100,18 @@ def prepare_site(site_dir: Path) -> tuple[Settings, ClusterFile]:
     cluster = _decode(withdrawn)
     save_first_tokens(settings.keys, cluster.tokens)
     return settings, cluster
+
+
+@contextlib.contextmanager
+def keeping_cluster_file(site_dir: Path) -> Iterator[None]:
+    """Puts back a `cluster.json` that the block withdraws and does not publish. Its nodes may be running."""
+    path, withdrawn = site_dir / CLUSTER_FILE, site_dir / _WITHDRAWN_FILE
+    was_published = path.exists()
+    try:
+        yield
+    finally:
+        if was_published and withdrawn.exists() and not path.exists():
+            withdrawn.replace(path)
 
 
 def renew_first_tokens(site_dir: Path, settings: Settings, secrets: Mapping[Role, str]) -> bool:
