@@ -13,6 +13,7 @@ from pathlib import Path
 
 from aetcd import rpc
 
+from soundfix.cluster.children import try_to_pause
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.settings import LOOPBACK, LogSettings, NodeSettings, Settings
@@ -52,10 +53,12 @@ class Replicas:
         return [await self.backings[name].log() for name in names]
 
     def signal(self, name: str, number: int) -> None:
-        """Signals the node's etcd member, if it has one."""
+        """Signals the node's etcd member, if it has one. A pause has taken effect when this returns."""
         process = self.backings[name]._voter._member._process
         if process is not None:
             process.send_signal(number)
+            while number == signal.SIGSTOP and not try_to_pause(process):
+                os.sched_yield()
 
     async def kill(self, *names: str) -> None:
         for name in names:

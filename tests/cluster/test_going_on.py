@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -70,5 +71,17 @@ def test_a_replica_that_dies_while_another_rejoins_is_not_gone_on_without(check,
                 await go_on_without(cluster, "n3")
         await cluster.start("n3")
         await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+def test_a_member_that_is_held_still_has_no_running_thread(check):
+    async def test(cluster):
+        await cluster.voting(*cluster.names)
+        member = cluster.backings["n1"]._voter.member
+        for _ in range(20):
+            async with member.held_still():
+                threads = Path(f"/proc/{member._process.pid}/task").glob("*/stat")
+                assert {each.read_text().rpartition(")")[2].split()[0] for each in threads} <= {"T"}
 
     check(test)

@@ -13,7 +13,8 @@ def test_a_recovery_that_was_killed_between_two_archives_finds_one_when_it_is_ru
     make_site(site := tmp_path / "site", ports)
     add_reports(site / "n1", 3)
     killed = kills_during(lambda: recover(site), site, tmp_path / "killed")
-    assert (between := [each for each in killed if not (each / "n1" / ARCHIVE_FILE).exists()])
+    between = [each for each in killed if not (each / "n1" / ARCHIVE_FILE).exists()]
+    assert between
     for folder in between:
         recover(folder)
         assert history_of(folder / "n1").state.next_report_id == 3

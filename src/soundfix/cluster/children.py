@@ -54,3 +54,10 @@ async def stop(child: subprocess.Popen[bytes], grace_s: float) -> None:
     finally:
         child.kill()
     await until_exit(child)
+
+
+def try_to_pause(process: subprocess.Popen[bytes]) -> bool:
+    """Returns whether all its threads have stopped. On a busy machine, some run on after SIGSTOP."""
+    process.send_signal(signal.SIGSTOP)
+    options = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+    return process.returncode is not None or os.waitid(os.P_PID, process.pid, options) is not None

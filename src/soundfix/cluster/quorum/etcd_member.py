@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import AsyncIterator, Mapping
 from typing import IO, Literal, NamedTuple
 
 from google.protobuf.message import DecodeError
@@ -68,6 +68,7 @@ _GO_RUNTIME = {
 _TIMER_SLACK_NS = 1_000_000
 # The others do without a member that stands still, so there is no hurry to replace it.
 _STILL_LOOKS = 20
+_PAUSING_S = 0.002
 _RESTING_LOOK_EVERY_S = 5.0
 
 _MINOR_VERSION = re.compile(r"\b3\.(\d+)\.")
@@ -270,12 +271,13 @@ class EtcdMember:
         sync_path(self._folder)
         shutil.rmtree(self._folder / "member", ignore_errors=True)
 
-    @contextlib.contextmanager
-    def held_still(self) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def held_still(self) -> AsyncIterator[None]:
         """Keeps the running member from acknowledging anything."""
         assert self._process is not None
-        self._process.send_signal(signal.SIGSTOP)
         try:
+            while not children.try_to_pause(self._process):
+                await asyncio.sleep(_PAUSING_S)
             yield
         finally:
             self._process.send_signal(signal.SIGCONT)
@@ -284,7 +286,7 @@ class EtcdMember:
         """Kills the member, but only in a state from which it may start again. Returns whether it did."""
         if self._process is None or not self.running or self.mark is not None:
             return False
-        with self.held_still():
+        async with self.held_still():
             end = await asyncio.to_thread(read_end, self._wal_dir)
             if may_start := end is not None and await asyncio.to_thread(self._is_verified, end):
                 self._process.kill()

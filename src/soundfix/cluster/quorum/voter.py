@@ -446,7 +446,7 @@ class Voter:
                 return False
             await asyncio.to_thread(self._member.sync_folders)
             # The mark says that no majority has counted on this member, so none may until the mark is gone.
-            with self._member.held_still():
+            async with self._member.held_still():
                 await live.promote(place)
                 self._member.clear_mark()
         return True
