@@ -9,6 +9,7 @@ import msgspec
 from pyproj import Geod
 
 from soundfix.formats.times import describe_doubt
+from soundfix.model.cautions import cautions_of
 from soundfix.model.location import Ellipse
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.queries import Box
@@ -17,6 +18,8 @@ TIMEOUT_S = 10.0
 """For one call to a tool."""
 TOO_SLOW = f"it did not answer in {TIMEOUT_S:.0f} s"
 
+# A title counts the repeats in its own words. Only a webhook is given a height, and its data has that flag.
+_NOT_IN_TITLES = frozenset({"possible_repeats", "z_unsure"})
 _EARTH = Geod(ellps="WGS84")
 
 
@@ -59,8 +62,8 @@ def _time_doubt(incident: Incident) -> str:
 
 def warnings_of(incident: Incident) -> tuple[str, ...]:
     """Return the reasons to doubt its place or time. Titles have them, and a new one is worth a message."""
-    raised = {"map not yet checked": incident.unconfirmed, "time uncertain": _time_doubt(incident)}
-    return tuple(words for words, is_raised in raised.items() if is_raised)
+    cautions = [each.brief for each in cautions_of(incident) if _NOT_IN_TITLES.isdisjoint(each.fields)]
+    return (*cautions, "time uncertain") if _time_doubt(incident) else tuple(cautions)
 
 
 class Quote(msgspec.Struct, frozen=True, array_like=True, gc=False):
