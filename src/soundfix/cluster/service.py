@@ -252,6 +252,11 @@ class Service(SendersDesk):
         return self._state.cursor
 
     @property
+    def floor_cursor(self) -> int:
+        """The cursor that the last restore jumped to, or 0."""
+        return self._state.floor_cursor
+
+    @property
     def epoch(self) -> int:
         """The calibration in force."""
         return self._state.epoch

@@ -26,7 +26,6 @@ from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, ShownFlood, page_of, pages_of
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.archive import Archive
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
 from soundfix.store.settings import VALUE_PREFIX
@@ -116,10 +115,6 @@ class Shelf:
             self._stored_place = value
 
 
-def _floor_cursor_of(archive: Archive) -> int:
-    return archive.shared_state().floor_cursor
-
-
 class Courier:
     """One destination's, for one term. The log must have its place."""
 
@@ -155,10 +150,9 @@ class Courier:
     async def _carry(self) -> None:
         service, destination = self._service, self._destination
         place, records = await self._shelf.load()
-        if (floor_cursor := await service.epochs.read(_floor_cursor_of)) > max(
-            place.cursor, place.floor_cursor
-        ):
-            place.floor_cursor, place.restored_s, place.correcting = floor_cursor, service.now_s(), True
+        if service.floor_cursor > max(place.cursor, place.floor_cursor):
+            place.floor_cursor, place.restored_s = service.floor_cursor, service.now_s()
+            place.correcting = True
         was_correcting, outbox = place.correcting, Outbox(place, records, destination.tool.traits)
         self._failure, self._sending = await service.get_value(self._failing_key), {}
         flood = Flood(outbox, service.now_s())
