@@ -31,8 +31,10 @@ The outvoted node takes a copy as if it were damaged, and then submits what the 
 reports with their ages. Taking the history with more reports was rejected, since each side may have some of its own.
 Leaving the merge to the operator was too: the reports would rest on one disk meanwhile.
 
-A line names its reports by id, and the two sides numbered them differently. So the evidence of an event that the
-outvoted node located may name the wrong reports, and that is not mended.
+A line names its reports by id, and the two sides numbered them differently. I expected that to spoil only evidence. But
+on a site that 0.6.0 had split while the odd node led, going by the majority left 7 of 9 shots located, and one of them
+doubled. So a node checks the ids of the last lines against its own reports as it starts, and a side that fits them
+outvotes one that does not. Where both sides have led, the lines of one stay wrong.
 
 ## What is left
 

@@ -6,6 +6,7 @@ import shutil
 import time
 
 import msgspec
+import numpy as np
 import pytest
 
 from soundfix.cluster.errors import Unavailable
@@ -13,14 +14,17 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, differing_archives
 from soundfix.cluster.splits import Splits
 from soundfix.model.errors import InputError
+from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import export_state
 from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.lacking import lacking_reports, unshared_ids
+from soundfix.store.feed.steps import encode_steps
+from soundfix.store.lacking import is_at_odds_with_feed, lacking_reports, unshared_ids
 from soundfix.store.ledger import Ledger
-from soundfix.store.records import Applied, Beat, GuardedPut, encode_entry, encode_record
+from soundfix.store.records import LEADER, Applied, Beat, Feed, GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
+from soundfix.store.retention import HORIZON_KEY, Horizon
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Sender, Withdrawal
 from soundfix.store.settings import hash_token, token_id_of
@@ -30,7 +34,7 @@ from tests.cluster.sites import eventually
 from tests.cluster.test_retention import delete
 from tests.cluster.test_service import stored_reports
 from tests.store.histories import add_days
-from tests.store.ledgers import BASE, START_S, report
+from tests.store.ledgers import BASE, START_S, Store, location, report
 from tests.web.locating import calibration
 
 GATEWAY = token_id_of(hash_token("gateway"))
@@ -123,6 +127,50 @@ def test_three_that_all_differ_go_by_the_first_and_keep_the_reports_of_each(clus
     for node in others:
         mend(cluster, node, first)
     assert_all_have(cluster, ["a1", "n2", "n3", "n3"])
+
+
+def split_while_leading(cluster, leaders):
+    """The first node gets a report ahead. Each of these nodes then writes a line, by its own numbering."""
+    stores = [Store(node.archive) for node in cluster.nodes]
+    digest, position = stores[0].state.digest, max(store.state.position for store in stores) - 1
+    for store in stores:
+        store.apply(GuardedPut(HORIZON_KEY, 0, msgspec.msgpack.encode(Horizon(report_id=1))))
+        store.submit([report(seq=seq) for seq in range(2 if store is stores[0] else 3, 9)])
+    for report_id, leader in enumerate(leaders, 2):
+        (label,) = (
+            stores[leader].ledger.reports.by_id(report_id, report_id + 1)[["array", "boot", "seq"]].tolist()
+        )
+        for store in stores:
+            line = Revision(
+                location(store.state.cursor + 1, epoch=store.state.epoch),
+                [report_id],
+                np.array(label).tobytes(),
+            )
+            steps = encode_steps(Batch(store.state.epoch, START_S, [line]), store.ledger.roster)
+            store.claim(LEADER)
+            assert store.apply(Feed(*store._fence(LEADER), list(steps))).lines
+    for node, store in zip(cluster.nodes, stores, strict=True):
+        store.state.digest, store.state.position = digest, position
+        store.flush()
+        store.close()
+        node.start()
+    cluster.run(10)
+
+
+@pytest.mark.parametrize(
+    ("leaders", "outvoted"),
+    [([0], [False, True, True]), ([1], [True, False, False]), ([0, 1], [True, False, False])],
+)
+def test_the_side_whose_numbering_the_feed_follows_counts(cluster, leaders, outvoted):
+    split_while_leading(cluster, leaders)
+    assert [bool(node.service.agreement.outvoted_by) for node in cluster.nodes] == outvoted
+
+
+@pytest.mark.xfail(strict=True, reason="lines are not numbered anew")
+def test_the_lines_of_both_sides_of_a_split_name_the_right_reports(cluster):
+    split_while_leading(cluster, [0, 1])
+    with contextlib.closing(Archive(cluster.nodes[1].archive)) as archive:
+        assert not is_at_odds_with_feed(archive)
 
 
 @pytest.mark.xfail(strict=True, reason="of the history before format 4, only counts enter the digest")

@@ -57,7 +57,7 @@ def plan_deletion(archive: Archive, days: int, marked: Sequence[str]) -> Deletio
             return None
         (since_s,) = archive.select("SELECT min(published_s) FROM epochs WHERE epoch = ?", old.epoch)[0]
         ids, epochs = _evidence(archive, marked, min(old.time_s, since_s or 0.0) - _SETTLED_S)
-        kept = _reports_at(archive, sorted(filter(range(old.report_id, report_id).__contains__, ids)))
+        kept = reports_at(archive, sorted(filter(range(old.report_id, report_id).__contains__, ids)))
         needed = {key_frame_of(archive, epoch) for epoch in (*epochs, state.districts.seed_epoch)}
         versions = list(_needless_versions(archive, spans := list(_needless(archive, key_frames, needed))))
         began_s = old.began_s or float(archive.reports_by_id(0, 1)["received_s"][0])
@@ -95,7 +95,8 @@ def _evidence(archive: Archive, marked: Sequence[str], since_s: float) -> tuple[
     return ids, epochs | {archive.epoch_at(time_s + later_s) for time_s in times_s for later_s in LATER_S}
 
 
-def _reports_at(archive: Archive, ids: list[int]) -> Table:
+def reports_at(archive: Archive, ids: list[int]) -> Table:
+    """Return the reports with some rising ids."""
     runs = np.split(np.array(ids, np.int64), np.flatnonzero(np.diff(np.array(ids) // CHUNK_REPORTS)) + 1)
     return join(
         [archive.reports_by_id(int(run[0]), int(run[-1]) + 1)[run - run[0]] for run in runs if len(run)],

@@ -1,13 +1,16 @@
-"""Finds the reports that one archive has and another lacks, though their ids differ. Every call blocks."""
+"""Compares archives that have numbered their reports differently. Every call blocks."""
 
 import contextlib
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from soundfix.model.report import Names
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import read_catalogue
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.deletion import reports_at
 from soundfix.store.export import StoredReport, export_reports
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.segments.directory import Series
@@ -15,6 +18,28 @@ from soundfix.store.segments.files import span_of
 from soundfix.store.senders import SENDER_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 
 _decode_lines = msgspec.json.Decoder(StoredReport).decode_lines
+
+
+def is_at_odds_with_feed(archive: Archive) -> bool:
+    """Return whether the last lines give ids to other reports than this archive does.
+
+    They were then written on the other side of a split, which release 0.6.0 had only under retention.
+    """
+    if not (kept_id := archive.horizon().report_id):
+        return False
+    with contextlib.suppress(ArchiveDamaged):
+        lines = archive.lines_before((state := archive.state()).cursor + 1)
+        cited = {
+            (report_id, *label)
+            for ids, labels in zip(lines.report_id_lists(), lines.labels(), strict=True)
+            for report_id, label in zip(
+                ids, np.frombuffer(labels, np.int64).reshape(-1, 3).tolist(), strict=False
+            )
+            if report_id >= kept_id
+        }
+        rows = reports_at(archive, sorted({each[0] for each in cited if each[0] < state.next_report_id}))
+        return not cited.issubset(rows[["id", "array", "boot", "seq"]].tolist())
+    return False
 
 
 def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:

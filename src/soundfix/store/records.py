@@ -94,6 +94,8 @@ class Applied(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The last position at which it knows a majority of the replicas to have had its digest."""
     is_tied: bool
     """Whether it has heard every replica, and no majority has its digest."""
+    is_at_odds: bool = False
+    """As `is_at_odds_with_feed`, when its service started."""
 
     @property
     def position(self) -> int:

@@ -5,6 +5,7 @@ node's own, or the furthest of a majority of the replicas'.
 """
 
 import contextlib
+import logging
 import os
 import shutil
 import sqlite3
@@ -49,6 +50,8 @@ BACKUP_MARK_FILE = "last-backup"
 _NO_ANSWER = "no node here has caught up when asked: none is ready"
 # SQLite makes side files even to read.
 _ROOM_TO_READ_BYTES = 1 << 20
+
+_logger = logging.getLogger(__name__)
 
 
 def back_up(
@@ -103,6 +106,8 @@ def _back_up(
                 f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
                 "Back up a node that is running and ready, or give --incomplete to copy it as it is"
             )
+        if doubt:
+            _logger.warning("the backup may lack what the site has acknowledged, since %s", doubt)
         carried = collect(site_dir) if settings else None
         try:
             export_archive(

@@ -7,6 +7,9 @@ A node is *confirmed* up to the last position at which a majority of the replica
 doubt* while a replica differs from it at a later position, and *outvoted* once a node that differs from it
 is confirmed past the point where they differed. If every replica has been heard and no digest has a majority,
 the one with the first name counts as confirmed. Any choice would do, as the others give their reports back.
+
+Lines name their reports by id. So if only one side of a split numbers its reports as the feed does, that side
+counts, whatever its size.
 """
 
 import logging
@@ -35,7 +38,7 @@ class Agreement:
 
     def __init__(self, name: str, state: State, num_replicas: int) -> None:
         self._name, self._state, self._num_replicas = name, state, num_replicas
-        self.is_replica = True
+        self.is_replica, self.is_at_odds = True, False
         self._digests: FIFOCache[tuple[int, int], int] = FIFOCache(_ENTRIES_REMEMBERED)
         self._peers: dict[str, _Peer] = {}
         self._chosen_at = 0
@@ -51,8 +54,8 @@ class Agreement:
 
     def applied(self) -> Applied:
         """Return what this node's next beat says."""
-        state = self._state
-        return Applied(state.last_entry, state.digest, self.is_replica, self._confirmed(), self._is_tied())
+        state, standing = self._state, (self._confirmed(), self._is_tied(), self.is_at_odds)
+        return Applied(state.last_entry, state.digest, self.is_replica, *standing)
 
     def hear(self, beat: Beat) -> None:
         """Take any node's beat, as it is applied."""
@@ -66,7 +69,8 @@ class Agreement:
                 return
             differs_at = last.differs_at or differs_at
         self._peers[name] = _Peer(beat.origin, applied, 0 if applied.digest == own else differs_at)
-        if applied.digest != own and applied.confirmed >= differs_at:
+        yields = applied.confirmed >= differs_at if applied.is_at_odds == self.is_at_odds else self.is_at_odds
+        if applied.digest != own and yields:
             self.outvoted_by.add(name)
         if applied.digest != own or self.fault:
             self._judge()

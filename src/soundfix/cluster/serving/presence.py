@@ -21,6 +21,8 @@ from soundfix.cluster.serving.agreement import Agreement
 from soundfix.cluster.serving.peers import ALIVE_S, PATIENT_ROUND_TRIPS, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.store.archive import Archive
+from soundfix.store.lacking import is_at_odds_with_feed
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import (
     LEADER,
@@ -89,6 +91,8 @@ class Presence:
         self.name = name
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
         self.agreement = agreement = Agreement(name, replica.ledger.state, num_replicas)
+        with contextlib.closing(Archive(replica.archiver.path, patience_s=0)) as archive:
+            agreement.is_at_odds = is_at_odds_with_feed(archive)
         replica.after_entry.append(agreement.note_entry)
         replica.archiver.dispute = lambda: agreement.fault
         self.standing: Callable[[], Standing] = lambda: Standing([], {}, [])
