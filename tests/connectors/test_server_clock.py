@@ -7,8 +7,8 @@ import pytest
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
-from tests.connectors.test_uplinks import chirpstack, frame, post, stored, things_stack
-from tests.web.scripted import Node
+from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
+from tests.web.scripted import Node, wait_for
 
 
 def stamped(server, seq, stamp):
@@ -31,6 +31,27 @@ def test_an_uplink_that_waited_is_stored_with_its_age_and_a_bad_stamp_costs_only
             assert post(node, stamped(server, seq, stamp), server).json["accepted"] == 1
         hours = [round(each.get("age_s", 0) / 3600, 1) for each in stored(node)]
     assert hours == [0, 1, 0, 0]
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_an_uplink_that_waits_through_a_restart_keeps_its_age(tmp_path, monkeypatch, is_held):
+    late = stamped("chirpstack", 1, "2020-01-01T11:00:00Z")
+    with Node(tmp_path) as node:
+        post(node, stamped("chirpstack", 0, "2020-01-01T12:00:00Z"))
+        wait_for(lambda: stored(node))
+        if is_held:
+            monkeypatch.setattr(node.service, "submit", refuse)
+            assert post(node, late).status == 202
+    with Node(tmp_path) as node:
+        if not is_held:
+            post(node, late)
+        wait_for(lambda: len(stored(node)) == 2)
+        assert [round(each.get("age_s", 0) / 3600, 1) for each in stored(node)] == [0, 1]
+
+
+def test_a_clock_that_was_set_while_the_node_was_down_is_soon_learned():
+    clock = ServerClock(-5000.0)
+    assert [take(clock, now_s, error_s=-20) for now_s in range(0, 30, 5)][2:] == [0] * 4
 
 
 def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a"):

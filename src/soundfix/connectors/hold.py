@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import logging
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +30,7 @@ ROOM_REPORTS = 200_000
 """Many hours of what LoRaWAN can carry."""
 # The log usually has an uplink sooner than this, and it then costs the disk nothing.
 _WRITE_AFTER_S = 0.1
+_LEAD_STEP_S = 0.5  # A lead is written again only once it has changed by this much.
 _WRITE_UPLINKS = 10_000
 
 _logger = logging.getLogger(__name__)
@@ -48,7 +50,7 @@ class Held:
     """The log has its reports, unless there is a `refusal`."""
     refusal: str | None = None
     heard_s: float | None = None
-    """When it would have come by the quickest way, on the monotonic clock. The disk does not keep it."""
+    """When it would have come by the quickest way, on the monotonic clock."""
     gateways: tuple[str, ...] = ()
     battery_percent: float | None = None
     """This and the gateways are as in `Opened`. The disk keeps neither."""
@@ -72,6 +74,9 @@ class Hold:
         # What the file still lacks, and what it may have that is settled. Both are oldest first.
         self._unwritten: dict[Uplink, Held] = {}
         self._unremoved: dict[Uplink, None] = {}
+        self._leads_s: dict[str, float] = {}
+        self._written_leads_s: dict[str, float] = {}
+        """By sender: how far the wall clock is ahead of its stamps. Only that clock outlasts a reboot."""
         self._disk = ThreadPoolExecutor(1, "hold")
         self._progress: asyncio.Event | None = None
 
@@ -92,6 +97,16 @@ class Hold:
     def reports_of(self, sender: str, array: str) -> int:
         """Return how many of one array's reports are held for a sender."""
         return self._by_array.get((sender, array), 0)
+
+    def lead_of(self, sender: str) -> float | None:
+        """Return what was last given to `note_lead`, perhaps before a restart."""
+        return self._leads_s[sender] - _booted_s() if sender in self._leads_s else None
+
+    def note_lead(self, sender: str, lead_s: float) -> None:
+        """Keep how far the monotonic clock is ahead of the stamps of a sender's prompt uplinks."""
+        lead_s += _booted_s()
+        if sender not in self._leads_s or abs(lead_s - self._leads_s[sender]) > _LEAD_STEP_S:
+            self._leads_s[sender] = lead_s
 
     def take(self, uplink: Uplink) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
@@ -153,7 +168,7 @@ class Hold:
         try:
             if not self._file_is_read:
                 await self._read()
-            if num_uplinks or self._unremoved:
+            if num_uplinks or self._unremoved or self._leads_s != self._written_leads_s:
                 await self._change(num_uplinks)
             self.failure = None
         except (ArchiveDamaged, sqlite3.Error, OSError) as error:
@@ -171,22 +186,26 @@ class Hold:
         removed, self._unremoved = self._unremoved, {}
         for uplink in added:
             del self._unwritten[uplink]
+        booted_s, leads_s = _booted_s(), dict(self._leads_s)
+        times_s = {uplink: held.heard_s and held.heard_s + booted_s for uplink, held in added.items()}
         try:
-            await asyncio.wrap_future(self._disk.submit(self._file.change, removed, added))
+            await asyncio.wrap_future(self._disk.submit(self._file.change, removed, times_s, leads_s))
         except BaseException:
             self._unremoved = removed | self._unremoved
             unsettled = {uplink: held for uplink, held in added.items() if not held.settled}
             self._unwritten = unsettled | self._unwritten
             raise
+        self._written_leads_s = leads_s
         for held in added.values():
             held.safe = True
 
     async def _read(self) -> None:
-        found, damage = await asyncio.wrap_future(self._disk.submit(_salvage, self._file))
-        for uplink in found:
+        found, leads_s, damage = await asyncio.wrap_future(self._disk.submit(_salvage, self._file))
+        self._leads_s, self._written_leads_s, booted_s = leads_s | self._leads_s, leads_s, _booted_s()
+        for uplink, time_s in found.items():
             if uplink not in self._held and uplink not in self._unremoved:
                 self._on_held(held := self._add(uplink))
-                held.safe = True
+                held.safe, held.heard_s = True, time_s and time_s - booted_s
         if damage:
             _logger.error("setting %s aside, having read %d uplinks: %s", self._file.path, len(found), damage)
             self._on_damage(
@@ -197,14 +216,20 @@ class Hold:
         self._file_is_read = True
 
 
-def _salvage(file: UplinkFile) -> tuple[list[Uplink], ArchiveDamaged | None]:
-    found: list[Uplink] = []
+def _booted_s() -> float:
+    """Return the wall clock's time at the monotonic clock's zero."""
+    return time.time() - time.monotonic()
+
+
+def _salvage(file: UplinkFile) -> tuple[dict[Uplink, float | None], dict[str, float], ArchiveDamaged | None]:
+    found: dict[Uplink, float | None] = {}
     try:
         for uplink in file.read():
-            found.append(uplink)
+            found[uplink] = None
+        times_s, leads_s = file.read_times(found)
     except ArchiveDamaged as damage:
-        return found, damage
-    return found, None
+        return found, {}, damage
+    return found | times_s, leads_s, None
 
 
 def _set_aside(file: UplinkFile) -> None:

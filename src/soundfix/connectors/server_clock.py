@@ -34,17 +34,18 @@ class _Doubt:
     def goes_on(self, wait_s: float, uptime_s: float) -> bool:
         return abs(wait_s - self.wait_s) <= _PROMPT_S + 2 * _DRIFT * (uptime_s - self.since_s)
 
-    def is_step(self, uptime_s: float) -> bool:
+    def is_step(self, uptime_s: float, is_unchecked: bool) -> bool:
         is_steady = self.count >= _WITNESSES and uptime_s >= self.since_s + _STEADY_S
         is_no_link = self.went_back or bool(self.deniers) or self.wait_s > _LONGEST_LINK_S
-        return len(self.deniers) >= _WITNESSES or (is_steady and is_no_link)
+        return len(self.deniers) >= _WITNESSES or (is_steady and (is_no_link or is_unchecked))
 
 
 class ServerClock:
     """One sender's. Only the wait beyond its quickest uplink's is told, so a constant error does no harm."""
 
-    def __init__(self) -> None:
-        self._least_s = math.inf
+    def __init__(self, least_s: float | None = None) -> None:
+        """`least_s` is from before a restart, and dates the queue that has built up since."""
+        self.least_s = math.inf if least_s is None else least_s
         """The least that uptime has been ahead of the server's stamp, with room for drift since."""
         self._noted_s, self._prompt_stamp_s = 0.0, -math.inf
         self._prompt: dict[str, tuple[bytes, float]] = {}
@@ -54,8 +55,8 @@ class ServerClock:
     def waited_s(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         """Take an uplink that the server stamped with one time, and that came at another."""
         ahead_s = uptime_s - stamped_s
-        self._least_s = min(ahead_s, self._least_s + _DRIFT * (uptime_s - self._noted_s))
-        self._noted_s, wait_s = uptime_s, ahead_s - self._least_s
+        self.least_s = min(ahead_s, self.least_s + _DRIFT * (uptime_s - self._noted_s))
+        self._noted_s, wait_s = uptime_s, ahead_s - self.least_s
         if wait_s < _PROMPT_S:
             if len(self._prompt) > MAX_ARRAYS:
                 self._prompt.clear()
@@ -70,8 +71,9 @@ class ServerClock:
         doubt.count += 1
         if abs(share) < _SHARE:
             doubt.deniers.add(array)
-        if doubt.is_step(uptime_s):
-            self._least_s = ahead_s
+        # Until an uplink has come promptly, either clock may have been set while the node was down.
+        if doubt.is_step(uptime_s, is_unchecked=not self._prompt):
+            self.least_s = ahead_s
             return 0.0
         return 0.0 if doubt.deniers or doubt.went_back else wait_s
 

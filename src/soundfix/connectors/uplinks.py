@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple, NoReturn
@@ -67,7 +67,7 @@ class Uplinks:
         self.hold = Hold(folder, lambda held: self._put(_Queue(held.uplink.sender), [held]), note_damage)
         self.outcomes = Counter("soundfix_uplinks", "Radio servers' messages", ["outcome"], registry=registry)
         self._brokers = brokers
-        self._clocks = defaultdict[str, ServerClock](ServerClock)
+        self._clocks = dict[str, ServerClock]()
         self._batteries = LRUCache[tuple[str, str], float](MAX_ARRAYS)
         """By sender and array: a level that came by itself, and goes with the array's next uplinks."""
         self._service: Service | None = None
@@ -100,7 +100,10 @@ class Uplinks:
             return None
         heard_s = time.monotonic()
         if found.stamped_s is not None:
-            heard_s -= self._clocks[sender.name].waited_s(found.stamped_s, heard_s, found.array, found.frame)
+            if (clock := self._clocks.get(sender.name)) is None:
+                clock = self._clocks[sender.name] = ServerClock(self.hold.lead_of(sender.name))
+            heard_s -= clock.waited_s(found.stamped_s, heard_s, found.array, found.frame)
+            self.hold.note_lead(sender.name, clock.least_s)
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)

@@ -6,7 +6,7 @@ It is no part of the site's history: a catch-up, a restore and a backup all leav
 import contextlib
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ PRAGMA journal_mode = WAL;
 PRAGMA journal_size_limit = 4194304;
 PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS uplinks (block BLOB NOT NULL UNIQUE);
+CREATE TABLE IF NOT EXISTS heard (block BLOB PRIMARY KEY, time_s REAL NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS leads (sender TEXT PRIMARY KEY, lead_s REAL NOT NULL) WITHOUT ROWID;
 """
 _CHECKSUM_BYTES = 4
 
@@ -56,12 +58,26 @@ class UplinkFile:
         if num_damaged or verdict != "ok":
             raise ArchiveDamaged(f"{num_damaged} uplinks fail their checksums" if num_damaged else verdict)
 
-    def change(self, removed: Iterable[Uplink], added: Iterable[Uplink]) -> None:
-        """Remove some and then add others, all safe from a power cut on return."""
+    def read_times(self, uplinks: Iterable[Uplink]) -> tuple[dict[Uplink, float], dict[str, float]]:
+        """Return the times of those of these uplinks that have one, and the senders' leads."""
+        with _naming_faults():
+            db = self._connection()
+            times_s = dict(db.execute("SELECT block, time_s FROM heard WHERE typeof(time_s) = 'real'"))
+            leads_s = dict(db.execute("SELECT sender, lead_s FROM leads WHERE typeof(lead_s) = 'real'"))
+        return {each: times_s[block] for each in uplinks if (block := _row(each)[0]) in times_s}, leads_s
+
+    def change(
+        self, removed: Iterable[Uplink], added: Mapping[Uplink, float | None], leads_s: Mapping[str, float]
+    ) -> None:
+        """Remove some and then add others with their times, all safe from a power cut on return."""
+        gone, new = list(map(_row, removed)), [(*_row(each), time_s) for each, time_s in added.items()]
         with _naming_faults(), self._connection() as db:
             db.execute("BEGIN IMMEDIATE")
-            db.executemany("DELETE FROM uplinks WHERE block = ?", map(_row, removed))
-            db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", map(_row, added))
+            db.executemany("DELETE FROM uplinks WHERE block = ?", gone)
+            db.executemany("DELETE FROM heard WHERE block = ?", gone)
+            db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", (row[:1] for row in new))
+            db.executemany("INSERT OR IGNORE INTO heard VALUES (?, ?)", new)
+            db.executemany("INSERT OR REPLACE INTO leads VALUES (?, ?)", leads_s.items())
 
     def close(self) -> None:
         """Release the file, until the next call."""
