@@ -11,6 +11,7 @@ slow, it is etcd's leader, so that no follower's failure or slow disk holds this
 
 import asyncio
 import contextlib
+import math
 import statistics
 import time
 from collections import deque
@@ -48,6 +49,10 @@ _TICKS_TO_HEDGE = 2
 # Members that are electing still say how they are, so a node that hears no majority of them need not wait.
 _TICKS_TO_ALONE = 7
 _TICKS_TO_CUT_OFF = 14
+# A disk that has turned slow causes many long elections, until it has been measured. So for a while
+# after being cut off, a node that hears a majority of the members waits longer.
+_TICKS_TO_CUT_OFF_AGAIN = 80
+_UNSETTLED_S = 10.0
 # A second read of a member would only queue behind the first, so that is not given up early.
 _READ_TIMEOUT_S = 10.0
 # The event loop rounds a shorter wait down to none.
@@ -142,7 +147,7 @@ Home = Callable[[], Member | None]
 
 
 class Quorum:
-    """Tracks the cluster with this `stamp`. The first of `members` is tried first. They may change."""
+    """Tracks the cluster with this `stamp`. The first of `members` is tried first."""
 
     def __init__(
         self,
@@ -170,6 +175,7 @@ class Quorum:
         self._leader_term: int | None = None
         self._home = home
         self._choose_at_s = self._lively_s = 0.0
+        self._rejoined_s = -math.inf
 
     @property
     def tick_s(self) -> float:
@@ -256,16 +262,19 @@ class Quorum:
         # Waits are counted and not timed, so that a stall of this process is not taken for a partition.
         asking = [asyncio.create_task(self._keep_asking(first))]
         greeting: list[asyncio.Task[None]] = []
-        ticks, lively_s = 0, self._lively_s
+        ticks, lively_s, was_connected = 0, self._lively_s, self.connected
+        is_unsettled = time.monotonic() < self._rejoined_s + _UNSETTLED_S
+        most_ticks = _TICKS_TO_CUT_OFF_AGAIN if is_unsettled else _TICKS_TO_CUT_OFF
         try:
             while True:
                 done, _ = await asyncio.wait(asking, timeout=self.tick_s, return_when=asyncio.FIRST_COMPLETED)
                 if done:
+                    if was_connected and not self.connected:
+                        self._rejoined_s = time.monotonic()
                     return next(task for task in asking if task in done).result()
                 ticks += 1
-                if (
-                    greeting and self._lively_s > lively_s
-                ):  # Commits still come, so the majority is only slow.
+                if greeting and self._lively_s > lively_s:
+                    # Commits still come, so the majority is only slow.
                     ticks = _TICKS_TO_HEDGE
                 elif ticks == _TICKS_TO_HEDGE:
                     self.rest.wake()
@@ -274,7 +283,7 @@ class Quorum:
                     greeting = [asyncio.create_task(self._until_heard(member)) for member in self._members]
                 lively_s = self._lively_s
                 alone = 2 * sum(task.done() for task in greeting) <= len(self._members)
-                if ticks == _TICKS_TO_CUT_OFF or (ticks == _TICKS_TO_ALONE and alone):
+                if ticks == most_ticks or (ticks == _TICKS_TO_ALONE and alone):
                     self.disconnect()
         finally:
             for task in (*asking, *greeting):
