@@ -11,6 +11,9 @@
   No tool that copies files can keep their time of last change, so a replica notes that time of one file whenever it has caught up. The command refuses
   if the lost, empty and copied disks make a majority, until `--accept-loss` is given. A recursive `chown` looks like a copy until the node next votes.
   A snapshot of a whole disk keeps that time too, and is not recognised.
+- **Why a disk's snapshot has no fix either.** The nodes that are left see [the same bytes as after a power cut](r52-one-dead-replica.md) at the moment of the snapshot,
+  and the operator has said that the only newer disk is lost. Asking for `--accept-loss` every time would save no record, and would make it a habit in the one case that can be told.
+  If the newer disk does return, its node exits and says that it has records which the site lacks.
 - **Tests.** `test_going_on_without_the_only_newer_disk_is_refused_beside_an_old_copy`.
   `test_a_resumed_snapshot_loses_nothing_though_the_only_newer_disk_is_away` is expected to fail.
 

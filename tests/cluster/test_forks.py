@@ -161,6 +161,22 @@ def test_a_copy_does_not_replace_the_end_of_a_log_that_it_lacks(tmp_path, is_sha
     assert (load_log_end(away) is None) == is_shared
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/returning-node-destroys-records.md"
+)
+def test_a_copy_does_not_discard_a_last_entry_that_may_have_been_acknowledged(tmp_path):
+    add_reports(away := tmp_path / "away", 3)
+    shutil.copytree(away, other := tmp_path / "other")
+    with writing(away) as store:
+        entry = encode_entry([encode_record(store.record_of([report("own")]))])
+        LogEnd(doubtful=[(store.state.position + 1, entry)]).save(away)
+    add_reports(other, 5)
+    (folder := NodeFolder(away)).inspect_archive()
+    with contextlib.suppress(InputError):
+        folder.take_copy(other / ARCHIVE_FILE)
+    assert load_log_end(away)
+
+
 def test_a_returning_node_keeps_what_only_its_log_had(check):
     """The site goes on from old disks, and trims its log before the node with the only newer one returns."""
 

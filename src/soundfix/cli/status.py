@@ -22,8 +22,8 @@ _HAS_PROBLEMS = 3  # Click exits with 1 for a failure, and with 2 for a wrong op
 async def status(client: Client, as_json: bool) -> None:
     """Show the nodes, the calibration, the regions and any problems.
 
-    It exits with 1 if no node can serve, and with 3 if it lists a problem. With an admin's token it also
-    says what the calibration is waiting for.
+    It exits with 1 if no node can serve, and with 3 if it lists a problem or a fault. With an admin's token
+    it also says what the calibration is waiting for.
     """
     try:
         with waiting():
@@ -35,7 +35,7 @@ async def status(client: Client, as_json: bool) -> None:
         click.echo(json.dumps(site, indent=2))
     else:
         _print(site)
-    if site["problems"]:
+    if site["problems"] or any(node.get("faults") for node in site["nodes"]):
         raise SystemExit(_HAS_PROBLEMS)
 
 

@@ -109,6 +109,7 @@ async def run_node(
                     keeps_all=node.replica,
                     num_lacking=lambda: len(folder.lacking),
                     ask_clocks=backing.ask_clocks,
+                    find_unready=backing.find_unready,
                 )
                 await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 

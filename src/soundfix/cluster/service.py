@@ -108,6 +108,7 @@ class ServiceOptions:
     searches: SearchPort | None = None
     wall_clock: Callable[[], float] = time.time
     ask_clocks: AskClocks | None = None
+    find_unready: Callable[[list[str]], Awaitable[set[str]]] = lambda _: asyncio.sleep(0, set())
     start_worker: StartWorker = start_process
     vote_fault: Callable[[], str | None] = lambda: None
     """Why this node does not count toward the majority, while it should."""
@@ -278,6 +279,13 @@ class Service(SendersDesk):
     def health(self) -> list[NodeHealth]:
         """Return every node of the site, and any other that has been heard lately."""
         return self._presence.peers.health(time.monotonic(), self._presence.nodes)
+
+    async def checked_health(self) -> list[NodeHealth]:
+        """Like `health`, but vouch only for nodes that are heard from now. A beat may be 13 s old."""
+        asked_s = time.monotonic()
+        unready = await self._options.find_unready([node.name for node in self.health() if node.ready])
+        took_s = time.monotonic() - asked_s
+        return [n.unheard() if n.name in unready and n.silent_s > took_s else n for n in self.health()]
 
     def last_heard(self) -> tuple[Floats, Verdicts]:
         """Return when each array last reported, and what the leader last made of their silences."""

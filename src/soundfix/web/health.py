@@ -87,13 +87,14 @@ async def metrics(request: web.Request) -> web.Response:
 @calls.add("GET /v1/nodes", "viewer", gives=Nodes, when_cut_off=True)
 async def get_nodes(request: web.Request) -> web.Response:
     """Get the nodes' health. It answers also on a node that is cut off."""
-    return reply(Nodes(request.app[SERVICE].health()))
+    return reply(Nodes(await request.app[SERVICE].checked_health()))
 
 
 @calls.add("GET /v1/status", "viewer", gives=Status)
 async def get_status(request: web.Request) -> web.Response:
     """Get the epoch, the end of the feed, the number of arrays in each state, and the nodes' health."""
     service = request.app[SERVICE]
+    nodes = await service.checked_health()
     epoch = await service.epochs.overview()
     alert_kinds = [service.roster.kinds.index[kind] for kind in ALERT_KINDS]
     status = Status(
@@ -106,7 +107,7 @@ async def get_status(request: web.Request) -> web.Response:
         cursor=str(service.cursor),
         arrays=_count_states(epoch, service),
         hearing_range_m=round(float(epoch.noise.half_range_m[alert_kinds].min())),
-        nodes=service.health(),
+        nodes=nodes,
         urls=request.app[ORIGINS],
     )
     return reply(status)

@@ -5,10 +5,13 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
+import math
+import shutil
 import sqlite3
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from pathlib import Path
 
 import aiohttp
@@ -52,6 +55,8 @@ _MOST_BETWEEN_COPIES_S = 3600.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
 _ASK_EVERY_S = 1.0
+_ROLL_CALL_S = 0.5  # A client waits for this.
+_FULL_DISK_S = 60.0  # A disk that could not hold a copy is tried again then, or with more room.
 _PLACE_EVERY_S = 0.5
 _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
@@ -134,6 +139,8 @@ class Replicated:
         self._copy: Path | None = None
         self._scratch = contextlib.ExitStack()
         self._lacks_copies = False
+        # The room that was too little for the last copy, and when that showed.
+        self._too_few_bytes, self._filled_s = 0, -math.inf
         self._known_trimmed = 0
         self._logged_bytes: Callable[[], int] = int
 
@@ -141,6 +148,8 @@ class Replicated:
     def waiting_for(self) -> str:
         if self._fetching is not None:
             return "copying another node's archive"
+        if time.monotonic() < self._filled_s + _FULL_DISK_S:
+            return "its disk has no room for a copy of another node's archive"
         if fault := self.vote_fault():
             return fault
         if self._lacks_copies:
@@ -161,6 +170,17 @@ class Replicated:
 
         offsets_s = zip(self._others, await asyncio.gather(*map(ask, self._others)), strict=True)
         return {node.name: offset_s for node, offset_s in offsets_s if offset_s is not None}
+
+    async def find_unready(self, names: Collection[str]) -> set[str]:
+        async def is_ready(node: NodeSettings) -> bool:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._peers.links.allow_s(_ROLL_CALL_S)):
+                    return any(each.is_ready for each in (await self._replicas.ask([node])).values())
+            return False
+
+        nodes = [node for node in self._others if node.name in names]
+        answers = await asyncio.gather(*map(is_ready, nodes))
+        return {node.name for node, answer in zip(nodes, answers, strict=True) if not answer}
 
     async def log(self) -> Log:
         log = await asyncio.shield(self._log)
@@ -196,6 +216,9 @@ class Replicated:
 
     async def _fetch(self, cause: str) -> Path | None:
         """Returns a sound copy of another node's SQLite file, which stays until `_drop_copy`."""
+        free_bytes = shutil.disk_usage(self._folder.path).free
+        if free_bytes <= self._too_few_bytes and time.monotonic() < self._filled_s + _FULL_DISK_S:
+            return None
         live = await self._live_peers()
         ahead = [name for name in live if live[name].archived > self._folder.archived]
         for name in sorted(
@@ -207,10 +230,13 @@ class Replicated:
                 copy = self._scratch.enter_context(self._folder.scratch_file())
                 await self._peers.fetch_archive(self._settings.node(name), copy)
                 await asyncio.to_thread(self._check_copy, copy)
-                self._copy = copy
+                self._copy, self._filled_s = copy, -math.inf
                 return copy
             except (aiohttp.ClientError, OSError, sqlite3.Error, ArchiveDamaged) as error:
                 _logger.warning("could not copy the archive of %s: %r", name, error)
+                if isinstance(error, OSError) and error.errno == errno.ENOSPC:
+                    self._too_few_bytes, self._filled_s = free_bytes, time.monotonic()
+                    break
             finally:
                 if self._copy is None:
                     self._drop_copy()
@@ -239,6 +265,7 @@ class Replicated:
         return Progress(
             *(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known),
             num_lacking=len(self._folder.lacking),
+            is_ready=self.seats() is not None,
             is_trial=self._folder.is_trial,
             voting=self._voter is not None and self._voter.waiting_for is None,
             sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,

@@ -81,6 +81,8 @@ class Progress(msgspec.Struct, frozen=True):
     num_lacking: int = 0
     # As `NodeFolder.is_trial`.
     is_trial: bool = False
+    # Whether its service is.
+    is_ready: bool = False
 
     def lacks_history(self, replicas: Iterable["Progress"]) -> bool:
         """Returns whether it has yet to copy some. One that is not ready may not know which."""

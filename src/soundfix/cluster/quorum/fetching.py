@@ -17,16 +17,17 @@ import sqlite3
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from http import HTTPStatus
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of, tls_context
+from soundfix.cluster.files.origin import archives_set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import SEGMENTS_PATH
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.disk import holding_lock
+from soundfix.store.disk import holding_lock, sync_path
 from soundfix.store.segments.files import (
     NOWHERE,
     folder_of,
@@ -116,13 +117,33 @@ class Fetcher:
 
     def _get(self, name: str) -> None:
         folder = self._folder
-        if self._is_sound(name) or self._fetch_from_any(name):
+        answers = (
+            {HTTPStatus.OK} if self._is_sound(name) or self._link_old(name) else self._fetch_from_any(name)
+        )
+        if HTTPStatus.OK in answers:
             folder.note_segment(name)
             self._retry_s.pop(name, None)
         else:
             self._retry_s[name] = time.monotonic() + _RETRY_S
-        if name not in folder.lacking:
+        # The folder does not yet list what a copy needs, and its reader would discard the whole copy.
+        may_come = (
+            folder.is_refilling and HTTPStatus.OK not in answers and HTTPStatus.NOT_FOUND not in answers
+        )
+        if name not in folder.lacking and not may_come:
             (self._wanted / name).unlink(missing_ok=True)
+
+    def _link_old(self, name: str) -> bool:
+        """A history that was set aside has most of a recovered one, and may leave no room for a copy."""
+        for archive in archives_set_aside(self._folder.path):
+            with (
+                contextlib.suppress(OSError, ArchiveDamaged),
+                (old := folder_of(archive) / name).open("rb") as file,
+            ):
+                verify_segment(file, name)
+                (make_folder(self._files) / name).hardlink_to(old)
+                sync_path(self._files)
+                return True
+        return False
 
     def _is_sound(self, name: str) -> bool:
         """Return whether a segment needs no fetching after all. If it does, the folder is told."""
@@ -136,15 +157,16 @@ class Fetcher:
                     self._folder.survey_segments(damaged=[name])
             return False
 
-    def _fetch_from_any(self, name: str) -> bool:
+    def _fetch_from_any(self, name: str) -> Set[int | None]:
+        """Return what came of asking the peers in turn, as `_fetch` gives it."""
         answers = set()
         for peer in list(self._peers):
             if (status := self._fetch(peer, name)) == HTTPStatus.OK:
-                return True
+                return {status}
             answers.add(status)
         with contextlib.suppress(OSError), (self._wanted / name).open("r+b") as request:
             request.truncate(request.write(NOWHERE if answers - {None} == {HTTPStatus.NOT_FOUND} else b""))
-        return False
+        return answers
 
     def _fetch(self, peer: NodeSettings, name: str) -> int | None:
         """Return the status of the attempt, or None if the peer has failed."""

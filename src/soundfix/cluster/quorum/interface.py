@@ -1,7 +1,7 @@
 """What a node asks of whatever stands behind its service, and the answers on a site of one node."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Protocol
 
 from soundfix.cluster.files.folder import NodeFolder
@@ -42,6 +42,9 @@ class Backing(Protocol):
     async def ask_clocks(self) -> dict[str, float]:
         """See `AskClocks`."""
 
+    async def find_unready(self, names: Collection[str]) -> set[str]:
+        """Asks these other nodes now, and returns those that do not say that they are ready."""
+
     async def log(self) -> Log:
         """Returns the log once a majority is in reach. From then on the folder's generation is fixed."""
 
@@ -73,6 +76,9 @@ class Embedded:
 
     async def ask_clocks(self) -> dict[str, float]:
         return {}
+
+    async def find_unready(self, names: Collection[str]) -> set[str]:
+        return set()
 
     async def log(self) -> Log:
         return self._log

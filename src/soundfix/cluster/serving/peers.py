@@ -9,7 +9,8 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from typing import Self
 
 from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
 
@@ -54,6 +55,10 @@ class NodeHealth:
     """What on it does not work. A node with any is not `ready`, though it may still take reports."""
     standby_for: list[str] = field(default_factory=list)
     """The parts' seats that it could take over with no stall."""
+
+    def unheard(self) -> Self:
+        """Return it for a node that has just failed to confirm its last beat."""
+        return replace(self, ready=False, faults=self.faults or ["it did not answer as ready just now"])
 
 
 @dataclass(slots=True)
