@@ -105,11 +105,11 @@ class Node(Author):
     """Use it with `with`, or `async with node.serving()` on a loop of the caller's."""
 
     def __init__(
-        self, folder, basemap_path=None, log_base=0, brokers=(), name="n1", place=None, **connectors
+        self, folder, basemap_path=None, log_base=0, brokers=(), name="n1", place=None, tls=None, **connectors
     ):
         super().__init__()
         self._log_base, self._brokers = log_base, brokers
-        self._name, self._place = name, place
+        self._name, self._place, self._tls = name, place, tls
         self._folder, self._basemap_path, self._connectors = folder, basemap_path, connectors
 
     def _leads(self):
@@ -138,9 +138,11 @@ class Node(Author):
             self.app = create_app(self.service, self.radios, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))
             listener = stack.enter_context(listen("127.0.0.1", 0))
-            await stack.enter_async_context(Port(listener, None).serving(self.app))
+            await stack.enter_async_context(
+                Port(listener, self._tls and (lambda: self._tls)).serving(self.app)
+            )
             self.port = listener.getsockname()[1]
-            self.url = f"http://127.0.0.1:{self.port}"
+            self.url = f"{'https' if self._tls else 'http'}://127.0.0.1:{self.port}"
             while not (self.service.ready and self._leads()):
                 await asyncio.sleep(0.01)
             self.cursor = self.service.cursor
@@ -259,13 +261,13 @@ def wait_for(condition):
 class Relay:
     """Another door to a node, which can be frozen like a paused machine."""
 
-    def __init__(self, node):
+    def __init__(self, node, scheme="http"):
         self.flowing = threading.Event()
         self.flowing.set()
         self.cut = []
         """Sockets whose bytes vanish."""
         self._listener, self._sockets = socket.create_server(("127.0.0.1", 0)), []
-        self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.url = f"{scheme}://127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, args=(node.port,), daemon=True).start()
 
     def close(self):

@@ -27,7 +27,9 @@ PHONE = {"viewport": {"width": 360, "height": 740}, "is_mobile": True, "has_touc
 def browser():
     expect.set_options(timeout=1000 * DEADLINE_S)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic"])
+        # The tests' own certificates have no authority that the browser knows.
+        flags = ["--disable-gpu", "--disable-quic", "--ignore-certificate-errors"]
+        yield playwright.chromium.launch(executable_path=CHROMIUM, args=flags)
 
 
 @pytest.fixture

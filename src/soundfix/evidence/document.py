@@ -16,6 +16,7 @@ from soundfix.evidence.markup import table, tag
 from soundfix.evidence.plot import plots
 from soundfix.evidence.record import EpochNote, Evidence, Fix, Sound
 from soundfix.evidence.solve import Fit
+from soundfix.formats.exports import mark_words
 from soundfix.formats.times import format_time
 from soundfix.model.cautions import cautions_of
 from soundfix.model.errors import InputError
@@ -94,8 +95,8 @@ def _sections(evidence: Evidence, key: str) -> Iterator[Element]:
     )
     yield tag("h2", "Rangers' marks")
     marks = [
-        (_moment(m.time), m.incident, m.by, "note" if m.is_note else m.verdict, m.note)
-        for m in evidence.marks
+        (_moment(m.time), m.incident, m.by, word, m.note)
+        for m, word in zip(evidence.marks, mark_words(msgspec.to_builtins(evidence.marks)), strict=True)
     ]
     yield table(["Time", "On", "By", "Mark", "Note"], marks) if marks else tag("p", "There are none.")
     yield tag("h2", "Calibration and ties")

@@ -98,17 +98,24 @@ def flatten(record: msgspec.Struct, columns: Sequence[str]) -> Row:
     values = msgspec.to_builtins(record)
     values, marks = values.get("ellipse", {}) | values, values.get("marks", ())
     values["note"] = next((mark["note"] for mark in reversed(marks) if mark["note"]), None)
-    values["marks"] = " | ".join(map(_mark_text, marks)) or None
+    values["marks"] = " | ".join(map(_mark_text, marks, mark_words(marks))) or None
     return {column: values.get(column, False if column == "delayed" else None) for column in columns}
 
 
-def _word(mark: Mapping[str, Any]) -> str:
-    return "note" if mark.get("cursor") == "0" else str(mark["verdict"])
+def mark_words(marks: Sequence[Mapping[str, Any]]) -> list[str]:
+    """Return what each of an incident's marks did, such as "confirmed", "note" or "false taken back"."""
+    words, last = [], "seen"
+    for mark in marks:
+        word = "note" if mark.get("cursor") == "0" else mark["verdict"]
+        if word != "note" and not mark.get("keeps_verdict"):
+            word, last = f"{last} taken back" if word == "seen" != last else word, word
+        words.append(word)
+    return words
 
 
-def _mark_text(mark: Mapping[str, Any]) -> str:
+def _mark_text(mark: Mapping[str, Any], word: str) -> str:
     by, note = mark["by"] and f" by {mark['by']}", mark["note"] and f": {mark['note']}"
-    return f"{_word(mark)}{by} at {format_time(mark['time'])}{note}"
+    return f"{word}{by} at {format_time(mark['time'])}{note}"
 
 
 def _readable(row: Row) -> dict[str, Any]:

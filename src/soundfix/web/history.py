@@ -141,7 +141,10 @@ async def put_mark(request: web.Request) -> web.Response:
         raise InputError("`take_back` goes only with `seen`: another verdict replaces the last by itself")
     time_s, keeps_verdict = round(service.now_s(), 3), wish.verdict == "seen" and not wish.take_back
     mark = Mark(incident.incident, wish.verdict, wish.note, by, time_s, str(cursor), keeps_verdict)
-    return reply(await service.marks.add(mark, request[CALLER], _choice_of(request)))
+    choice = _choice_of(request)
+    earlier = (await service.marks.of([incident]))[0] if choice else []
+    inherited = [each for each in earlier if each.incident != incident.incident]
+    return reply(await service.marks.add(mark, request[CALLER], choice, inherited))
 
 
 @calls.add("GET /v1/marks", "viewer", gives=Marks, query={"since": "Only marks made from this time on."})

@@ -77,11 +77,18 @@ class Marks:
         await self._replica.barrier()
         return marks_since(self._settings, since_s)
 
-    async def add(self, mark: Mark, caller: Caller = SERVICE_ITSELF, choice: Choice | None = None) -> Mark:
+    async def add(
+        self,
+        mark: Mark,
+        caller: Caller = SERVICE_ITSELF,
+        choice: Choice | None = None,
+        inherited: Sequence[Mark] = (),
+    ) -> Mark:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
         A note that comes under a new idempotency key is no repeat, as it was typed again.
-        A `choice` raises `Conflict` if it would overrule a verdict that it did not know of.
+        A `choice` raises `Conflict` if it would overrule a verdict that it did not know of. That may be
+        among the marks that are `inherited` from incidents that this one has taken over from.
         """
 
         def decide() -> Change | str:
@@ -92,7 +99,8 @@ class Marks:
                 ):
                     return key
             if choice and mark.decides:
-                rival = choice.rival([each for _, each in marks])
+                own = (each for _, each in marks)
+                rival = choice.rival(list(heapq.merge(own, inherited, key=lambda each: each.time)))
                 if rival and rival.verdict != mark.verdict:
                     raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
             if len(marks) >= MAX_MARKS:

@@ -1,6 +1,7 @@
 // Tells the ranger of a new incident: by sound and vibration, on a button over the map, and in the tab's title.
 
 import { nowS } from "./api.js";
+import { cautionsOf } from "./cautions.js";
 import { byId, capital, duration, toneOf } from "./dom.js";
 
 const MUTED_KEY = "soundfix-muted";
@@ -10,13 +11,15 @@ const [TONES_HZ, TONE_S] = [[880, 660, 880, 660], 0.18];
 const VIBRATION_MS = [300, 100, 300];
 
 export class Alarm {
-  /** The newest line of each incident, or sound with no position yet, that the ranger has not looked at. */
-  #unseen = new Map();
+  #unseen;
   #audio = null;
   #rangMs = -Infinity;
+  #isDue = false;
+  #cued = null;
 
-  /** `onOpen` is given an incident's id, or null for the list. */
-  constructor(onOpen) {
+  /** `unseen` is that of the `News`. `onOpen` is given the line whose button was tapped. */
+  constructor(unseen, onOpen) {
+    this.#unseen = unseen;
     // A browser plays no sound until the page has been touched.
     for (const gesture of ["click", "keydown"])
       addEventListener(gesture, () => (this.#audio ??= new AudioContext()).resume());
@@ -26,22 +29,29 @@ export class Alarm {
       else localStorage.removeItem(MUTED_KEY);
     };
     byId("cue-open").onclick = () => {
-      const newest = [...this.#unseen.values()].at(-1);
       this.#unseen.clear();
-      onOpen(newest?.incident ?? null);
+      onOpen(this.#cued);
     };
     byId("cue-close").onclick = () => this.#unseen.clear();
   }
 
+  /** A phone may take the sound away again, as for a call. */
   #isOn() {
-    return this.#audio !== null && localStorage.getItem(MUTED_KEY) === null;
+    return this.#audio?.state === "running" && localStorage.getItem(MUTED_KEY) === null;
   }
 
-  /** Take a line that is news. */
-  ring(line) {
-    if (toneOf(line.kind) === "other") return;
-    this.#unseen.set(line.status === "located" ? line.incident : line.event, line);
-    if (!this.#isOn() || performance.now() - this.#rangMs < RING_EVERY_MS) return;
+  /** Ring now, or as soon as the pause after the last ring is over. */
+  ring() {
+    if (this.#isDue) return;
+    const waitMs = this.#rangMs + RING_EVERY_MS - performance.now();
+    this.#isDue = true;
+    if (waitMs > 0) setTimeout(() => this.#sound(), waitMs);
+    else this.#sound();
+  }
+
+  #sound() {
+    this.#isDue = false;
+    if (!this.#isOn()) return;
     this.#rangMs = performance.now();
     navigator.vibrate?.(VIBRATION_MS);
     const [tone, startS] = [new OscillatorNode(this.#audio, { type: "square" }), this.#audio.currentTime];
@@ -51,18 +61,20 @@ export class Alarm {
     tone.stop(startS + TONES_HZ.length * TONE_S);
   }
 
-  /** What has left the store, or is on show, needs no cue. `whereOf` words a place. */
-  render(store, selected, whereOf) {
-    for (const id of this.#unseen.keys())
-      if (id === selected || !(store.incidents.has(id) || store.unlocated.has(id))) this.#unseen.delete(id);
-    const [{ size }, newest] = [this.#unseen, [...this.#unseen.values()].at(-1)];
+  /** The incident `onShow` needs no cue. `whereOf` words a place. */
+  render(onShow, whereOf) {
+    for (const { event, incident } of this.#unseen.values()) if (incident === onShow) this.#unseen.delete(event);
+    const lines = [...this.#unseen.values()];
+    const { size } = new Set(lines.map((line) => line.incident ?? line.event));
     Object.assign(byId("alarm"), { ariaPressed: this.#isOn(), textContent: `Alarm ${this.#isOn() ? "on" : "off"}` });
     document.title = size ? `(${size}) soundfix` : "soundfix";
     byId("cue").hidden = !size;
     if (!size) return;
-    const place = store.incidents.get(newest.incident)?.place;
-    const parts = [capital(newest.kind), `${duration(nowS() - newest.time)} ago`, place && whereOf(place)];
-    byId("cue").className = `banner ${toneOf(newest.kind)}`;
+    // A saw keeps making sounds, which must not take a shot off the button.
+    const line = (this.#cued = lines.findLast(({ kind }) => toneOf(kind) === "gunshot") ?? lines.at(-1));
+    const cautions = cautionsOf(line).map(({ brief }) => brief);
+    const parts = [capital(line.kind), `${duration(nowS() - line.time)} ago`, whereOf(line), ...cautions];
+    byId("cue").className = `banner ${toneOf(line.kind)}`;
     byId("cue-open").textContent = parts.filter(Boolean).join(", ") + (size > 1 ? `, and ${size - 1} more` : "");
   }
 }

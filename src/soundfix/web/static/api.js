@@ -1,7 +1,7 @@
 // Calls to the node that served the page, and to the site's next node whenever one fails. The token travels
 // only in a header, which is why the feed is read with fetch: EventSource cannot send one.
 
-import { session } from "./session.js";
+import { recall, remember, session } from "./session.js";
 
 const KEEPALIVE_S = 1;
 // A phone's link may stall briefly, so several keep-alives must be missed before the feed counts as lost.
@@ -23,6 +23,11 @@ let clockOffsetS = 0;
 
 /** The time on the service's clock, which a phone's may be far from. */
 export const nowS = () => Date.now() / 1000 + clockOffsetS;
+
+/** Take up what this tab last learned from `status`, for a page that opens with no network. */
+export function recallStatus() {
+  ({ clockOffsetS = 0, label: session.label = null } = recall("status") ?? {});
+}
 
 // Where calls go. The first is in use. A page that came through a proxy knows only that way in.
 let bases = [""];
@@ -101,6 +106,7 @@ export async function status() {
   const answer = await get("status", {}, BRIEF);
   session.label = answer.label;
   clockOffsetS = answer.now - Date.now() / 1000;
+  remember("status", { clockOffsetS, label: answer.label });
   if (bases.length === 1 && answer.urls.includes(location.origin))
     bases.push(...answer.urls.filter((url) => url !== location.origin).map((url) => `${url}/`));
   return answer;

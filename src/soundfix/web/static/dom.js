@@ -18,11 +18,20 @@ export function item({ tone, title, tags = [], aside = "", text = "", onClick })
   return element("li", "", row);
 }
 
-/** Replace a list's rows, unless they read the same: that would lose the focus, or a click under way. */
+/** Replace a list's rows, unless they read the same: that would lose a click under way. A button keeps the focus. */
 export function fill(list, rows) {
   const same =
     rows.length === list.children.length && rows.every((row, i) => row.isEqualNode(list.children[i]));
-  if (!same && !list.matches(":active")) list.replaceChildren(...rows);
+  if (same || list.matches(":active")) return;
+  const focused = list.querySelector("li button:focus");
+  list.replaceChildren(...rows);
+  const isSame = (button) => identityOf(button) === identityOf(focused);
+  if (focused) [...list.querySelectorAll("button")].find(isSame)?.focus({ preventScroll: true });
+}
+
+function identityOf(button) {
+  const row = button.closest("li");
+  return `${row.dataset.id ?? row.querySelector("b")?.textContent} ${button.value}`;
 }
 
 /** Fill a description list with those of an object's entries that have a value. */
@@ -55,6 +64,7 @@ export const capital = (word) => word.charAt(0).toUpperCase() + word.slice(1);
 
 // The words of `model/kinds.py`. Lines of releases up to 0.3.0 have a detector's label as it was sent.
 const ALERT_WORDS = { gunshot: /^(gunshots?|gunfire|machinegun|fusillade)$/, chainsaw: /^chainsaws?$/ };
+export const ALERT_KINDS = Object.keys(ALERT_WORDS);
 const tones = new Map();
 
 /** Whether a kind is a "gunshot", a "chainsaw" or some "other". */

@@ -3,6 +3,7 @@
 
 import { nowS } from "./api.js";
 import { byId, capital, coordinates, duration, fill, item, metres, moment, plural, toneOf } from "./dom.js";
+import { decides, wordsOf } from "./verdicts.js";
 
 const MAX_UNLOCATED_ROWS = 10;
 // A mouse that has moved this recently may be on its way to a row.
@@ -56,13 +57,18 @@ export class IncidentList {
 
   #row(store, incident, live) {
     const { id, kind, place, count } = incident;
-    const [standing, last] = [store.standingMark(id), store.verdictsOf(id).at(-1)];
+    const verdict = store.rulingMark(id)?.verdict;
+    const last = wordsOf(store.marksOf(id).filter(decides)).at(-1);
+    const past = last !== verdict && (last === "false" ? "new since false" : last !== "seen" && verdict === "seen" && last);
+    const cautions = incident.cautions.map(({ brief }) => brief);
+    const where = [coordinates(place), `within ${metres(place.ellipse.semi_major_m)}`, ...cautions].join(" · ");
     return item({
       tone: toneOf(kind),
       title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
-      tags: [incident.delayed && "delayed", standing?.verdict ?? (last && `new since ${last.verdict}`)],
+      tags: [incident.delayed && "delayed", verdict, past],
       aside: live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
-      text: `${coordinates(place)} · within ${metres(place.ellipse.semi_major_m)}`,
+      // A narrow row is cut short, so the sign comes first.
+      text: cautions.length ? `⚠ ${where}` : where,
       onClick: () => this.#onTap(id),
     });
   }

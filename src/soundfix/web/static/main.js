@@ -10,6 +10,7 @@ import { Ranger } from "./ranger.js";
 import { warningsOf } from "./regions.js";
 import { beginSession, causeOfSignOut, keepToken, recall, remember, session, signOut } from "./session.js";
 import { Summary } from "./summary.js";
+import { absorbDoubleTaps } from "./taps.js";
 import { unsentMarks } from "./unsent.js";
 
 // Drawing on a timer, and not for each line, keeps the cost the same at any rate of events.
@@ -67,6 +68,7 @@ class Page {
     addEventListener("pagehide", () => this.#keepView());
     if (this.#kept?.map) this.#chosenSpace = this.#map.restore(this.#kept.map);
     if (incident) this.#ranger[isLinked ? "open" : "select"](incident);
+    this.#summary.followHistory();
     setInterval(() => this.render(), RENDER_MS);
     this.#poll(firstTab ?? (incident ? null : this.#kept?.tab));
     this.#followMarks();
@@ -74,8 +76,9 @@ class Page {
 
   #keepView() {
     const shown = this.#feed
-      ? { store: this.#ranger.save(), regions: [...this.#regions], heardS: this.#feed.heardS }
+      ? { store: this.#ranger.save(), regions: [...this.#regions], heardS: this.#feed.heardS, after: this.#feed.after }
       : this.#kept?.shown;
+    remember("news", this.#ranger.news.save());
     remember("view", { map: this.#map.save(), tab: byId("operator").hidden ? "incidents" : "operator", shown });
   }
 
@@ -110,6 +113,10 @@ class Page {
     }
   }
 
+  get isLimitedToSections() {
+    return this.#ranger.isLimitedToSections;
+  }
+
   goTo(place) {
     this.#chosenSpace = spaceOf(place);
     this.#map.goTo(place);
@@ -138,6 +145,7 @@ class Page {
     this.#renderSpace(regions);
     if (this.focus.follow(this.#map)) this.#hurry();
     this.#renderBanners(regions.filter((region) => this.#regions.has(region.region)));
+    ranger.marking.renderUnsent();
     this.#renderLegend(operating);
     this.#map.repaint();
   }
@@ -198,16 +206,18 @@ class Page {
   async #load() {
     const load = ++this.#loads;
     this.#loadDue = true;
-    const { cursor, epoch } = await api.status();
-    const { ground } = this.#ranger;
-    const show = await this.#ranger.load();
+    const openForS = Date.now() / 1000 - this.#openedS;
+    const { cursor, epoch, now } = await api.status();
+    const { ground, feedKinds: kind } = this.#ranger;
+    const { after, heardS } = this.#feed ?? this.#kept?.shown ?? { heardS: now - openForS };
+    const show = await this.#ranger.load({ after, heardS });
     if (load !== this.#loads) return;
     show();
     [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
     this.#loadedBox = ground.bbox;
     this.#feed?.stop();
     const regions = this.focus.isLarge ? "near" : undefined;
-    this.#feed = new api.Feed(cursor, { kind: this.#ranger.kinds.kind, ...ground, regions }, {
+    this.#feed = new api.Feed(cursor, { kind, ...ground, regions }, {
       connected: () => (this.#regions.clear(), this.#marksDue()),
       marks: () => this.#marksDue(),
       location: (line) => this.#ranger.take(line),
@@ -288,7 +298,9 @@ class Page {
     const [text, tone] = feed?.live ? ["Live", "good"] : lost ? ["Not live", "bad"] : ["Connecting", ""];
     Object.assign(byId("link"), { textContent: text, className: `pill ${tone}` });
     document.body.classList.toggle("lost", Boolean(lost));
-    const age = heardS ? `What you see is ${duration(quietS)} old.` : "Nothing has been loaded.";
+    // The phone's clock has been set back if the last line seems yet to come.
+    const howOld = quietS < -FIRST_CONNECTION_S ? "of unknown age" : `${duration(quietS)} old`;
+    const age = heardS ? `What you see is ${howOld}.` : "Nothing has been loaded.";
     const cause = api.isUnavailable ? " The service is starting, or has no majority of its machines running." : "";
     const trouble = feed?.isConnected ? " The page is catching up." : ` New sounds cannot reach you.${cause} Trying again…`;
     say(byId("lost"), lost && age + trouble);
@@ -371,6 +383,8 @@ const isReturn = history.state !== null;
 if (!isReturn) history.replaceState({}, "", location.pathname);
 const isRefused = link.has("token") && !(await keepToken(link.get("token")));
 beginSession();
+api.recallStatus();
+absorbDoubleTaps();
 // The incident that a link names is opened once the ranger has signed in.
 const incident = link.get("incident")?.match(/^\w+$/)?.[0] ?? history.state.wanted ?? null;
 if (session.token === null) {
@@ -378,7 +392,7 @@ if (session.token === null) {
   askForToken();
 } else {
   const isLinked = !history.state.incident;
-  if (isLinked) history.replaceState({}, "");
+  if (isLinked) history.replaceState({ summary: history.state.summary }, "");
   const page = new Page(link.get("view"), incident, isLinked);
   if (isRefused) page.report(Promise.reject(new Error("the link's token is unknown, so yours is kept.")));
   // The page works without it, as where a certificate is not trusted.

@@ -1,14 +1,13 @@
 // Marking the incident on show. Every mark is added to the earlier ones, and a typed note is never dropped.
 
 import { byId, capital, element, fill, item, moment, say } from "./dom.js";
-import { isNote, NOTE } from "./store.js";
+import { settle, SETTLE_MS } from "./taps.js";
 import { discard, Sender, unsentMarks } from "./unsent.js";
+import { covers, isNote, NOTE, wordsOf } from "./verdicts.js";
 
 const TONES = { seen: "other", confirmed: "good", false: "silent" };
 // A mark that takes longer than this is shown as not saved.
 const PATIENCE_MS = 3000;
-// A verdict with this cursor covers no sound. With none it would cover all that come before it is stored.
-const NOTHING_SHOWN = "1";
 
 const titleOf = (mark) => (isNote(mark) ? "Note" : mark.take_back ? "Taking back" : capital(mark.verdict));
 
@@ -16,8 +15,9 @@ export class Marking {
   #id = null;
   #hasTapped = false;
   /** The incident's cursor and verdicts as they were last drawn. The store may be ahead, or have dropped it. */
-  #cursor = NOTHING_SHOWN;
+  #cursor = null;
   #verdicts = [];
+  #lastTap = {};
   #ranger;
   #sender;
 
@@ -45,7 +45,7 @@ export class Marking {
   /** Turn to another incident, or with null to none. */
   select(id) {
     this.saveNote();
-    [this.#id, this.#hasTapped, this.#cursor, this.#verdicts] = [id, false, NOTHING_SHOWN, []];
+    [this.#id, this.#hasTapped, this.#cursor, this.#verdicts] = [id, false, null, []];
   }
 
   /** Resolves once what has been typed is saved, with every mark before it. */
@@ -56,19 +56,25 @@ export class Marking {
 
   render() {
     const { store } = this.#ranger;
-    const [incident, standing] = [store.incidents.get(this.#id), store.standingMark(this.#id)];
-    [this.#cursor, this.#verdicts] = [incident?.cursor ?? this.#cursor, store.verdictsOf(this.#id)];
-    for (const button of byId("verdicts").children) button.ariaPressed = button.value === standing?.verdict;
-    const isDecided = standing !== undefined && standing.verdict !== "seen";
-    say(byId("take-back"), isDecided && `Take back ${capital(standing.verdict)}`);
+    const [sounds, ruling] = [store.soundsOf(this.#id), store.rulingMark(this.#id)];
+    const isRefused = ["unknown", "elsewhere"].includes(store.unplaced.get(this.#id)?.status);
+    [this.#cursor, this.#verdicts] = [sounds?.cursor ?? (isRefused ? null : this.#cursor), store.verdictsOf(this.#id)];
+    // A verdict is on the sounds that were shown, so there can be none before any are.
+    const disabled = this.#cursor === null;
+    for (const button of byId("verdicts").children)
+      Object.assign(button, { disabled, ariaPressed: !disabled && button.value === ruling?.verdict });
+    const decided = !disabled && ruling?.verdict !== "seen" && ruling?.verdict;
+    say(byId("take-back"), decided && `Take back ${capital(decided)}`);
+    for (const id of ["verdicts", "take-back"]) settle(byId(id), `${this.#id} ${disabled} ${decided || ""}`);
     const tagOf = (mark) =>
       mark.incident !== this.#id
         ? `made on ${mark.incident}`
-        : incident && !isNote(mark) && !incident.isCoveredBy(mark) && "new sounds since";
-    const row = (mark) =>
+        : sounds && !isNote(mark) && !covers(mark, sounds) && "new sounds since";
+    const words = wordsOf(store.marksOf(this.#id));
+    const row = (mark, index) =>
       item({
         tone: TONES[mark.verdict],
-        title: titleOf(mark),
+        title: capital(words[index]),
         tags: [tagOf(mark)],
         aside: moment(mark.time),
         text: [mark.by, mark.note].filter(Boolean).join(": "),
@@ -82,6 +88,7 @@ export class Marking {
       byId("unsent"),
       unsentMarks().map((unsent) => this.#unsentRow(unsent)),
     );
+    for (const choices of byId("unsent").querySelectorAll(".choices")) settle(choices, choices.offsetTop);
   }
 
   #unsentRow(unsent) {
@@ -90,7 +97,7 @@ export class Marking {
     const cause = this.#sender.failure || (Date.now() - madeMs > PATIENCE_MS && "the site has not answered");
     if (!held && !cause) return element("li", "banner", `Saving: ${what}`);
     if (!held) return element("li", "banner bad", `Not saved yet, as ${cause}: ${what}. Trying again…`);
-    const button = (text, act) => Object.assign(element("button", "", text), { value: unsent.key, onclick: act });
+    const button = (text, act) => Object.assign(element("button", "", text), { value: `${text} ${unsent.key}`, onclick: act });
     const choices = [
       button("Discard it", () => discard(unsent)),
       button("Send it anyway", () => this.#sender.release(unsent)),
@@ -102,6 +109,10 @@ export class Marking {
   #add(verdict, more = {}) {
     const incident = this.#ranger.store.incidents.get(this.#id);
     const wish = { ...(verdict ? { verdict, cursor: this.#cursor, ...more } : NOTE), note: byId("note").value.trim() };
+    const tap = { what: `${this.#id} ${titleOf(wish)}`, atMs: performance.now() };
+    // A key can be pressed twice too.
+    if (!wish.note && tap.what === this.#lastTap.what && tap.atMs - this.#lastTap.atMs < SETTLE_MS) return;
+    this.#lastTap = tap;
     const about = incident ? `the ${incident.kind} of ${moment(incident.lastS)}` : `incident ${this.#id}`;
     this.#sender.add(this.#id, about, wish, this.#verdicts);
     byId("note").value = "";

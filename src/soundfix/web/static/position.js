@@ -7,6 +7,10 @@ const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 // A walker has moved some tens of metres in this long, so an older fix says how old it is.
 const FRESH_MS = 60000;
 const PERMISSION_DENIED = 1;
+// A fix by satellites is better than this, even under trees.
+const VAGUE_M = 50;
+
+const lengthOf = (lengthM) => (lengthM < 1000 ? metres(lengthM) : `${(lengthM / 1000).toFixed(1)} km`);
 
 export class OwnPosition {
   /** {lat, lon, accuracyM, timeMs}, or null. */
@@ -50,8 +54,10 @@ export class OwnPosition {
     const [from, to, east] = [this.fix.lat, place.lat, place.lon - this.fix.lon].map((deg) => (deg * Math.PI) / 180);
     const north = Math.cos(from) * Math.sin(to) - Math.sin(from) * Math.cos(to) * Math.cos(east);
     const bearing = Math.round((Math.atan2(Math.sin(east) * Math.cos(to), north) * 180) / Math.PI + 360) % 360;
-    const distance = awayM < 1000 ? metres(awayM) : `${(awayM / 1000).toFixed(1)} km`;
     const age = Date.now() - this.fix.timeMs > FRESH_MS ? " of your last fix" : "";
-    return `${distance} ${POINTS[Math.round(bearing / 45) % 8]} (${bearing}° true)${age}`;
+    const { accuracyM } = this.fix;
+    const doubt = accuracyM > VAGUE_M ? `, but your phone's fix is good only to ${lengthOf(accuracyM)}` : "";
+    if (doubt && accuracyM >= awayM) return `Within ${lengthOf(awayM + accuracyM)}${age}${doubt}`;
+    return `${lengthOf(awayM)} ${POINTS[Math.round(bearing / 45) % 8]} (${bearing}° true)${age}${doubt}`;
   }
 }

@@ -2,14 +2,14 @@
 
 import { Alarm } from "./alarm.js";
 import { BRIEF, get, nowS, save } from "./api.js";
-import { byId, capital, coordinates, duration, fillFacts, metres, moment, say, toneOf } from "./dom.js";
+import { ALERT_KINDS, byId, capital, coordinates, duration, fillFacts, metres, moment, say, toneOf } from "./dom.js";
 import { countOf, IncidentList } from "./list.js";
 import { Marking } from "./marking.js";
+import { News } from "./news.js";
 import { OwnPosition } from "./position.js";
 import { recall, remember } from "./session.js";
 import { Store } from "./store.js";
 
-const ALERT_KINDS = ["gunshot", "chainsaw"];
 const PAGE = 200;
 const ROWS = 50;
 const FILTERS = ["span", "since", "until", "gunshot", "chainsaw", "other", "show-false"];
@@ -18,10 +18,15 @@ const MAX_REFRESHES = 20;
 const [DUSK_HOUR, DAWN_HOUR] = [18, 6];
 // A mark can be committed a little after its own time, so each poll reaches back this far.
 const MARKS_OVERLAP_S = 60;
-// A sound that is older than this when it is located, as after an outage, is listed without an alarm.
-const NEWS_S = 3600;
+// An incident that is not listed comes back with its next sound, so the marks of this long are loaded too.
+const RECENT_MARKS_S = 86400;
 const VAGUE_TIME_S = 10;
 const SUMMARY = { timeoutMs: 15000 };
+const ABSENCES = {
+  retracted: ["Withdrawn", "Its sounds have been retracted, or now belong to another incident."],
+  elsewhere: ["In another section", "The sound was real, but it proved to lie outside your sections."],
+  unknown: ["Not found", "The site has no such incident, or none that your token may see. Check the address."],
+};
 
 export class Ranger {
   store = new Store();
@@ -42,6 +47,9 @@ export class Ranger {
   /** An incident that was opened by its id, until the service has said what it is. */
   #awaited = null;
   #marksSinceS = 0;
+  /** How far the list was scrolled when it was left, and where the row that was opened then stood. */
+  #listPlace = { scrollTop: 0 };
+  news = new News(recall("news"));
   /** For each older page that is on its way, the lines that have come since it was asked for. */
   #overtaking = new Set();
   marking;
@@ -56,7 +64,7 @@ export class Ranger {
       (id) => this.open(id),
       () => page.render(),
     );
-    this.#alarm = new Alarm((id) => this.open(id));
+    this.#alarm = new Alarm(this.news.unseen, (line) => this.#openNews(line));
     for (const [id, state] of Object.entries(recall("filters") ?? {})) Object.assign(byId(id), state);
     this.#span = chosenSpan() ?? this.#span;
     byId("custom").hidden = byId("span").value !== "custom";
@@ -84,7 +92,11 @@ export class Ranger {
   /** The service's filters for the ground on show. */
   get ground() {
     const [{ focus }, { section }] = [this.#page, this];
-    return focus.isBusy && !this.#isLimited && !section ? focus.query : { section };
+    return focus.isBusy && !this.isLimitedToSections ? focus.query : { section };
+  }
+
+  get isLimitedToSections() {
+    return this.#isLimited || Boolean(this.section);
   }
 
   #filter() {
@@ -116,41 +128,53 @@ export class Ranger {
     return those(true) ? { kind: those(true) } : { kind: those(false), except_kind: those(false) };
   }
 
-  /** Fetch the history that the filters ask for. Call the result to put it on show. */
-  async load() {
+  /** The feed's filter. The alarm needs its kinds, whichever are ticked. */
+  get feedKinds() {
+    return byId("other").checked ? undefined : ALERT_KINDS.join();
+  }
+
+  /** Fetch the history that the filters ask for, and the news since `heard`. Call the result to put them on show. */
+  async load(heard) {
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
     const query = { ...timesOf(span), ...this.kinds, ...this.ground, order: "newest", limit: PAGE };
-    const [page, { events }] = await Promise.all([get("incidents", query), get("events", query)]);
+    const [page, { events }, { marks }, takeMissed] = await Promise.all([
+      get("incidents", query),
+      get("events", query),
+      get("marks", { since: askedS - RECENT_MARKS_S }),
+      this.news.missed(heard, this.ground),
+    ]);
+    for (const mark of marks) store.addMark(mark);
     for (const summary of page.incidents) store.addSummary(summary);
     for (const line of events) if (line.status === "delayed") store.addLine(line);
     return () => {
       store.carryOver(this.selected, this.store);
       if (this.#isFilterNew || query.bbox !== this.#loadedBox) this.#list.release();
-      // What came while the page was cut off is news too.
-      else if (this.#marksSinceS) for (const each of store.incidents.values()) this.#tellIfNew(each);
-      [this.#span, this.store, this.#rows, this.#marksSinceS] = [span, store, ROWS, askedS];
+      if (takeMissed(store)) this.#alarm.ring();
+      this.#rows = this.#isFilterNew ? ROWS : Math.min(this.#rows, PAGE);
+      [this.#span, this.store, this.#marksSinceS] = [span, store, askedS];
       [this.#isFilterNew, this.#loadedBox] = [false, query.bbox];
       this.#next = page.next && { ...query, page: page.next };
     };
   }
 
-  #tellIfNew({ id, kind, lastS }) {
-    if (!this.store.incidents.has(id) && lastS > this.#marksSinceS - MARKS_OVERLAP_S)
-      this.#alarm.ring({ status: "located", incident: id, kind, time: lastS });
-  }
-
   take(line) {
-    const { store } = this;
-    const isHidden = () => store.standingMark(line.incident)?.verdict === "false";
-    const isKnown = line.status === "located" ? store.incidents.has(line.incident) : store.unlocated.has(line.event);
-    const wasListed = isKnown && !isHidden();
+    if (this.news.take(line, this.store)) this.#alarm.ring();
     const { since = -Infinity, until = Infinity } = this.#span;
     // A retraction need not have a time.
-    if (line.time < since || line.time >= until) return;
-    store.addLine(line);
+    if ((line.time < since || line.time >= until) && !this.store.incidents.has(line.incident)) return;
+    this.store.addLine(line);
     for (const lines of this.#overtaking) lines.push(line);
-    const isWanted = line.status !== "retracted" && byId(toneOf(line.kind)).checked;
-    if (isWanted && !wasListed && !isHidden() && nowS() - line.time < NEWS_S) this.#alarm.ring(line);
+  }
+
+  /** A sound that has no incident yet is only in the list, so the filters must let it through. */
+  #openNews({ incident = null, event, kind }) {
+    if (incident === null && !this.unlocated.some((line) => line.event === event)) {
+      [byId("span").value, byId(toneOf(kind)).checked] = ["86400", true];
+      this.#filter();
+    }
+    this.#listPlace = { scrollTop: 0 };
+    if (incident === null && this.selected === null && history.state?.summary) history.back();
+    this.open(incident);
   }
 
   /** Fetch other rangers' marks. */
@@ -202,18 +226,23 @@ export class Ranger {
   /** An incident is one step from the list in the browser's history, so that Back returns to the list. */
   select(id) {
     const isOnIncident = Boolean(history.state?.incident);
-    if (id !== null) history[isOnIncident ? "replaceState" : "pushState"]({ incident: id }, "", `#incident=${id}`);
+    const state = { incident: id, summary: history.state?.summary };
+    if (id !== null) history[isOnIncident ? "replaceState" : "pushState"](state, "", `#incident=${id}`);
     else if (isOnIncident && this.selected !== null) history.back();
     this.#show(id);
   }
 
   #show(id) {
     if (id === this.selected) return this.#list.release();
+    const panel = byId("incidents");
+    if (this.selected === null) this.#listPlace = { id, scrollTop: panel.scrollTop, offsetTop: rowOf(id)?.offsetTop };
     [this.selected, this.#awaited] = [id, this.store.incidents.has(id) ? null : id];
     this.#list.release();
     this.marking.select(id);
-    byId("incidents").scrollTop = 0;
     this.#page.render();
+    // New rows may have come above the one that was opened.
+    const { id: opened, scrollTop, offsetTop } = this.#listPlace;
+    panel.scrollTop = id === null && scrollTop ? scrollTop + (rowOf(opened)?.offsetTop - offsetTop || 0) : 0;
     if (id !== null) this.#page.report(this.refresh());
   }
 
@@ -221,10 +250,10 @@ export class Ranger {
     const backward = chosenSpan() === null;
     say(byId("span-error"), backward && "From must be before Until.");
     byId("export").disabled = byId("found").hidden = backward;
-    this.marking.renderUnsent();
-    const wanted = ({ id, kind }) =>
+    const wanted = ({ id, kind, firstS }) =>
+      firstS < (this.#span.until ?? Infinity) &&
       byId(toneOf(kind)).checked &&
-      (byId("show-false").checked || this.store.standingMark(id)?.verdict !== "false");
+      (byId("show-false").checked || this.store.rulingMark(id)?.verdict !== "false");
     const bounded = this.live && this.#rows === ROWS;
     const all = this.store.newestSince(timesOf(this.#span).since ?? -Infinity, bounded, this.selected);
     const selected = this.store.incidents.get(this.selected);
@@ -234,7 +263,7 @@ export class Ranger {
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
     else this.#renderDetail();
-    this.#alarm.render(this.store, this.selected, (place) => this.position.wayTo(place));
+    this.#alarm.render(byId("incidents").hidden || document.hidden ? null : this.selected, (place) => this.position.wayTo(place));
   }
 
   #renderList() {
@@ -251,22 +280,23 @@ export class Ranger {
   #renderDetail() {
     const [incident, mark] = [
       this.store.incidents.get(this.selected),
-      this.store.standingMark(this.selected),
+      this.store.rulingMark(this.selected),
     ];
     const unplaced = !incident && this.store.unplaced.get(this.selected);
     const [title, text] = incident
       ? [capital(incident.kind), `Last heard ${duration(nowS() - incident.lastS)} ago, ${moment(incident.lastS)}`]
-      : unplaced
+      : unplaced?.status === "delayed"
         ? [capital(unplaced.kind), `Heard ${moment(unplaced.last_time)}. ${whereabouts(unplaced)}`]
         : this.#awaited !== null
           ? ["Loading…", ""]
-          : ["Withdrawn", "Its sounds have been retracted, or now belong to another incident."];
+          : ABSENCES[unplaced?.status ?? "retracted"];
     [byId("detail-title").textContent, byId("detail-when").textContent] = [title, text];
     byId("detail").className = incident ? toneOf(incident.kind) : "silent";
     const { lat, lon, ellipse } = incident?.place ?? {};
     const href = `geo:${lat},${lon};u=${Math.ceil(ellipse?.semi_major_m)}?q=${lat},${lon}`;
     Object.assign(byId("navigate"), lat === undefined ? { hidden: true } : { hidden: false, href });
     say(byId("way"), incident && this.position.wayTo(incident.place));
+    say(byId("cautions"), incident && capital(incident.cautions.map(({ brief }) => brief).join(", ")));
     const where = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== where) byId("coordinates").value = where;
     this.marking.render();
@@ -292,7 +322,7 @@ export class Ranger {
     const format = byId("export").value;
     byId("export").value = "";
     const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
-    await save("incidents", { ...timesOf(this.#span), ...this.kinds, ...this.ground, verdict, format });
+    await save("incidents", { ...timesOf(chosenSpan() ?? this.#span), ...this.kinds, ...this.ground, verdict, format });
   }
 }
 
@@ -313,21 +343,22 @@ function chosenSpan() {
   return since < (until ?? nowS()) ? { since, until } : null;
 }
 
+const rowOf = (id) => [...byId("list").children].find((row) => row.dataset.id === id);
+
 const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - span.lastS });
 
 const whereabouts = ({ region_bbox: area }) =>
   `Its place is not known yet${area ? ", but it is somewhere in the dashed area" : ""}.`;
 
-function facts({ id, place, count, mayRepeat, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
+function facts({ id, place, count, cautions, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
   const isTimeVague = Math.max(firstS - earliestS, latestS - lastS) > VAGUE_TIME_S;
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
-    Count: count > 1 && mayRepeat && "A sound may have been counted twice",
     Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
-    Place: place.unconfirmed && "It rests on phone fixes of arrays, or on a map, that sounds have not checked yet",
+    ...Object.fromEntries(cautions.map(({ fact }) => fact)),
     Delayed: delayed && "Located late, or in a degraded region",
     Marked: mark && `${capital(mark.verdict)}${mark.by ? ` by ${mark.by}` : ""}, ${moment(mark.time)}`,
     Corrected:

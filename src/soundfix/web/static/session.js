@@ -9,18 +9,30 @@ const CHECK_TIMEOUT_MS = 4000;
 // crypto.randomUUID needs HTTPS.
 export const randomKey = () => crypto.getRandomValues(new Uint32Array(6)).join("-");
 
-/** This page's token, or null; an id that changes whenever the token does; and the token's label, once known. */
-export const session = { token: null, id: null, label: null };
+/** This page's token, or null; its digest; an id that changes at each signing in or out; and its label, once known. */
+export const session = { token: null, tokenDigest: null, id: null, label: null };
+
+/** 32 bits of FNV-1a tell a site's tokens apart, and are too few to give one away. crypto.subtle needs HTTPS. */
+const digestOf = (token) => [...token].reduce((sum, each) => Math.imul(sum ^ each.charCodeAt(0), 16777619), 2166136261);
+const isCurrent = () => localStorage.getItem(SIGN_IN_KEY) === session.id;
 
 /** Take up the token that the browser holds, and start afresh whenever any tab changes it. */
 export function beginSession() {
   Object.assign(session, { token: localStorage.getItem(TOKEN_KEY), id: localStorage.getItem(SIGN_IN_KEY) });
+  session.tokenDigest = digestOf(session.token ?? "");
+  forgetEarlierSignIns();
   // A tab that was frozen, or kept for the Back button, gets no storage events.
   for (const event of ["storage", "pageshow", "visibilitychange"])
-    addEventListener(event, () => localStorage.getItem(SIGN_IN_KEY) !== session.id && restart());
+    addEventListener(event, () => isCurrent() || restart());
+}
+
+function forgetEarlierSignIns() {
+  for (const key of Object.keys(sessionStorage).filter((each) => each.startsWith("soundfix-")))
+    if (JSON.parse(sessionStorage.getItem(key)).signIn !== localStorage.getItem(SIGN_IN_KEY)) sessionStorage.removeItem(key);
 }
 
 function restart() {
+  forgetEarlierSignIns();
   document.body.hidden = true;
   location.reload();
 }
@@ -28,7 +40,7 @@ function restart() {
 /** Sign out of every tab. The cause is shown where the next token is asked for. */
 export function signOut(cause = "") {
   // An answer to the old token may come after another tab has signed in with a new one.
-  if (localStorage.getItem(SIGN_IN_KEY) === session.id) {
+  if (isCurrent()) {
     localStorage.removeItem(TOKEN_KEY);
     localStorage.setItem(CAUSE_KEY, cause);
     localStorage.setItem(SIGN_IN_KEY, randomKey());
@@ -58,11 +70,7 @@ export async function keepToken(pasted) {
 
 /** Keep something for this tab's next page, if that has the same token. */
 export function remember(name, value) {
-  sessionStorage.setItem(`soundfix-${name}`, JSON.stringify({ signIn: session.id, value }));
+  if (isCurrent()) sessionStorage.setItem(`soundfix-${name}`, JSON.stringify({ signIn: session.id, value }));
 }
 
-export function recall(name) {
-  const kept = JSON.parse(sessionStorage.getItem(`soundfix-${name}`));
-  if (kept && kept.signIn === session.id) return kept.value;
-  sessionStorage.removeItem(`soundfix-${name}`);
-}
+export const recall = (name) => JSON.parse(sessionStorage.getItem(`soundfix-${name}`))?.value;

@@ -3,18 +3,15 @@
 // The feed carries events. An incident heard only there is drawn at its sharpest event, whose ellipse holds
 // by itself, until the service's own summary is fetched. A summary that may have lost an event is `stale`.
 
+import { cautionsOf } from "./cautions.js";
+import { isNote, rulingMark } from "./verdicts.js";
+
 const MAX_LIVE = 3000;
 // Events farther apart than this are never one incident.
 const APART_M = 150;
 
-/** A mark that covers no sound is only a note. */
-export const NOTE = { verdict: "seen", cursor: "0" };
-export const isNote = (mark) => mark.cursor === NOTE.cursor;
-/** Whether a mark gives a verdict or takes one back, which an ordinary Seen does not. */
-export const decides = (mark) => !isNote(mark) && !mark.keeps_verdict;
-
 /** An event's id is the cursor of its first line. */
-const idNumber = (id) => parseInt(id.slice(1), 36);
+export const idNumber = (id) => parseInt(id.slice(1), 36);
 
 class Incident {
   summary = null;
@@ -24,7 +21,7 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS and their bounds, count, mayRepeat, delayed, cursor and joined. */
+  /** Work out kind, place, firstS, lastS and their bounds, count, cautions, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
@@ -47,7 +44,7 @@ class Incident {
     this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
-    this.mayRepeat = all.some((each) => each.possible_repeats || each.may_repeat);
+    this.cautions = cautionsOf({ ...this.place, may_repeat: all.some((each) => each.possible_repeats || each.may_repeat) });
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),
@@ -55,18 +52,16 @@ class Incident {
     ).cursor;
     this.joined = Math.max(Number(summary?.joined_cursor ?? 0), ...newer.map((event) => event.joined));
   }
-
-  /** Whether no sound has joined since the mark was made. */
-  isCoveredBy(mark) {
-    return mark.cursor === undefined ? this.lastS <= mark.time : this.joined <= Number(mark.cursor);
-  }
 }
 
 export class Store {
   incidents = new Map();
   /** Events that have no position yet, by id. */
   unlocated = new Map();
-  /** The summary of each incident that has no position yet, once that has been fetched. */
+  /** The summary of each incident that has no position, yet or any more, once that has been fetched.
+   *
+   * Its status is "unknown" if the service has none for this token, or "elsewhere" if the feed has said why.
+   */
   unplaced = new Map();
   /** Ids of incidents whose summary should be fetched again. */
   stale = new Set();
@@ -76,27 +71,28 @@ export class Store {
   asking = null;
   #incidentOf = new Map();
   #marks = new Map();
+  /** By incident, one that may have taken over its sounds, and with them its marks. */
+  #heirs = new Map();
 
   /** An incident's marks, oldest first. */
   marksOf(id) {
     return this.#marks.get(id) ?? [];
   }
 
-  /** Those of its marks that are more than notes, and were made on the incident itself. */
+  /** Those of its marks that are more than notes. */
   verdictsOf(id) {
-    return this.marksOf(id).filter((mark) => mark.incident === id && !isNote(mark));
+    return this.marksOf(id).filter((mark) => !isNote(mark));
   }
 
-  /** The newest verdict that covers all of an incident's sounds, or else the newest such Seen.
-   *
-   * One with no cursor stands only until the next.
-   */
-  standingMark(id) {
-    const marks = this.verdictsOf(id)
-      .filter((mark, _, all) => mark.cursor !== undefined || mark === all.findLast(decides))
-      .filter((mark) => this.incidents.get(id)?.isCoveredBy(mark));
-    const verdict = marks.findLast(decides);
-    return verdict && verdict.verdict !== "seen" ? verdict : marks.at(-1);
+  /** What a mark must cover of an incident, which need not have a position. It is undefined if that is not known. */
+  soundsOf(id) {
+    const { cursor, last_time: lastS } = this.unplaced.get(id) ?? {};
+    return this.incidents.get(id) ?? (cursor && { id, cursor, lastS, joined: 0 });
+  }
+
+  /** The mark that gives an incident its verdict. */
+  rulingMark(id) {
+    return rulingMark(this.marksOf(id), this.soundsOf(id) ?? { id, joined: 0 });
   }
 
   addMark(mark, id = mark.incident) {
@@ -105,14 +101,16 @@ export class Store {
     // They may come in any order, and the service's own is fetched with the summary.
     this.#marks.set(id, marks.toSpliced(marks.findLastIndex((each) => each.time <= mark.time) + 1, 0, mark));
     if (marks.length && this.incidents.has(id)) this.stale.add(id);
+    if (this.#heirs.has(id)) this.stale.add(this.#heirs.get(id));
   }
 
   /** Take an incident over from the store that this one replaces, unless it has it already. */
   carryOver(id, earlier) {
     const incident = earlier.incidents.get(id);
-    if (!incident || this.incidents.has(id)) return;
-    this.incidents.set(id, incident);
-    for (const line of incident.events.values()) {
+    if (id === null || this.incidents.has(id) || this.unplaced.has(id)) return;
+    if (incident) this.incidents.set(id, incident);
+    else if (earlier.unplaced.has(id)) this.unplaced.set(id, earlier.unplaced.get(id));
+    for (const line of incident?.events.values() ?? []) {
       this.#incidentOf.set(line.event, id);
       // This store's feed may begin after its next revision, so it stands only until a summary comes.
       line.carried = true;
@@ -144,9 +142,9 @@ export class Store {
     const known = this.marksOf(incident.id);
     this.#marks.set(incident.id, summary.marks ?? []);
     for (const mark of known) this.addMark(mark, incident.id);
-    if (summary.status === "delayed") this.unplaced.set(incident.id, summary);
-    else this.unplaced.delete(incident.id);
     const leftNoEvents = summary.status !== "located";
+    if (leftNoEvents) this.unplaced.set(incident.id, summary);
+    else this.unplaced.delete(incident.id);
     if (!leftNoEvents && !isFresh && Number(summary.cursor) < Number(incident.summary?.cursor)) return;
     incident.summary = leftNoEvents ? null : summary;
     for (const line of [...incident.events.values()].filter((each) => each.carried)) {
@@ -156,14 +154,15 @@ export class Store {
     this.#settle(incident);
   }
 
-  /** The service no longer knows the incident. */
+  /** The service does not know the incident, or does not show it to this token. */
   dropSummary(id) {
-    this.addSummary({ incident: id, status: "retracted" });
+    this.addSummary({ incident: id, status: this.unplaced.get(id)?.status === "elsewhere" ? "elsewhere" : "unknown" });
   }
 
   addLine(line) {
     const before = this.incidents.get(this.#incidentOf.get(line.event));
     const after = line.status === "located" ? this.#incident(line.incident) : undefined;
+    const formerId = before?.id ?? this.unlocated.get(line.event)?.incident ?? line.incident;
     this.unlocated.delete(line.event);
     if (line.status === "delayed") this.unlocated.set(line.event, line);
     line.joined = (before === after && before?.events.get(line.event).joined) || Number(line.cursor);
@@ -172,6 +171,7 @@ export class Store {
       this.stale.add(asked.id);
     if (line.revision > 1) this.#doubtSummariesOf(line, before);
     if (before && before !== after) {
+      this.#passMarks(before.id, line);
       before.events.delete(line.event);
       this.#incidentOf.delete(line.event);
       this.#settle(before);
@@ -180,7 +180,9 @@ export class Store {
       after.events.set(line.event, line);
       this.#incidentOf.set(line.event, after.id);
       this.#settle(after);
+      this.unplaced.delete(after.id);
     }
+    if (line.elsewhere && formerId && !this.incidents.has(formerId)) this.unplaced.set(formerId, { status: "elsewhere" });
   }
 
   /** Forget what was last heard before this time, but for the incident `kept`. Return the rest, newest first. */
@@ -216,12 +218,25 @@ export class Store {
         // It was of this event alone.
         if (id === line.incident && line.status === "located") line.joined = Number(summary.joined_cursor);
         incident.summary = null;
+        this.#passMarks(id, line);
         if (id !== line.incident || line.status !== "located") this.#settle(incident);
       } else if (idNumber(line.event) <= Number(summary.cursor)) {
         const during = summary.first_time - 1 <= line.time && line.time <= summary.last_time + 1;
         const near = during && Math.hypot(summary.x - line.x, summary.y - line.y) < APART_M;
-        if (known || near || id === line.incident) this.stale.add(id);
+        // A sound that has gone to another section comes with no time and no place.
+        const number = idNumber(line.event);
+        const among = line.elsewhere && idNumber(id) <= number && number <= idNumber(summary.last_event);
+        if (known || near || among || id === line.incident) this.stale.add(id);
+        if (near) this.#passMarks(id, line);
       }
     }
+  }
+
+  /** Only the service knows whether an incident's marks go with a sound that leaves it. */
+  #passMarks(id, line) {
+    const heir = line.status === "located" ? line.incident : this.#incidentOf.get(line.merged_into);
+    if (!heir || heir === id) return;
+    this.#heirs.set(id, heir);
+    if (this.marksOf(id).length) this.stale.add(heir);
   }
 }

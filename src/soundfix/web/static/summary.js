@@ -2,9 +2,11 @@
 
 import { get, nowS } from "./api.js";
 import { byId, coordinates, duration, element, fill, item, plural, say } from "./dom.js";
+import { recall, remember } from "./session.js";
 
 const DAY_MS = 86400000;
 const DEFAULT_DAYS = 30;
+const DAYS = ["summary-from", "summary-to"];
 const LISTED_SPOTS = 5;
 // A large site's year has millions of incidents.
 const PATIENT = { timeoutMs: 600000 };
@@ -24,12 +26,23 @@ export class Summary {
   constructor(page, filters) {
     [this.#page, this.#filters] = [page, filters];
     byId("summary-from").value = dateOf(nowS() * 1000 - DEFAULT_DAYS * DAY_MS);
+    for (const [id, value] of Object.entries(recall("days") ?? {})) byId(id).value = value;
+    byId("summary").onchange = () => remember("days", Object.fromEntries(DAYS.map((id) => [id, byId(id).value])));
     byId("summary-open").onclick = () => {
-      const isOpen = byId("summary").hidden;
-      [byId("summary").hidden, byId("summary-open").textContent] = [!isOpen, isOpen ? "← Incidents" : "Summary"];
-      this.#load();
+      if (history.state?.summary) return history.back();
+      history.pushState({ summary: true }, "");
+      this.followHistory();
     };
-    for (const id of ["summary-from", "summary-to", "filters", "section"]) byId(id).addEventListener("change", () => this.#load());
+    addEventListener("popstate", () => this.followHistory());
+    for (const id of [...DAYS, "filters", "section"]) byId(id).addEventListener("change", () => this.#load());
+  }
+
+  /** The summary is a step in the browser's history, so that it outlasts a reload and Back returns to the list. */
+  followHistory() {
+    const isOpen = Boolean(history.state?.summary);
+    if (isOpen !== byId("summary").hidden) return;
+    [byId("summary").hidden, byId("summary-open").textContent] = [!isOpen, isOpen ? "← Incidents" : "Summary"];
+    this.#load();
   }
 
   async #load() {
@@ -57,7 +70,7 @@ export class Summary {
   #show(found, text) {
     this.found = found;
     say(byId("summary-state"), text);
-    byId("summary-tables").replaceChildren(...(found ? tablesOf(found) : []));
+    byId("summary-tables").replaceChildren(...(found ? tablesOf(found, this.#page.isLimitedToSections) : []));
     const row = (spot) =>
       item({
         tone: "hot",
@@ -70,9 +83,11 @@ export class Summary {
   }
 }
 
-function tablesOf({ verdicts, sections, outside, unplaced, hours }) {
+function tablesOf({ verdicts, sections, outside, unplaced, hours }, isLimited) {
   const isUsed = ([, counts]) => totalOf(counts) > 0;
-  const others = Object.keys(sections).length ? [["In no section", outside], ["Not placed", unplaced]] : [];
+  // A section is also shown the incidents beside it whose ellipses reach in, and those may lie in another.
+  const beyond = isLimited ? "Just outside" : "In no section";
+  const others = Object.keys(sections).length ? [[beyond, outside], ["Not placed", unplaced]] : [];
   const byHour = hours.map((counts, hour) => [`${String(hour).padStart(2, "0")}:00`, counts]);
   return [
     table("Section", [...Object.entries(sections), ...others.filter(isUsed), ["All", verdicts]]),

@@ -3,7 +3,7 @@
 
 import { BRIEF, get, nowS, put, sleep } from "./api.js";
 import { randomKey, session } from "./session.js";
-import { decides, NOTE } from "./store.js";
+import { decides, NOTE } from "./verdicts.js";
 
 const PREFIX = "soundfix-mark/";
 const TIMEOUT_MS = 10000;
@@ -13,6 +13,9 @@ const CONFLICT = 409;
 const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
 
 const nameOf = (mark) => `${mark.time} ${mark.by}`;
+// A mark that release 0.6.0 left waiting has only the id of its signing in.
+const isThisToken = ({ signIn }) => [session.tokenDigest, session.id].includes(signIn);
+const signature = () => ({ signIn: session.tokenDigest, by: session.label });
 const whose = ({ by }) => (by ? `, that of ${by}` : "");
 
 /** Oldest first. One that is `held` has the reason why it waits for the ranger's word. */
@@ -20,7 +23,7 @@ export function unsentMarks() {
   return Object.keys(localStorage)
     .filter((name) => name.startsWith(PREFIX))
     .map((name) => JSON.parse(localStorage.getItem(name)))
-    .map((each) => (each.signIn === session.id ? each : { ...each, held: `it was made with another token${whose(each)}` }))
+    .map((each) => (isThisToken(each) ? each : { ...each, held: `it was made with another token${whose(each)}` }))
     .sort((a, b) => a.number - b.number);
 }
 
@@ -30,7 +33,8 @@ export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 /** Hold a verdict that would overrule another's. Its note goes on alone, as that overrules nobody. */
 function holdVerdict(unsent, held) {
   const { note } = unsent.wish;
-  if (note) keep({ ...unsent, key: randomKey(), wish: { ...NOTE, note }, shown: undefined });
+  // Two tabs may both come here, and must not make two notes.
+  if (note) keep({ ...unsent, key: `${unsent.key}-note`, wish: { ...NOTE, note }, shown: undefined });
   keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held });
 }
 
@@ -39,8 +43,16 @@ async function overtaking({ incident, wish, shown, own = [], madeMs }) {
   if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
   const { marks = [] } = await get(`incidents/${incident}`, {}, BRIEF);
   // A later mark of his own does not take back a verdict that he never saw.
-  const mark = marks.findLast((each) => each.incident === incident && decides(each) && !own.includes(each.time));
+  const mark = marks.findLast((each) => decides(each) && !own.includes(each.time));
   return mark && ![wish.verdict, "seen"].includes(mark.verdict) && !shown.includes(nameOf(mark)) && mark;
+}
+
+/** The last try under another token may have landed as its page closed. Its key counts only with that token. */
+async function discardIfStored(unsent) {
+  const { incident, wish, by, madeS } = unsent;
+  const { marks } = await get(`incidents/${incident}`);
+  const isSame = (mark) => ["verdict", "note", "cursor"].every((field) => mark[field] === wish[field]);
+  if (marks.some((mark) => mark.by === by && mark.time >= madeS && isSame(mark))) discard(unsent);
 }
 
 export class Sender {
@@ -53,6 +65,8 @@ export class Sender {
 
   constructor(onSaved) {
     this.#onSaved = onSaved;
+    // With no answer it stays held, which loses nothing.
+    for (const unsent of unsentMarks().filter((each) => !isThisToken(each))) discardIfStored(unsent).catch(() => {});
     this.send();
   }
 
@@ -63,21 +77,21 @@ export class Sender {
     const shown = wish.verdict === "seen" && !wish.take_back ? undefined : verdicts.filter((mark) => !isOwn(mark)).map(nameOf);
     const own = verdicts.filter(isOwn).map((mark) => mark.time);
     const made = { madeMs: Date.now(), madeS: nowS() };
-    const signed = { signIn: session.id, by: session.label };
-    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, ...signed });
+    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, ...signature() });
     this.send();
   }
 
   /** Send a held mark with the present token. An earlier try may have landed before them. */
   release(unsent) {
-    const { wish, by, signIn, shown } = unsent;
-    const isOthers = signIn !== session.id && by !== session.label;
+    // Another tab, or an earlier tap, may have dealt with it since it was drawn.
+    if (localStorage.getItem(PREFIX + unsent.key) === null) return;
+    const { wish, by, shown } = unsent;
+    const isOthers = !isThisToken(unsent) && by !== session.label;
     // The site signs a mark with the token that sends it, so a note must itself say who wrote it.
     const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
-    const signed = { signIn: session.id, by: session.label };
     // Leave to send another token's verdict is no leave to overrule one that its maker never saw.
-    const known = signIn === session.id ? undefined : shown;
-    keep({ ...unsent, key: randomKey(), wish: { ...wish, note }, held: undefined, shown: known, ...signed });
+    const known = isThisToken(unsent) ? undefined : shown;
+    keep({ ...unsent, key: randomKey(), wish: { ...wish, note }, held: undefined, shown: known, ...signature() });
     discard(unsent);
     this.send();
   }
