@@ -34,6 +34,7 @@ class District:
         options: CalibratorOptions,
         workers: Workers | None = None,
         lists_all: bool = True,
+        afresh: bool = False,
     ) -> None:
         """`site` is the site's roster, which may grow between calls.
 
@@ -53,15 +54,17 @@ class District:
         self._test_sounds: Sequence[KnownSound] = ()
         self._has_new_ties = False
         self._list(int(version.arrays.max(initial=-1)) + 1)
-        self.calibrator = SiteCalibrator(self.roster, self.version.calibration, options, workers)
+        self.calibrator = SiteCalibrator(self.roster, self.version.calibration, options, workers, afresh)
 
     def memory_s(self, now_s: float) -> float:
         """Return how far back it should be given reports, when it starts or restarts at this time."""
         return SiteCalibrator.memory_s(self.version.calibration, now_s)
 
-    def restart(self) -> None:
-        """Begin again from its newest version, after a run that failed."""
-        self.calibrator = SiteCalibrator(self.roster, self.version.calibration, self._options, self._workers)
+    def restart(self, afresh: bool = False) -> None:
+        """Begin again from its newest version, after a run that failed. `afresh` is for `SiteCalibrator`."""
+        self.calibrator = SiteCalibrator(
+            self.roster, self.version.calibration, self._options, self._workers, afresh
+        )
         self.calibrator.set_ties(self._ties)
         self.calibrator.set_test_sounds(self._test_sounds)
 

@@ -50,13 +50,15 @@ class SiteCalibrator:
         previous: Calibration,
         options: CalibratorOptions,
         workers: Workers | None = None,
+        afresh: bool = False,
     ) -> None:
+        """A map from ties begins `afresh` if what it has stored keeps crashing its calibrator."""
         self._roster, self._published, self._options = roster, previous, options
         self._from_sounds = (
             Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
         )
         self._calibrator = Calibrator(roster, self._from_sounds, options, workers)
-        self._tied_map = TiedMap(roster, previous, options) if is_from_ties(previous) else None
+        self._tied_map = TiedMap(roster, previous, options, afresh=afresh) if is_from_ties(previous) else None
         """None unless it is the one that is published."""
         self._traffic, self._contest = Traffic(previous), Contest()
         self._test_sounds: Sequence[KnownSound] = ()

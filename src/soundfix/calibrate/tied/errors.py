@@ -34,6 +34,7 @@ _T_PEAK = 0.375  # that law's density at its centre
 _INDIRECT_SHARE = 0.12  # of an array's first reports of sounds, those that are echoes or strays
 _ECHO_DELAY_S = 0.4  # An echo is typically this much late.
 _STRAY_SHARE = 0.2  # of the indirect reports, those that may come at any time within `_STRAY_SPAN_S`
+_MISDATED_S = 6.0  # No sound is heard for so long after it was made.
 _STRAY_SPAN_S = 4.0
 _WILD_SHARE = 0.05  # of direct reports, those whose direction says nothing
 
@@ -64,6 +65,14 @@ def compare(evidence: Evidence, rows: Ints) -> Errors:
     noise[~has_heading(evidence.stations)[stations], AZIMUTH:] = ABSENT
     seen["noise"][rows] = np.minimum(noise, ABSENT)
     return found
+
+
+def forget_misdated(evidence: Evidence) -> None:
+    """Drop the sightings whose times no place, lag or echo could explain. A fit would move arrays to suit."""
+    rows = np.flatnonzero(evidence.stations["placed"][evidence.seen["station"]])
+    kept = np.ones(len(evidence.seen), bool)
+    kept[rows] = np.abs(compare(evidence, rows).errors[:, TIME]) < _MISDATED_S
+    evidence.keep(kept)
 
 
 def reweigh(seen: Table, rows: Ints) -> None:

@@ -31,6 +31,7 @@ STATION = extended(
     ("anchored", "?"),  # it is taken to stand at its tie
     ("placed", "?"),  # it has a position, by its tie or by sounds
     ("num_direct", "i8"),
+    ("doubted_s", "f8"),  # when a sound was last located only without its heading; or 0
     (
         "taught_m2",
         "f8",
@@ -109,6 +110,16 @@ class Evidence:
         self.seen = self.seen[kept]
         heard = np.bincount(self.seen["sound"], minlength=len(self.sounds)) > 0
         self.sounds, self.seen["sound"] = self.sounds[heard], renumbering(heard)[self.seen["sound"]]
+
+    def present_of(self, arrays: Ints | list[int]) -> Mask:
+        """Return the last stations of some arrays."""
+        return np.asarray(np.isin(self.stations["array"], arrays) & (self.stations["until_s"] == np.inf))
+
+    def set_aside(self, stations: Mask) -> None:
+        """Take some stations out of use, until sounds have found them again."""
+        self.stations["anchored"][stations] = self.stations["placed"][stations] = False
+        # What they seemed to match was chance, and only what was left over can show where they are.
+        self.keep(~stations[self.seen["station"]] | (self.seen["direct"] < 0.5))
 
     def grid(self, stations: Ints) -> Ints:
         """Return (stations, k): the rows of each one's sightings, oldest first, and then NO_ROW."""

@@ -23,6 +23,8 @@ _HEIGHT_SIGMA_M = 25.0  # With no altitude, an array may be this far above or be
 _NEIGHBOURS = 4
 _LEVELLING = 0.9  # The neighbours' height counts by this share, or nothing would hold the whole map's.
 _LEAD_MEMORY_S = 6 * 3600.0  # The error of a lead from receipts is renewed in about this time.
+_LEAST_CORRECTION_S = 0.25
+_CORRECTION_SIGMAS = 6.0
 _REPEATED_SHARE = 0.5  # of a report's variance, which repeats with every sound from one spot
 _LONGEST_STEP_M = 60.0
 _LONGEST_TURN_RAD = 0.4
@@ -129,6 +131,12 @@ def _clock_prior(
     own[filled] &= evidence.sounds["time_s"][seen["sound"][rows]] >= begun_s[filled]
     wanted_s = np.hstack([np.where(own, times_s, now_s), now_s + np.array([0.0, AHEAD_S])])
     leads_s, exact_s2, exact = receipts.posterior(run_rows, wanted_s)
+    # A sound keeps the time that its sightings' clocks gave it. If one of those has since been corrected by
+    # more than its error, as for a step, the new lead would make the station seem to be somewhere else.
+    corrections_s = np.abs(leads_s[:, :width][filled] - seen["lead_s"][rows])
+    own[filled] &= corrections_s < np.maximum(
+        _LEAST_CORRECTION_S, _CORRECTION_SIGMAS * seen["lead_sigma_s"][rows]
+    )
     exact[:, :width] &= own
     exact[:, width:] = True
     read = exact[:, :width]

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+from scipy.special import exprel
 
 from soundfix.calibrate.mapping.scale import assumed_speed, is_plausible
 from soundfix.calibrate.options import CalibratorOptions
@@ -14,6 +15,8 @@ from soundfix.model.tables import widened
 _READING_LASTS_S = 3 * 3600.0  # A thermometer's reading counts until this long after the newest of all.
 _THERMOMETER_SIGMA_MPS = 2.0  # Thermometers in boxes read a few degrees warm, and damp air is faster.
 _RATE_MEMORY_S = 6 * 3600.0  # The rates of strays and of sounds are those of about this long.
+_LATELY_S = 120.0
+_MOST_OVER_LATELY = 2.0  # The rate of strays is never over so many times that of about the last `_LATELY_S`.
 _FIRST_RATE_S = 5.0  # The defaults of `Noise` count as this long. They are those of a busy site.
 _LEAST_CLUTTER_HZ = 2e-3  # Echoes and cracks come with sounds, however rare strays are in between.
 _LEAST_SOUNDS_HZ_PER_KM2 = 2e-4  # One sound makes the next far likelier than the long-run rate says.
@@ -31,6 +34,8 @@ class Habits:
         self._span_s, first = _FIRST_RATE_S, Noise()
         self._totals = _FIRST_RATE_S * np.array([first.clutter_hz, first.sounds_hz_per_km2 * _KM2_PER_ARRAY])
         """The strays and the sounds of that span, for each array."""
+        self._lately = np.array([self._totals[0], _FIRST_RATE_S])
+        """The strays of the last minutes, for each array, and the span that they were counted in."""
 
     def observe(self, reports: Table) -> None:
         if (count := int(reports["array"].max()) + 1) > len(self._arrays):
@@ -64,6 +69,15 @@ class Habits:
         fading = np.exp(-passed_s / _RATE_MEMORY_S)
         self._totals = fading * self._totals + np.array([num_strays, num_sounds]) / max(len(self._arrays), 1)
         self._span_s, self._counted_s = fading * self._span_s + _RATE_MEMORY_S * (1 - fading), now_s
+        fading = np.exp(-passed_s / _LATELY_S)
+        news = (
+            num_strays / max(len(self._arrays), 1) * exprel(-passed_s / _LATELY_S),
+            _LATELY_S * (1 - fading),
+        )
+        self._lately = fading * self._lately + news
+        # A shower that has ended is no habit, and a map that still expected it would believe no shot.
+        lately_hz = max(self._lately[0] / self._lately[1], _LEAST_CLUTTER_HZ)
+        self._totals[0] = min(self._totals[0], _MOST_OVER_LATELY * lately_hz * self._span_s)
 
     def with_rates(self, noise: Noise) -> Noise:
         """Return the noise laws with the rates that have been counted.

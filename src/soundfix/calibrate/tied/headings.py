@@ -128,6 +128,14 @@ def _winners(headings_rad: Floats, votes: Floats) -> tuple[Floats, Floats, Float
     return np.angle((backing * np.exp(1j * headings_rad)).sum(axis=1)), won, won / (votes.sum(axis=1) + 1e-9)
 
 
+def contradicted_headings(evidence: Evidence) -> Mask:
+    """Return the stations whose headings have kept a sound from being located, and fitted none since."""
+    seen, borne_out_s = evidence.seen, np.zeros(len(evidence.stations))
+    seen = seen[(seen["aimed"] > 0.5) & (seen["reliability"] > 0)]
+    np.maximum.at(borne_out_s, seen["station"], evidence.sounds["time_s"][seen["sound"]])
+    return np.asarray(borne_out_s < evidence.stations["doubted_s"])
+
+
 def doubted_headings(evidence: Evidence, boots: Ints, now_s: float) -> Mask:
     """Return the stations whose headings should not be used until a sound has borne them out.
 

@@ -58,7 +58,9 @@ def pin(sounds: Table, tests: Table) -> tuple[Ints, Table]:
 def hear(evidence: Evidence, runs: Table, test: Table, reports: Table, air_mps: Floats) -> Table:
     """Return a test sound as a `SOUND` row if enough unmatched reports agree on its time, or else none."""
     run, times_s = ClockIndex(runs).read(reports)
-    stations = evidence.stations[present(evidence.stations, int(runs["array"].max()) + 1)[reports["array"]]]
+    stations = evidence.stations[
+        present(evidence.stations, int(evidence.stations["array"].max()) + 1)[reports["array"]]
+    ]
     ranges_m = np.linalg.norm(stations["position_m"][:, :2] - test["fix_m"], axis=1)
     made_s = times_s - stations["lag_s"] - ranges_m / air_mps[0]
     heard = (run != NO_ROW) & stations["placed"] & (made_s > test["from_s"]) & (made_s < test["until_s"])

@@ -11,14 +11,15 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tied import known_sounds, lessons
 from soundfix.calibrate.tied.absences import Absences
 from soundfix.calibrate.tied.adjust import adjust
-from soundfix.calibrate.tied.chance import without_chance_bangs
+from soundfix.calibrate.tied.chance import STREAM_REPEATS, are_timers, num_alike, without_chance_bangs
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.habits import Habits
-from soundfix.calibrate.tied.misses import Misses
+from soundfix.calibrate.tied.misses import Misses, Silences
 from soundfix.calibrate.tied.plan import Plan
 from soundfix.calibrate.tied.receipts import Receipts
-from soundfix.calibrate.tied.review import find_changes, relocate
+from soundfix.calibrate.tied.review import find_changes, relocate, unproven_boots
 from soundfix.calibrate.tied.slips import UNAIMED_COST, Slips
+from soundfix.calibrate.tied.surroundings import Surroundings
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Ints, Mask, Table
@@ -31,6 +32,7 @@ _SETTLED_S = 5.0  # A sound's reports have come this long after its first, and t
 _SLOW_SHARE = 0.9
 _LONGEST_SETTLING_S = 18.0  # Rounds grow rare 20 s after a sound.
 _MOST_REPORTS = 6000  # Matching on times alone is costly.
+_MOST_UNFIT_SHARE = 0.25
 _LATE_S = 60.0  # A report that came later than this after its sound was not learned from.
 _RENEWED_WEIGHT = 0.3  # The sightings of a station that has changed get at least this say.
 _SOUNDS_FOR_GROUND = 30  # Until so many have shown the heights, the ground keeps its first laws.
@@ -52,8 +54,12 @@ class Learner:
         """The reports that have yet to be matched."""
         self._slips, self._misses, self._lesson_s = Slips(), Misses(), -math.inf
         self.tests = np.zeros(0, known_sounds.NOTED)
+        self._surroundings, self._silences = Surroundings(), Silences()
 
     def observe(self, reports: Table) -> None:
+        if self._surroundings.begun_s == -math.inf:
+            self._surroundings.begun_s = float(reports["received_s"][0])
+        self._silences.observe(reports)
         if len(sounded := reports[reports["kind"] != HEARTBEAT_KIND]):
             self.unsettled = joined(self.unsettled, sounded)[-_MOST_REPORTS:]
 
@@ -62,48 +68,76 @@ class Learner:
         reports = self.unsettled
         if not len(reports) or now_s - self._lesson_s < _LESSON_GAP_S:
             return False
-        if not (settled := reports["received_s"] < now_s - self._settling_s()).any():
+        if not (settled := reports["received_s"] < now_s - self.settling_s()).any():
             return False
-        if self._may_hold_sound(reports) and self._evidence.stations["placed"].any():
+        if self._may_hold_sound(reports):
             return True
         self._habits.count(now_s, int(settled.sum()), 0)
         self._pass_over(reports[settled])
         self.unsettled = reports[~settled]
         return False
 
-    def learn(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
-        """Match the settled reports by the map as it stands. Return whether it has learned anything."""
-        working_map, self._lesson_s = self._map_of(calibration, now_s), now_s
+    def learn(self, calibration: Calibration, unfit_ids: list[int], now_s: float, effort: Effort) -> bool:
+        """Match the settled reports by the map as it stands. Return whether it has learned anything.
+
+        A sound that rests much on the reports with `unfit_ids` teaches nothing.
+        """
+        self._lesson_s = now_s
+        if not len(calibration.clocks):
+            self.unsettled = self.unsettled[self.unsettled["received_s"] >= now_s - self.settling_s()]
+            return False
+        working_map = self.map_of(calibration, now_s)
         self.unsettled, waiting, has_cleared = self._absences.sift(
-            self.unsettled, working_map, now_s - self._settling_s(), effort
+            self.unsettled, working_map, now_s - self.settling_s(), effort
         )
-        has_learned = bool(len(self.unsettled)) and self._learn(working_map, calibration, now_s, effort)
+        has_learned = bool(len(self.unsettled)) and self._learn(
+            working_map, calibration, unfit_ids, now_s, effort
+        )
         self.unsettled = np.sort(joined(self.unsettled, waiting), order="id")
         return has_learned or has_cleared
 
-    def _learn(self, working_map: WorkingMap, calibration: Calibration, now_s: float, effort: Effort) -> bool:
+    def _learn(
+        self,
+        working_map: WorkingMap,
+        calibration: Calibration,
+        unfit_ids: list[int],
+        now_s: float,
+        effort: Effort,
+    ) -> bool:
         evidence = self._evidence
         unaimed = 1 - float(has_heading(working_map.placements).mean())
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
         association = Association.of(self.unsettled, working_map, effort)
-        done = association.settled(now_s - self._settling_s())
+        done = association.settled(now_s - self.settling_s())
         around = joined(
             self._unmatched, association.reports[~done & (association.matches["sound"] == NO_ROW)]
         )
-        self.unsettled, heard = (
-            association.reports[~done],
-            without_chance_bangs(association.part(done), around),
+        sure, surging = self._surroundings.judge(
+            association, calibration, now_s - self.settling_s() + _SETTLED_S
+        )
+        unfit = np.isin(association.reports["id"], unfit_ids)
+        sure &= association.mean(unfit.astype(float)) <= _MOST_UNFIT_SHARE
+        sure &= ~are_timers(association, self._unmatched, calibration)
+        self.unsettled, settled = association.reports[~done], association.part(done)
+        believed = done & np.append(sure, True)[association.matches["sound"]]
+        heard = without_chance_bangs(association.part(believed), around)
+        self._surroundings.note(settled, heard.trusted())
+        # A saw's reports keep step with each other for minutes, so they are no independent witnesses.
+        self._slips.observe(
+            settled.part(num_alike(settled.reports, joined(around, settled.reports)) <= STREAM_REPEATS)
         )
         free = (heard.matches["sound"] == NO_ROW) & ~heard.matches["lasting"]
         strays = free & ~heard.matches["echo"] & (heard.matches["clock"] != NO_ROW)
         self._habits.count(now_s, int(strays.sum()), len(heard.sounds))
-        self._pass_over(heard.reports[free])
+        self._pass_over(settled.reports[~np.isin(settled.reports["id"], heard.reports["id"][~free])])
         trusted = np.isin(heard.sounds["time_s"], heard.trusted().sounds["time_s"])
         if trusted.any():
-            self._learn_noise(heard, calibration)
+            if (sure & ~surging).mean() > 1 / 2:
+                self._learn_noise(heard, calibration)
             self._absences.confirm(heard.trusted().reports["array"])
         kept = lessons.worth_keeping(evidence, heard.sounds, trusted)
         has_changed = self._set_misplaced_aside(heard, kept, working_map, effort)
+        has_changed |= self._set_deaf_aside(heard, kept, now_s)
         if not kept.any():
             return has_changed or bool(trusted.any())
         sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, self._receipts.usual_delay_s)
@@ -125,7 +159,7 @@ class Learner:
             during = (received_s > test["from_s"]) & (received_s < test["until_s"] + _LATE_S)
             reports = self._unmatched[during]
             if len(reports) and len(
-                sounds := known_sounds.hear(evidence, self._receipts.runs, test, reports, air_mps)
+                sounds := known_sounds.hear(evidence, self._receipts.steady_runs, test, reports, air_mps)
             ):
                 self._unmatched, is_news = self._unmatched[~during], True
                 unmatched = np.full(len(reports), NO_ROW)
@@ -139,14 +173,15 @@ class Learner:
 
     def _may_hold_sound(self, reports: Table) -> bool:
         """Return whether enough arrays for a sound have delivered within the time that one takes."""
-        stops = np.searchsorted(reports["received_s"], reports["received_s"] + self._settling_s())
+        stops = np.searchsorted(reports["received_s"], reports["received_s"] + self.settling_s())
         starts = np.flatnonzero(stops - np.arange(len(reports)) >= lessons.LEAST_SUPPORT)
         return any(
             len(set(reports["array"][start : stops[start]].tolist())) >= lessons.LEAST_SUPPORT
             for start in starts
         )
 
-    def _map_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
+    def map_of(self, calibration: Calibration, now_s: float) -> WorkingMap:
+        """Return a calibration as reports are matched by it."""
         working_map = WorkingMap.resume(calibration)
         # A heading that no sound has borne out may be wrong, and would then keep every sound from showing it.
         unheard = working_map.placements["num_observations"] == 0
@@ -164,7 +199,8 @@ class Learner:
         for name in _ARRAY_LAWS:
             evidence.stations[name][evidence.stations["placed"]] = learned.placements[name]
 
-    def _settling_s(self) -> float:
+    def settling_s(self) -> float:
+        """Return how long after a sound's first report the others have come."""
         receipts = self._receipts
         slow_s = (
             0.0 if receipts.true_clocks else receipts.law.quantile_s(_SLOW_SHARE) + receipts.usual_delay_s
@@ -180,7 +216,6 @@ class Learner:
     ) -> bool:
         """Take out of use the arrays that miss the sounds round them, or whose ties have slipped a row."""
         evidence, tied, placements = self._evidence, self._plan.tied, working_map.placements
-        self._slips.observe(heard)
         arrays = self._slips.slipped(tied[tied["until_s"] == np.inf], working_map.snapshot(), effort)
         if tried.any():
             range_m = float(evidence.noise.half_range_m[heard.sounds["kind"][tried]].min())
@@ -188,12 +223,28 @@ class Learner:
                 heard, tried, placements[placements["until_s"] == np.inf], range_m
             )
             arrays = np.append(arrays, missing)
-        rows = np.isin(evidence.stations["array"], arrays) & (evidence.stations["until_s"] == np.inf)
+        rows = evidence.present_of(arrays)
         if rows.any():
-            evidence.stations["anchored"][rows] = evidence.stations["placed"][rows] = False
-            # What they seemed to match was chance, and only what was left over can show where they are.
-            evidence.keep(~rows[evidence.seen["station"]] | (evidence.seen["direct"] < 0.5))
+            evidence.set_aside(rows)
         return bool(rows.any())
+
+    def _set_deaf_aside(self, heard: Association, tried: Mask, now_s: float) -> bool:
+        """Take out of use the arrays that go on sending, but report none of the sounds round them."""
+        if not tried.any():
+            return False
+        evidence, runs = self._evidence, self._receipts.runs
+        boots_s = unproven_boots(evidence, runs)
+        deaf = self._silences.deaf(heard, tried, evidence, list(boots_s), now_s)
+        self.set_moved_aside({array: boots_s.get(array, since_s) for array, since_s in deaf.items()})
+        return bool(deaf)
+
+    def set_moved_aside(self, moved_s: dict[int, float]) -> None:
+        """End some arrays' stations at these times. Sounds must find the next, even at the same place."""
+        if moved_s:
+            for array, time_s in moved_s.items():
+                self._plan.note_change(array, time_s)
+            self._plan.lay_out(self._evidence, self._receipts.heard)
+            self._evidence.set_aside(self._evidence.present_of(list(moved_s)))
 
     def _add(
         self, sounds: Table, reports: Table, sound: Ints, free: Mask, others: Table, effort: Effort
@@ -202,7 +253,8 @@ class Learner:
         evidence = self._evidence
         sounds["told_speed_mps"] = self._habits.told_speed()[0]
         evidence.add(
-            sounds, lessons.sightings(evidence, self._receipts.runs, reports, sounds, sound, free, others)
+            sounds,
+            lessons.sightings(evidence, self._receipts.steady_runs, reports, sounds, sound, free, others),
         )
         new = np.flatnonzero(np.isin(evidence.sounds["time_s"], sounds["time_s"]))
         self._adjust(hearers := self._hearers(new), new, effort)

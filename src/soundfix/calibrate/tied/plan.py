@@ -6,11 +6,13 @@ import numpy as np
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied import stations
-from soundfix.calibrate.tied.evidence import SEEN, SOUND, Evidence
+from soundfix.calibrate.tied.errors import forget_misdated
+from soundfix.calibrate.tied.evidence import SEEN, SOUND, STATION, Evidence, Spreads
 from soundfix.calibrate.tied.layout import origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, last_numbers
+from soundfix.model.noise import Noise
 from soundfix.model.report import Roster
 from soundfix.model.tables import recast
 from soundfix.model.tie import Tie, judged
@@ -77,6 +79,16 @@ class Plan:
         self._changes.setdefault(array, set()).add(time_s)
         self._is_stale = True
 
+    def untaught(self) -> Table:
+        """Return the stations as the ties alone give them."""
+        return recast(stations.of_arrays(self.tied, self._heard, {}), STATION)
+
+    def start_again(self, evidence: Evidence, noise: Noise) -> None:
+        """Forget all that sounds have taught, and every verdict on a tie. The frame stays."""
+        evidence.keep(np.zeros(len(evidence.seen), bool))
+        evidence.stations, evidence.noise, evidence.spreads = self.untaught(), noise, Spreads()
+        self._changes, self._refuted, self._is_stale = {}, set(), True
+
     def lay_out(self, evidence: Evidence, heard: set[int]) -> bool:
         """Bring the stations up to date. Return whether those that had been fitted must be fitted again."""
         if not self._is_stale and len(heard) == len(self._heard):
@@ -102,6 +114,8 @@ class Plan:
             )
             evidence.keep(np.zeros(len(evidence.seen), bool))
         evidence.find_stations()
+        if resuming:
+            forget_misdated(evidence)
         return resuming or bool(moved_m.any())
 
     def verdicts(self, table: Table) -> tuple[Table, tuple[tuple[int, str], ...]]:

@@ -12,6 +12,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.radio import QUANTILES
 from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S
+from soundfix.calibrate.tied.backlogs import QUEUED_S, are_queued, rest_on_queues
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
@@ -27,6 +28,8 @@ RUN = extended(
     ("last_s", "f8"),  # and at its newest
     ("heard_s", "f8"),  # the service's time at its newest receipt
     ("fitted", "?"),  # its row comes from receipts in hand, and not from an earlier epoch
+    ("ended", "?"),  # another has followed it, and the receipts that its row rests on have been dropped
+    ("queued", "?"),  # its lead rests on receipts that may all have waited in a queue, so it dates nothing
 )
 """A `CLOCK` row without its placement. Its offset is the lead at the median delay."""
 
@@ -55,6 +58,7 @@ _LEAST_RECEIPTS = 24  # A run keeps so many, however old they are.
 _FIRST_SPREAD_S = 0.4  # The radio is taken to be this uneven until some array has delivered twice.
 _FIRST_PAIRS = 5  # That first guess counts as so many pairs of receipts.
 _DIFFERENCE_PER_SPREAD = 0.8  # Two delays typically differ by this share of the span of the middle half.
+_BUNCHED_S = 5.0  # A radio's own unevenness brings reports nearer to each other by up to this much.
 _LAW_RECEIPTS = 200  # The law's shape is learned once there are so many, in runs of at least `_LAW_RUN`.
 _LAW_RUN = 8
 _MOST_LAW_RECEIPTS = 3000  # More would add cost and no precision.
@@ -111,6 +115,17 @@ class Receipts:
         return 0.0 if self.true_clocks else math.hypot(_LAG_SIGMA_S, _LAG_SPREADS * self.law.spread_s)
 
     @property
+    def steady_runs(self) -> Table:
+        """The runs by which reports can be dated."""
+        return np.asarray(self.runs[~self.runs["queued"]])
+
+    @property
+    def queued_arrays(self) -> Ints:
+        """The arrays whose present runs wait for a receipt that surely came promptly."""
+        rows = self.present(int(self.runs["array"].max(initial=0)) + 1)
+        return np.flatnonzero(np.append(self.runs["queued"], False)[rows])
+
+    @property
     def has_beats(self) -> bool:
         """Whether most receipts are of heartbeats."""
         return bool(2 * self._receipts["beat"].sum() > len(self._receipts))
@@ -143,12 +158,12 @@ class Receipts:
 
     def fit(self, now_s: float) -> None:
         """Take in the new receipts and fit every run that has any, unless the last fit is still good."""
-        if self.are_frequent and now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs):
+        is_recent = now_s < self._fitted_s + _FIT_GAP_S and self._num_fitted == len(self.runs)
+        if self.are_frequent and is_recent and not len(self.queued_arrays):
             return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
         arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
-        np.maximum.at(self.runs["last_s"], arrivals["run"], _made_s(arrivals))
-        np.maximum.at(self.runs["heard_s"], arrivals["run"], arrivals["received_s"])
+        self._extend(arrivals[~self.runs["ended"][arrivals["run"]]])
         if self.true_clocks:
             self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
             self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
@@ -158,7 +173,14 @@ class Receipts:
             self._receipts = joined(self._receipts, arrivals)
             self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
             self._split_at_steps()
-            self._refit(now_s)
+            # A late receipt of an ended run is from a backlog, or else its boot's number is being used again.
+            # That will show as a step. Meanwhile the row must stay, since it dates the sounds of the past.
+            waits = self.runs["ended"][self._receipts["run"]] & are_queued(self._receipts)
+            waiting, self._receipts = self._receipts[waits], self._receipts[~waits]
+            self._extend(self._receipts[self.runs["ended"][self._receipts["run"]]])
+            if len(self._receipts):
+                self._refit(now_s)
+            self._receipts = joined(self._receipts, waiting)
         self._forget(now_s)
         self._fitted_s, self._num_fitted = now_s, len(self.runs)
         self._num_daily = int((self._receipts["received_s"] > now_s - _DAY_S).sum())
@@ -195,6 +217,12 @@ class Receipts:
         self._add(runs)
         return list(runs["array"].tolist())
 
+    def _extend(self, receipts: Table) -> None:
+        """Note that these receipts' runs have gone on."""
+        np.maximum.at(self.runs["last_s"], receipts["run"], _made_s(receipts))
+        np.maximum.at(self.runs["heard_s"], receipts["run"], receipts["received_s"])
+        self.runs["ended"][receipts["run"]] = False
+
     def _add(self, runs: Table) -> None:
         keys = runs[["array", "boot"]].tolist()
         self._newest.update(zip(keys, range(len(self.runs), len(self.runs) + len(runs)), strict=True))
@@ -203,12 +231,16 @@ class Receipts:
     def _split_at_steps(self) -> None:
         """End each run whose newest receipts show a step, and give those receipts to a new run."""
         receipts = self._receipts
-        single = receipts[(receipts["pooled"] == 0) & self.runs["fitted"][receipts["run"]]]
-        for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters)):
+        ended = self.runs["ended"]
+        single = receipts[(receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]]]
+        for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters), ended):
             row, time_s = int(first["run"]), float(_made_s(first))
             later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-            before_s = _made_s(receipts[(receipts["run"] == row) & ~later]).max()
+            before_s = _made_s(receipts[(receipts["run"] == row) & ~later]).max(
+                initial=self.runs["last_s"][row] if ended[row] else -np.inf
+            )
             run = self.runs[[row]]
+            run["ended"] = False
             run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
             run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
             run["from_array_time_s"] = min(time_s, before_s + step_s)
@@ -221,12 +253,14 @@ class Receipts:
     def _refit(self, now_s: float) -> None:
         receipts, runs = self._receipts, self.runs
         rows, run = np.unique(receipts["run"], return_inverse=True)
-        counts, ages_s = np.bincount(run), receipts["received_s"] - runs["heard_s"][receipts["run"]]
+        ages_s = receipts["received_s"] - runs["heard_s"][receipts["run"]]
+        counts = np.bincount(run, ~are_queued(receipts)).clip(1)
         single = receipts["pooled"] == 0
         if not self._law_learned:
             self.law = DelayLaw.guess(_spread_s(receipts[single]))
         # A young run's line may rest on late receipts alone, so it begins again from the fastest.
-        if (rough := (young := ~runs["fitted"][rows] | (counts < _LAW_RUN))[run]).any():
+        young = ~runs["fitted"][rows] | runs["queued"][rows] | (counts < _LAW_RUN)
+        if (rough := young[run]).any():
             line = ages_s[rough], receipts["lead_s"][rough], self.law.spread_s, self.crystals.drift_sigma
             # The more receipts a run has, the nearer its fastest is to the fastest of all.
             fastest_s = self.law.fastest_s * (1 - 1 / counts[run[rough]]) ** 2
@@ -234,7 +268,12 @@ class Receipts:
         self._base_s = np.zeros(len(rows))
         self._base_s[run] = receipts["fitted_s"]
         pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
-        typical = single & (receipts["beat"] | (not self.has_beats))
+        prompt = ~are_queued(receipts)
+        counts = np.bincount(run, prompt)
+        runs["queued"][rows] = young & rest_on_queues(receipts, run, self.law.spread_s)
+        typical = (
+            single & prompt & ~runs["queued"][receipts["run"]] & (receipts["beat"] | (not self.has_beats))
+        )
         teaching = np.flatnonzero(
             typical & (counts[run] >= (_LAW_RUN if self.has_beats else _LEAST_RECEIPTS))
         )
@@ -323,9 +362,10 @@ class Receipts:
         idle_s = now_s - (runs["last_s"] - runs["offset_s"])
         age_s = runs["heard_s"][receipts["run"]] - receipts["received_s"]
         later = ranks(receipts["run"][::-1])[::-1]
-        kept = (newest | (idle_s < AHEAD_S))[receipts["run"]] & (
-            (age_s < MEMORY_S) | (later < _LEAST_RECEIPTS)
-        )
+        runs["ended"] = ~newest & (idle_s >= AHEAD_S) & (not self.true_clocks)
+        waits = are_queued(receipts) & (receipts["received_s"] > now_s - _DAY_S)
+        kept = (~runs["ended"][receipts["run"]] | waits) & ((age_s < MEMORY_S) | (later < _LEAST_RECEIPTS))
+        kept &= (later < _SINGLE_RECEIPTS) | ~are_queued(receipts)
         old = kept & (later >= _SINGLE_RECEIPTS)
         if (old & (receipts["pooled"] == 0)).sum() > len(receipts) / 8:
             self._receipts = joined(
@@ -387,6 +427,9 @@ def _spread_s(receipts: Table) -> float:
     receipts = receipts[np.argsort(receipts["run"], kind="stable")]
     near = (np.diff(receipts["run"]) == 0) & (np.diff(receipts["received_s"]) < 2 * AHEAD_S)
     differences_s = np.abs(np.diff(receipts["lead_s"]))[near]
+    # A queue that drains delivers reports in far less time than lay between them.
+    gaps_s = np.diff(receipts["received_s"])[near]
+    differences_s = differences_s[differences_s < np.clip(gaps_s, _BUNCHED_S, QUEUED_S)]
     return float(np.median([*differences_s / _DIFFERENCE_PER_SPREAD, *[_FIRST_SPREAD_S] * _FIRST_PAIRS]))
 
 

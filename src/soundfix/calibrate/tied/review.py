@@ -41,6 +41,25 @@ def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[
     return changes
 
 
+def unproven_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
+    """Return the placed arrays that no sound has borne out since they rebooted, and just when they did."""
+    stations, seen = evidence.stations, evidence.seen[evidence.seen["direct"] > 0.5]
+    stations = stations[stations["placed"] & (stations["until_s"] == np.inf)]
+    proven_s = dict(stations[["array", "from_s"]].tolist())
+    proofs = sorted(
+        zip(evidence.sounds["time_s"][seen["sound"]].tolist(), seen[["array", "boot"]].tolist(), strict=True)
+    )
+    newest = {
+        array: (boot, time_s) for time_s, (array, boot) in proofs if time_s >= proven_s.get(array, np.inf)
+    }
+    boots_s = dict[int, float]()
+    for array, boot, first_s, offset_s in runs[["array", "boot", "first_s", "offset_s"]].tolist():
+        if array in newest and boot > newest[array][0]:
+            boot_s = max(first_s - offset_s - _AHEAD_S, newest[array][1] + _AHEAD_S)
+            boots_s[array] = min(boot_s, boots_s.get(array, np.inf))
+    return boots_s
+
+
 def relocate(evidence: Evidence, stations: Ints, effort: Effort) -> Ints:
     """Seek those of some stations that have no place or do not fit theirs. Return those that it changed."""
     changed = []

@@ -3,7 +3,7 @@
 Those arrays locate few sounds, and only such as happen to fit the wrong places, so `misses` cannot judge
 them. Reports that match nothing are no proof either, since rain and saws leave as many. The proof is that
 the same reports make far more sounds once each array stands at the next row's place. Where that finds
-nothing, `neighbours` is asked.
+nothing, `neighbours` is asked. Chance can pass either trial, so fresh reports must give the same verdict.
 """
 
 from dataclasses import replace
@@ -52,6 +52,10 @@ class Slips:
         self._reports, self._matched = np.zeros(0, REPORT), np.zeros(0, bool)
         self._times = np.zeros(0, _TIME)
         self._gap = self._wanted = _FIRST_GAP
+        self._named = np.zeros(0, np.int64)
+        """The arrays that a trial last found to have slipped."""
+        self._put_away: tuple[Table, ...] = ()
+        """What it held at that trial, which the next may not use."""
 
     def observe(self, heard: Association) -> None:
         timed = heard.matches["clock"] != NO_ROW
@@ -76,6 +80,23 @@ class Slips:
             (placements["position_m"][placed] - rows["position_m"][listed])[:, :2], axis=1
         )
         resting = listed[apart_m < SAME_PLACE_M]
+        if not len(named := self._trial(rows, resting, calibration, effort)):
+            return named
+        held, self._named = (
+            (self._reports, self._matched, self._times),
+            np.intersect1d(self._named, rows["array"][resting]),
+        )
+        if 2 * np.isin(named, self._named).sum() <= min(len(self._named), len(named)):
+            self._named, self._put_away = named, held
+            self._reports, self._matched, self._times = (each[:0] for each in held)
+            self._gap = self._wanted = _FIRST_GAP
+            return named[:0]
+        # Both trials' reports together show best where the run ends.
+        self._reports, self._matched, self._times = map(np.append, self._put_away, held)
+        self._put_away = tuple(each[:0] for each in held)
+        return both if len(both := self._trial(rows, resting, calibration, effort)) else named
+
+    def _trial(self, rows: Table, resting: Ints, calibration: Calibration, effort: Effort) -> Ints:
         run = self._run_by_matching(rows, calibration, effort) or self._run_by_neighbours(rows, resting)
         return np.intersect1d(rows["array"][run], rows["array"][resting]).astype(np.int64)
 

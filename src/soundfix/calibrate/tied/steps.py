@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from soundfix.calibrate.tied.delay_law import DelayLaw
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import clock_sigma_s
 from soundfix.model.tables import ranks
 
@@ -20,12 +20,13 @@ _SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that 
 
 
 def find_steps(
-    receipts: Table, runs: Table, law: DelayLaw, scatters: Floats
+    receipts: Table, runs: Table, law: DelayLaw, scatters: Floats, remembered: Mask
 ) -> Iterator[tuple[Table, float]]:
     """Yield the first receipt after each step, and how far forward the clock went. One run has one at most.
 
     `receipts` are single `RECEIPT` rows in order of id, with the leads that their runs foretold. `scatters`
-    says, by array, how much more than the law its delays are spread.
+    says, by array, how much more than the law its delays are spread. The `remembered` runs' lines rest on
+    receipts that are no longer in hand.
     """
     delays_s, own = receipts["fitted_s"] - receipts["lead_s"], runs[receipts["run"]]
     scatters = np.maximum(scatters[own["array"]], 1.0)
@@ -45,12 +46,12 @@ def find_steps(
         if early[rows].any():
             first = int(early[rows].argmax())
             usual = np.abs(delays_s[rows[:first]]) < _ALIKE_SPREADS * spread_s + _LEAST_STEP_S
-            if usual.sum() >= _SETTLED_RECEIPTS:
+            if usual.sum() >= _SETTLED_RECEIPTS or remembered[run]:
                 yield receipts[rows[first]], -float(delays_s[rows[first]])
             else:
                 runs["fitted"][run] = False
-        elif not late[rows].all():
-            after = rows[np.flatnonzero(~late[rows])[-1] + 1 :]
+        elif remembered[run] or not late[rows].all():
+            after = rows[np.flatnonzero(~late[rows]).max(initial=-1) + 1 :]
             least_s = delays_s[after].min()
             alike = after[delays_s[after] < least_s + _ALIKE_SPREADS * spread_s + _LEAST_STEP_S]
             received_s = receipts["received_s"][alike]

@@ -19,6 +19,9 @@ _TAUGHT_MARGIN = 2.0  # Neighbours learn from the same sounds, so those sounds' 
 # so many, and the mean of what they have taken over counts by this margin: see journal/quiet-misses.md.
 _HEARERS = 12
 _HEARERS_MARGIN = 4.0
+# Stations that sounds have placed, one from another, bend away by this share of their distance from the ties.
+_UNTIED_BEND = 0.02
+_HELD_M = 300.0  # A tied neighbour within this distance holds a station in place.
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
@@ -28,11 +31,12 @@ def placements_of(stations: Table, checks: Checks) -> Table:
     placed = stations[stations["placed"]]
     placements, tied = recast(placed, PLACEMENT), placed[placed["anchored"]]
     if len(tied):
-        nearest = KDTree(tied["position_m"][:, :2]).query(placed["position_m"][:, :2])[1]
+        apart_m, nearest = KDTree(tied["position_m"][:, :2]).query(placed["position_m"][:, :2])
         placements["region"], fixes_m2 = tied["region"][nearest], np.median(tied["fix_sigma_m"]) ** 2
         learned_m2 = (fixes_m2 - placed["position_sigma_m"] ** 2).clip(0) / _TIES_SHARED
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
         shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
+        shared_m2 += (_UNTIED_BEND * (apart_m - _HELD_M).clip(0)) ** 2
         placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2)
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     placements["provisional"] |= checks.provisional[stations["placed"]]
@@ -72,7 +76,7 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
     clocks["from_array_time_s"][near] = np.maximum(clocks["from_array_time_s"], from_s)[near]
     clocks["until_array_time_s"] = np.minimum(clocks["until_array_time_s"], until_s)
     overlaps = receipts.true_clocks | ((pairs["first_s"] < until_s) & (newest | (pairs["last_s"] >= from_s)))
-    return np.asarray(clocks[overlaps])
+    return np.asarray(clocks[overlaps & ~pairs["queued"]])
 
 
 def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: int, checks: Checks) -> Table:
@@ -89,6 +93,8 @@ def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: in
     )
     arrays["clock"][clocks["array"][running]] = running
     timed, tied = arrays["clock"] != NO_ROW, np.append(~np.isnan(stations["fix_m"][:, 0]), False)[rows]
+    # An array that has its place, and only waits for a clock, is under no suspicion.
+    tied &= arrays["placement"] == NO_ROW
     arrays["state"] = np.select([timed, tied], [State.CALIBRATED, State.SUSPECT], State.CALIBRATING)
     arrays["state"][timed & checks.unconfirmed[rows]] = State.UNCONFIRMED
     arrays["reason"] = np.select([timed, tied], [Reason.NONE, Reason.RESIDUALS], Reason.UNLINKED)

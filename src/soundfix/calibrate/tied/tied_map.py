@@ -15,21 +15,24 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied import known_sounds, tables
 from soundfix.calibrate.tied.absences import Absences
+from soundfix.calibrate.tied.bursts import Burst, Bursts
 from soundfix.calibrate.tied.checks import check_ties
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
 from soundfix.calibrate.tied.handedness import Handedness, looks_mirrored
-from soundfix.calibrate.tied.headings import doubted_headings
+from soundfix.calibrate.tied.headings import contradicted_headings, doubted_headings
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
+from soundfix.calibrate.tied.retrials import Maps, Retrials
+from soundfix.calibrate.tied.review import unproven_boots
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
+from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, last_numbers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.noise import Noise
-from soundfix.model.report import Roster
+from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 from soundfix.model.tables import joined, recast
 from soundfix.model.tie import Tie
@@ -42,27 +45,43 @@ _URGENT_GAP_S = 30.0
 _STATION_OBSERVATIONS = 30  # A station's clock costs as much to fit as so many observations.
 _FIRST_ONSET_SIGMAS_S = {"gunshot": 0.008, "chainsaw": 0.04}  # A shot's onset is sharp, and a saw's blurred.
 _FIRST_ECHO_SHARE = 0.6  # Echoes are first taken to be as common as among cliffs. That only costs a wait.
+_BURST_S = 5.0  # A sound was made within this time of the middle of its burst.
 
 
 class TiedMap:
     """Give it the ties and the reports, and call `update`."""
 
     def __init__(
-        self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int] = ()
+        self,
+        roster: Roster,
+        previous: Calibration,
+        options: CalibratorOptions,
+        refuted: Iterable[int] = (),
+        afresh: bool = False,
     ) -> None:
-        """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`."""
+        """Carry on from a map from ties, or follow any other with a new one. `refuted` is for `Plan`.
+
+        To begin `afresh` is to keep only the frame of a map from ties, and nothing that it had learned.
+        """
         self._hand = Handedness(previous, options.left_handed)
         previous = self._hand.resumed(previous) if is_from_ties(previous) else previous
+        if afresh:
+            previous = Calibration(
+                previous.frames, last_numbers=last_numbers(previous), strayed_m=previous.strayed_m
+            )
         self._roster, self._plan = roster, Plan(roster, previous, options, refuted)
         self._last = previous = previous if is_from_ties(previous) else Calibration()
         self._receipts, self._straying = Receipts(previous, options.true_clocks), Straying(previous)
         self._habits = Habits(options)
-        self._evidence = Evidence(previous.noise if previous.frames else _first_noise(roster))
+        self._evidence = Evidence(previous.noise if previous.frames and not afresh else _first_noise(roster))
         self._absences = Absences(previous)
         self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
+        self._bursts, self._retrials = Bursts(), Retrials()
         self._test_sounds: Sequence[KnownSound] = ()
         self._unread, self._waiting = list[Table](), set[int]()
         """The arrays that have begun a boot since the last epoch."""
+        self._queued = np.zeros(0, np.int64)
+        """Those whose clocks the last epoch withheld. Any receipt may settle one."""
         self._is_told = True
         """There are new ties or test sounds."""
         self._has_learned, self._published_s, self._begun_s = False, -math.inf, math.inf
@@ -85,19 +104,24 @@ class TiedMap:
         """Take `REPORT` rows, without repeats and in order of id."""
         if len(reports):
             self._waiting.update(self._receipts.observe(reports))
-            self._learner.observe(self._hand.read_reports(reports))
+            self._waiting.update(np.intersect1d(reports["array"], self._queued).tolist())
+            self._learner.observe(read := self._hand.read_reports(reports))
+            self._bursts.observe(read[read["kind"] != HEARTBEAT_KIND])
             self._unread.append(reports)
             if not self._receipts.true_clocks:
                 self._absences.observe(reports)
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
         """Return a new calibration, if one is worth its epoch."""
+        if not self._receipts.heard:
+            return None
         if is_due := self._is_due(now_s):
             self._refresh(now_s, effort)
         if has_lesson := self._learner.has_lesson(now_s):
             if self._unread and (self._waiting or not self._receipts.are_frequent):
                 self._refresh(now_s, effort)
-            self._has_learned |= self._learner.learn(self._calibration(now_s), now_s, effort)
+            unfit_ids = self._retry(now_s, effort)
+            self._has_learned |= self._learner.learn(self._calibration(now_s), unfit_ids, now_s, effort)
         if (is_due or has_lesson) and self._test_sounds and self._evidence.stations["placed"].any():
             self._has_learned |= self._learner.use_test_sounds(self._calibration(now_s), now_s, effort)
         if self._has_learned and looks_mirrored(self._evidence):
@@ -108,7 +132,7 @@ class TiedMap:
         elif not is_due:
             return None
         self._has_learned, self._published_s, self._waiting = False, now_s, set()
-        self._begun_s = min(self._begun_s, now_s)
+        self._begun_s, self._queued = min(self._begun_s, now_s), self._receipts.queued_arrays
         self._last = self._straying.noted(self._calibration(now_s))
         return self._hand.published(self._last)
 
@@ -127,6 +151,51 @@ class TiedMap:
         ):
             return True
         return bool(waiting) and np.isin(self._learner.unsettled["array"], waiting).sum() >= FEWEST_ARRAYS
+
+    def _retry(self, now_s: float, effort: Effort) -> list[int]:
+        """Take back what keeps the new bursts from being located. Return `Verdict.unfit_ids`."""
+        evidence, receipts, learner = self._evidence, self._receipts, self._learner
+        places_m = np.full(len(self._roster.arrays), np.nan, complex)
+        places_m[evidence.stations["array"]] = evidence.stations["fix_m"][:, :2] @ [1, 1j]
+        bursts = self._bursts.take(receipts.steady_runs, places_m, now_s - learner.settling_s())
+        # A restart reads old reports again, and the map may rightly have changed since those.
+        newest_s = evidence.sounds["time_s"].max(initial=-np.inf)
+        if not (bursts := [burst for burst in bursts if burst.time_s > newest_s + _BURST_S]):
+            return []
+        boots_s = unproven_boots(evidence, receipts.runs)
+        maps = Maps(
+            learner.map_of(self._calibration(now_s), now_s).snapshot(),
+            learner.map_of(self._by_ties_alone(now_s), now_s).snapshot(),
+            receipts.first_lag_sigma_s,
+        )
+        verdict = self._retrials.judge(bursts, maps, np.array(list(boots_s), np.int64), effort)
+        if verdict.lost:
+            self._start_again(verdict.lost, now_s, effort)
+            return []
+        turned = evidence.present_of(list(verdict.turned))
+        evidence.stations["doubted_s"][turned] = bursts[-1].time_s - _BURST_S
+        learner.set_moved_aside({array: boots_s[array] for array in verdict.moved})
+        self._has_learned |= bool(verdict.turned or verdict.moved)
+        return verdict.unfit_ids
+
+    def _by_ties_alone(self, now_s: float) -> Calibration:
+        """Return the map as it would be had no sound taught it anything."""
+        evidence = Evidence(
+            self._habits.with_rates(_first_noise(self._roster)), stations=self._plan.untaught()
+        )
+        evidence.spreads.lag_sigma_s = self._receipts.first_lag_sigma_s
+        evidence.spreads.air_sigma_mps[0] = self._evidence.told_sigma_mps
+        fit_stations(evidence, self._receipts, np.flatnonzero(evidence.stations["placed"]))
+        return self._calibration(now_s, evidence)
+
+    def _start_again(self, lost: list[Burst], now_s: float, effort: Effort) -> None:
+        """Begin from the ties alone, and learn first from the bursts that only they could locate."""
+        self._plan.start_again(self._evidence, _first_noise(self._roster))
+        reports = joined(self._learner.unsettled, *(burst.reports for burst in lost))
+        self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
+        self._learner.observe(reports[np.unique(reports["id"], return_index=True)[1]])
+        self._retrials, self._is_told, self._has_learned = Retrials(), True, True
+        self._refresh(now_s, effort)
 
     def _refresh(self, now_s: float, effort: Effort) -> None:
         """Bring the clocks and the stations up to the newest reports and ties."""
@@ -152,8 +221,8 @@ class TiedMap:
             rows = fit_stations(evidence, self._receipts, placed)
             effort.spend(Task.SOLVE_OBSERVATION, len(rows) + _STATION_OBSERVATIONS * len(placed))
 
-    def _calibration(self, now_s: float) -> Calibration:
-        evidence, receipts, plan = self._evidence, self._receipts, self._plan
+    def _calibration(self, now_s: float, evidence: Evidence | None = None) -> Calibration:
+        evidence, receipts, plan = evidence or self._evidence, self._receipts, self._plan
         clocks, (ties, rejected) = (
             tables.clocks_of(evidence.stations, receipts),
             plan.verdicts(evidence.stations),
@@ -162,7 +231,8 @@ class TiedMap:
         num_regions = int(plan.tied["region"].max(initial=0)) + 1
         arrays = tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks)
         placements = tables.placements_of(evidence.stations, checks)
-        doubted = doubted_headings(evidence, arrays["boot"], now_s)[evidence.stations["placed"]]
+        doubted = doubted_headings(evidence, arrays["boot"], now_s) | contradicted_headings(evidence)
+        doubted = doubted[evidence.stations["placed"]]
         self._absences.mark(placements)
         placements["heading_sigma_rad"][doubted & ~placements["unproven"]] = UNKNOWN_HEADING_RAD
         return Calibration(

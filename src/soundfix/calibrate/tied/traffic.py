@@ -7,16 +7,18 @@ from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.model.tables import Recent
+from soundfix.model.tables import Recent, widened
 
 _BUSY_HZ = 1 / 60  # An array that reports sounds this often keeps its clock sharp by them alone.
 _BUSY_SPAN_S = 300.0
+_BUSY_SHARE = 0.25  # of the arrays must have reported a sound in that time
 _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _MOST_REPORTS = 400_000
 _TALLY_S = 60.0
 _FIRST_RECEIPTS_S = 8.0  # By then most arrays of a busy site have delivered a few times.
 _COLD_START_S = 120.0  # A busy site has a map from sounds within this time.
+_LARGE_START_S = 600.0  # The largest has one within this.
 _FEWEST_STARTING = 24  # A smaller site has its map from sounds nearly as soon.
 _MOST_STARTING = 1000  # Locating more arrays at peak on times alone would take most of a core.
 
@@ -30,6 +32,8 @@ class Traffic:
         self._recent, self._first_s, self._num_beats = Recent(REPORT), np.inf, 0
         self._sounded: dict[int, int] = {}
         """By the minute of their receipt: the reports that are no heartbeats."""
+        self._sounded_s = np.zeros(0)
+        """By array: the receipt of its last."""
 
     @property
     def recent(self) -> Table:
@@ -44,6 +48,8 @@ class Traffic:
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
         self._num_beats += len(reports) - len(sounded_s)
         if len(sounded_s):
+            self._sounded_s = widened(self._sounded_s, max(self.heard) + 1)
+            self._sounded_s[reports["array"][reports["kind"] != HEARTBEAT_KIND]] = sounded_s
             minutes, counts = np.unique(sounded_s // _TALLY_S, return_counts=True)
             for minute, count in zip(minutes.astype(int).tolist(), counts.tolist(), strict=True):
                 self._sounded[minute] = self._sounded.get(minute, 0) + count
@@ -54,13 +60,20 @@ class Traffic:
     def is_busy(self, now_s: float) -> bool:
         """Return whether sounds are frequent. At first they are if they outnumber heartbeats."""
         count = self._count_since(now_s - _BUSY_SPAN_S)
-        is_new = now_s - self._first_s < _TALLY_S
-        return count > (self._num_beats if is_new else _BUSY_HZ * _BUSY_SPAN_S * len(self.heard))
+        if now_s - self._first_s < _TALLY_S:
+            return count > self._num_beats
+        # A few arrays that chatter keep nobody else's clock sharp.
+        is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * len(self.heard)
+        return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * len(self.heard))
 
     def is_starting(self, now_s: float) -> bool:
-        """Return whether a busy site should be located by its ties while it waits for its first map."""
-        in_time = _FIRST_RECEIPTS_S < now_s - self._first_s < _COLD_START_S
-        return in_time and _FEWEST_STARTING <= len(self.heard) <= _MOST_STARTING
+        """Return whether a busy site should be located by its ties while it waits for its first map.
+
+        Any site is in the end, since strays make it busy too, and they give no map however long it waits.
+        """
+        count = len(self.heard)
+        wait_s = _COLD_START_S if count < _FEWEST_STARTING else _FIRST_RECEIPTS_S
+        return now_s - self._first_s > (_LARGE_START_S if count > _MOST_STARTING else wait_s)
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""

@@ -181,6 +181,8 @@ class Prepare(_Message):
     """Whether saved progress will do. That of a calibrator which asked to be replaced will not."""
     district: int = 0
     districts: DistrictOptions = DistrictOptions()
+    afresh: bool = False
+    """Whether a map from ties must forget what it has learned. That may be what crashed it."""
 
 
 class Calibrate(_Message):

@@ -27,6 +27,7 @@ from soundfix.site.recording import Recording
 from soundfix.site.replaying.cursor import LAST_WAIT_S
 
 _LEAST_PAUSE_S = 0.01  # between a calibrator's rounds
+_FAILURES_TO_FORGET = 4  # As on a node, the cause is by then taken to be the stored map.
 _RESTART = Round(None, delay_s=10.0, pause_s=0.1)  # This stands for a round that failed.
 _HANDOVER = Round(None, delay_s=0.2, pause_s=0.0)  # This stands for the making of a plan's first version.
 
@@ -137,6 +138,7 @@ class _Run:
         self.free_s = self.next_s = self._look_s = now_s
         """When its last round ends, when the next is due, and when it next looks whether one is."""
         self._pause_s, self._heard_s, self._failed_s = _LEAST_PAUSE_S, now_s, -math.inf
+        self._num_failures = 0
 
     def wake(self, now_s: float) -> None:
         """Have a round soon, since it has been told something that no report shows."""
@@ -194,7 +196,8 @@ class _Run:
             done, version, failure = _RESTART, None, error
             memory_s = district.memory_s(now_s) if now_s - self._failed_s > Calibrator.MEMORY_S else 0.0
             first, self._failed_s = bisect.bisect_left(reports["received_s"], self._heard_s - memory_s), now_s
-            district.restart()
+            self._num_failures += 1
+            district.restart(afresh=self._num_failures % _FAILURES_TO_FORGET == 0)
             district.observe(district.select(reports[first : self._unread]))
         self._pace.ran(now_s, done)
         self.free_s, self._pause_s = now_s + float(done.delay_s), max(float(done.pause_s), _LEAST_PAUSE_S)

@@ -63,7 +63,7 @@ class Rounds:
 
     def __init__(self, prepare: Prepare, archive: Archive, workers: Workers) -> None:
         self._prepare, self._archive, self._workers = prepare, archive, workers
-        self._unsent = False
+        self._afresh, self._unsent = prepare.afresh, False
         """Whether it has something to commit before it runs a round."""
         self._unfit = set[tuple[str, Refusal]]()
         self._signs, self._pace, self._pause_s = Signs(), Pace(), 0.0
@@ -88,7 +88,9 @@ class Rounds:
         arrays = arrays_named(start)
         version = dataclasses.replace(last, arrays=arrays, calibration=Numbering(arrays).narrow(start))
         options = after_restores(self._prepare.options, self._archive)
-        district = District(roster, assignment, version, options, self._workers, lists_all=False)
+        district = District(
+            roster, assignment, version, options, self._workers, lists_all=False, afresh=self._afresh
+        )
         absentees = Absentees(exclude.absent_mask(), self._archive.state().next_report_id)
         self._work = Work(roster, district, 0, absentees, start, start)
         self._work.next_id, self._signs = self._first_id(), Signs()
@@ -160,6 +162,7 @@ class Rounds:
         if done.calibration is not None:
             found = with_state_times(work.district.shortlist.for_site(done.calibration), work.newest, read_s)
             work.newest = dataclasses.replace(found, forgotten=work.newest.forgotten)
+            self._afresh = False
         self._note_round(done, request.now_s)
         return done.pause_s
 

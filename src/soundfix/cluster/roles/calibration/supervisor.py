@@ -27,6 +27,8 @@ STUCK_S = 1800.0
 """Far longer than any round, with compiling."""
 # After this many crashes in a row the cause is taken to be a stored report.
 _CRASHES_TO_SKIP = 2
+# After this many crashes of children that were given no old report, it is taken to be the stored map.
+_CRASHES_TO_FORGET = 2
 # After this many endings with no round between them the cause may be this machine, so another gets a turn.
 _ENDINGS_TO_YIELD = 4
 # The node stays away for the first of these, and twice as long each time that it comes back and fails again.
@@ -73,7 +75,9 @@ class Supervisor:
         """Set this to end the pause between two rounds."""
         self._node, self._may_yield = node, may_yield
         self._crashes = Crashes()
-        self._num_endings = 0
+        self._num_endings, self._rereads = 0, True
+        self._num_blind_crashes = 0
+        """Those of children that read no old report. They may be days apart, so none fades."""
         self._away_until_s = -math.inf
 
     @property
@@ -97,8 +101,9 @@ class Supervisor:
                 return await run()
             except WorkerEnded as ended:
                 _logger.error("the %s ended, and will be restarted: %s", self.name, ended)
-                self._node.metrics.restarts.labels(self.name.split()[0]).inc()
+                self._node.metrics.note_ending(self.name.split()[0], crashed=ended.crashed)
                 self._num_endings += 1
+                self._num_blind_crashes += ended.crashed and not self._rereads
                 await self._crashes.back_off(ended)
                 now_s, peers = time.monotonic(), self._node.presence.peers
                 if self._may_yield and self.is_failing and peers.other_is_able(CALIBRATOR, now_s):
@@ -120,9 +125,16 @@ class Supervisor:
             nonlocal resumes
             async with start() as worker:
                 await node.replica.archiver.flush()
-                reread, exclude = len(self._crashes) < _CRASHES_TO_SKIP, self._exclude()
+                # A new map needs the old receipts, but they may be at fault too, so it tries both ways.
+                afresh = self._num_blind_crashes >= _CRASHES_TO_FORGET
+                self._rereads = not self._rereads if afresh else len(self._crashes) < _CRASHES_TO_SKIP
                 prepare = replace(
-                    node.prepare, reread=reread, exclude=exclude, resumes=resumes, district=district
+                    node.prepare,
+                    reread=self._rereads,
+                    exclude=self._exclude(),
+                    resumes=resumes and not afresh,
+                    district=district,
+                    afresh=afresh,
                 )
                 worker.send(prepare)
                 resumes = True
@@ -145,6 +157,8 @@ class Supervisor:
         while True:
             round_began_s = time.monotonic()
             await take(result := await self._run_round(worker))
+            if prepare.afresh and result.pause_s:
+                self._num_blind_crashes = 0
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
                 return result
             await self.pause(result.pause_s)

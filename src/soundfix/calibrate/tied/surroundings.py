@@ -1,0 +1,177 @@
+"""Judges each sound by what else the arrays reported about then, and not by any law that was learned.
+
+Rain, birds and saws send so many reports that some meet by chance while clocks are vague. Thunder is no
+chance, but it is no point on the ground either. The locator's odds cannot be asked about these, since they
+rest on the very laws that such sounds would spoil.
+"""
+
+from enum import IntEnum
+
+import numpy as np
+from scipy.spatial import KDTree
+from scipy.special import bdtrc
+
+from soundfix.calibrate.state.association import Association
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.report import GUNSHOT_KIND
+from soundfix.model.tables import joined
+
+SILENCE_S = 20.0
+"""A report that follows so long a silence of its array is an *onset*."""
+
+_MOST_REPORTS = 12_000
+_AROUND_S = 30.0  # An array's other reports are counted for this long on either side of a sound's,
+_ECHOES_S = 1.5  # but not this near to it, where they may be its cracks and echoes,
+_VOLLEY_S = 8.0  # nor shots that are this near.
+_LEAST_SPAN_S = 2.0
+_AMPLE_SUPPORT = 8  # Sounds with so many reports are what makes a site busy, and no sign of a surge.
+_SURGE_REPORTS = 1.0  # In a surge, a sound's hearers have on average so many reports that nothing explains.
+_WINDOW_SIGMAS = 5.0  # A report is matched if it falls within a window of so many of its sigmas.
+_FREE_REPORTS = 3  # So many times fit some place, whatever they are.
+_MOST_CHANCE = 1e-7  # An hour of rain offers about a million places and times.
+_EARSHOT_HALF_RANGES = (1.3, 3.5)  # Few of the arrays between these ranges hear a sound on the ground.
+_FAR_SHARE = 0.3
+_LEAST_MATCHED_SHARE = 0.7
+_FEWEST_FAR = 4
+_RUMBLE_S = 20.0  # The claps of one flash come within this time.
+_SHOT_SHARE = 0.75  # Detectors agree so well on a shot, and seldom on thunder.
+_LOUD_SHOT = 1.25  # Guns differ, so one that they agree on may well carry this much farther than most.
+_STORM_S = 1800.0  # A storm is taken to last so long after a flash.
+_WHOLE_SHARE = 0.8
+_TIMELY_S = 0.4  # Vague clocks and a vague place put a far array's report out by up to this much.
+_SPEED_MPS = 340.0
+_STEEP = 0.64  # This is the sine of 40°, which no tilt of an array and slope of the ground often add up to.
+
+_HEARD = np.dtype([("array", "i8"), ("time_s", "f8"), ("explained", "?"), ("is_shot", "?")])
+
+
+class _Reach(IntEnum):
+    USUAL = 0
+    LOUD = 1
+    """It lies among the arrays, and the far ones heard it on time. Outside a storm, it is a loud shot."""
+    FROM_OUTSIDE = 2
+    """At the site's edge, a wave from miles away would give the same times. Only the detectors can tell."""
+    FROM_AFAR = 3
+    """The far arrays heard something else."""
+    PARTIAL = 4
+    """Many arrays woke with it and do not fit it. On a small site, that is all that shows thunder."""
+
+
+def are_onsets(arrays: Table, times_s: Floats) -> Mask:
+    """Return the reports that follow `SILENCE_S` in which their arrays made none of the others."""
+    order, onsets = np.lexsort((times_s, arrays)), np.ones(len(arrays), bool)
+    onsets[order[1:]] = (np.diff(arrays[order]) != 0) | (np.diff(times_s[order]) > SILENCE_S)
+    return onsets
+
+
+class Surroundings:
+    """Holds the times of the newest reports, and which of them a believed sound has explained."""
+
+    def __init__(self) -> None:
+        self._heard = np.zeros(0, _HEARD)
+        self._thunder_s = self.begun_s = -np.inf
+        """When it began to listen. It knows of no silence before that."""
+
+    def note(self, heard: Association, believed: Association) -> None:
+        """Remember some settled reports. A small sound explains its own only if it is `believed`."""
+        ample = np.append(heard.sounds["support"] >= _AMPLE_SUPPORT, False)[heard.matches["sound"]]
+        explained = ample | np.isin(heard.reports["id"], believed.reports["id"])
+        self._heard = joined(self._heard, _rows(heard, explained))[-_MOST_REPORTS:]
+
+    def judge(self, heard: Association, calibration: Calibration, until_s: float) -> tuple[Mask, Mask]:
+        """Return the sounds that are surely points on the ground, and those that were made in a surge.
+
+        The reports that were made before `until_s` have mostly come.
+        """
+        if not len(heard.sounds):
+            return np.zeros(0, bool), np.zeros(0, bool)
+        around = joined(self._heard, _rows(heard, heard.matches["sound"] != NO_ROW))
+        before, after = _counts(heard, around[~around["explained"]])
+        surging = before + after > np.maximum(
+            sum(_counts(heard, around[around["explained"]])), _SURGE_REPORTS
+        )
+        # A shower may have begun with the sound itself, and only a few seconds of it are in hand.
+        after_s = until_s - heard.mean(heard.matches["site_time_s"]) - _ECHOES_S
+        strays_hz = np.maximum(before / _AROUND_S, after / after_s.clip(_LEAST_SPAN_S, _AROUND_S))
+        placements = calibration.placements[calibration.placements["until_s"] == np.inf]
+        by_chance = surging & (_chances(heard, strays_hz, placements) > _MOST_CHANCE)
+        return ~by_chance & ~self._are_aloft(heard, around, calibration, until_s), surging
+
+    def _are_aloft(self, heard: Association, around: Table, calibration: Calibration, until_s: float) -> Mask:
+        sounds, reports = heard.sounds, heard.reports
+        placements = calibration.placements[calibration.placements["until_s"] == np.inf]
+        onsets = around[are_onsets(around["array"], around["time_s"])]
+        onsets = onsets[np.abs(onsets["time_s"] - self.begun_s) > SILENCE_S]
+        num_shots = heard.mean(1.0 * (reports["kind"] == GUNSHOT_KIND)) * sounds["support"]
+        are_shots = num_shots > _SHOT_SHARE * (sounds["support"] + 1)
+        ranges_m = calibration.noise.half_range_m[sounds["kind"]] * np.where(are_shots, _LOUD_SHOT, 1.0)
+        reaches = np.array(
+            [
+                _reach(*each, onsets, around, placements, until_s)
+                for each in zip(sounds, ranges_m, strict=True)
+            ]
+        )
+        steep = (np.abs(reports["doa"][:, 2]) > _STEEP) & (reports["reliability"] > 0)
+        aloft = (heard.mean(1.0 * steep) > 1 / 2) | (reaches == _Reach.FROM_AFAR)
+        aloft |= np.isin(reaches, (_Reach.FROM_OUTSIDE, _Reach.PARTIAL)) & ~are_shots
+        self._thunder_s = sounds["time_s"][aloft].max(initial=self._thunder_s)
+        is_far_heard = np.isin(reaches, (_Reach.LOUD, _Reach.FROM_OUTSIDE))
+        return np.asarray(aloft | (is_far_heard & (np.abs(sounds["time_s"] - self._thunder_s) < _STORM_S)))
+
+
+def _rows(heard: Association, explained: Mask) -> Table:
+    rows = np.zeros(len(explained), _HEARD)
+    rows["array"], rows["time_s"] = heard.reports["array"], heard.matches["site_time_s"]
+    rows["explained"], rows["is_shot"] = explained, heard.reports["kind"] == GUNSHOT_KIND
+    return np.asarray(rows[heard.matches["clock"] != NO_ROW])
+
+
+def _counts(heard: Association, others: Table) -> tuple[Floats, Floats]:
+    """Return, for each sound, how many of the `others` a hearer has on average before it, and after it."""
+    own = heard.reports["array"] + 1j * np.nan_to_num(heard.matches["site_time_s"])
+    ends = np.zeros((4, len(own)))
+    for part, near_s in ((others[others["is_shot"]], _VOLLEY_S), (others[~others["is_shot"]], _ECHOES_S)):
+        ends_s = np.array([[-_AROUND_S], [-near_s], [near_s], [_AROUND_S]])
+        ends += np.searchsorted(np.sort(part["array"] + 1j * part["time_s"]), own + 1j * ends_s)
+    return heard.mean(ends[1] - ends[0]), heard.mean(ends[3] - ends[2])
+
+
+def _chances(heard: Association, strays_hz: Floats, placements: Table) -> Floats:
+    """Return the chance that strays alone would give each sound so many of the arrays round it."""
+    # The root of twice the mean square is the radius of a disc that the hearers fill evenly.
+    radii_m = np.sqrt(2 * heard.mean(heard.matches["range_m"] ** 2))
+    near = KDTree(placements["position_m"]).query_ball_point(
+        heard.sounds["position_m"], radii_m, return_length=True
+    )
+    each = -np.expm1(-strays_hz * _WINDOW_SIGMAS * heard.mean(heard.matches["sigma"][:, 0]))
+    telling = heard.sounds["support"] - _FREE_REPORTS
+    return np.where(telling > 0, bdtrc(telling - 1, np.maximum(near - _FREE_REPORTS, telling), each), 1.0)
+
+
+def _reach(
+    sound: Table, half_range_m: float, onsets: Table, around: Table, placements: Table, until_s: float
+) -> _Reach:
+    """Judge a sound by the arrays that woke with it, above all those beyond its earshot."""
+    onsets, around = (each[np.abs(each["time_s"] - sound["time_s"]) < _RUMBLE_S] for each in (onsets, around))
+    paths_m = (placements["position_m"] - sound["position_m"])[:, :2] @ [1, 1j]
+    ranges = np.abs(paths_m) / half_range_m
+    far = (ranges > _EARSHOT_HALF_RANGES[0]) & (ranges < _EARSHOT_HALF_RANGES[1])
+    due_s = sound["time_s"] + np.abs(paths_m) / _SPEED_MPS
+    far &= (due_s < until_s) | np.isin(placements["array"], onsets["array"])
+    _, rows, woken = np.intersect1d(placements["array"][far], onsets["array"], return_indices=True)
+    if len(woken) < max(_FEWEST_FAR, _FAR_SHARE * far.sum()):
+        together = onsets["array"][np.abs(onsets["time_s"] - sound["time_s"]) < _VOLLEY_S]
+        num_woken = np.isin(placements["array"][ranges < _EARSHOT_HALF_RANGES[0]], together).sum()
+        return _Reach.PARTIAL if sound["support"] < _LEAST_MATCHED_SHARE * num_woken else _Reach.USUAL
+    # A volley's later shots are not the reports that woke them.
+    own = around["array"] == onsets["array"][woken, None]
+    late_s = np.where(own, np.abs(around["time_s"] - due_s[far][rows, None]), np.inf).min(axis=1)
+    if np.median(late_s) > _TIMELY_S:
+        return _Reach.FROM_AFAR
+    bearings_rad = np.sort(np.angle(paths_m))
+    is_among = np.diff(bearings_rad, append=bearings_rad[0] + 2 * np.pi).max() < np.pi / 2
+    if not is_among:
+        return _Reach.FROM_OUTSIDE if onsets["is_shot"][woken].mean() >= _SHOT_SHARE else _Reach.FROM_AFAR
+    is_whole = np.quantile(late_s, _WHOLE_SHARE) < _TIMELY_S
+    return _Reach.LOUD if is_whole else _Reach.PARTIAL
