@@ -7,7 +7,7 @@ only for pairs of reports in a degraded region, and the locator made those, so t
 
 ## The design
 
-The leader looks for bursts in the receipts alone (`site/feed/bursts.py`), and writes a `delayed` line that holds the burst's reports
+The leader looks for bursts in the receipts alone (`site/bursts/`), and writes a `delayed` line that holds the burst's reports
 (`site/feed/unplaced.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
 new mechanism, and a new leader does not tell of it twice.
 
@@ -42,7 +42,32 @@ The rough area held the shot in all of 893 lines on 60 arrays, and in 343 of 354
 - That 20 strays a day was a safe first guess. An independent world (by a model) with 500 made three false lines in its first
   13 minutes, and a core that had just restarted made one on a live site. The first guess is now the site's own mean, taken high.
 
+## Bursts as the witness against a wrong map
+
+The second wrong guess above was itself wrong. A map that claims to be sharp may not be, and the locator's silence then hid most shots
+for days: [wrong-map-loses-shots-in-silence.md](bugs/wrong-map-loses-shots-in-silence.md). So the search must tell thunder and the start of
+rain from a shot by itself. These figures are from the search alone, on 12 worlds of each condition of `bench.quiet_conditions`, which also served to choose the limits.
+
+| Condition | Worlds with a false line, before | After |
+|---|---|---|
+| Light rain that starts abruptly; a thin dawn chorus | 2; 2 | 0; 0 |
+| A storm that drifts in; thunder over flat arrays; a helicopter | 3; 7; 4 | 0; 0; 0 |
+| Shots with no line, of 262, over a usual radio and a slow one; saws, of 15 | 0; 0; 0 | 0; 0; 0 |
+
+Over the slow radio, 5 of those shots now wait for over 10 s, and so do 2 of the saws.
+
+| Choice | What lost |
+|---|---|
+| A burst must be unlike a surge that has just begun, by the product of three chances: of being so brief, so close together, and so alike in its labels. | Waiting 17 s for the rate after it would delay every line, and would take a saw for its own background. |
+| Labels are weighed by a beta-binomial law, since a new surge has its own unknown share of each. | Under the strays' share, a long shower with 60% of "gunshot" is overwhelming evidence. |
+| Scattered hearers whose labels agree poorly are thunder. | "Scattered and late" lost two saws that began together, and passed 14 claps from overhead, which reach all arrays at once. |
+| Detections that are dismissed as no shot still count as noise. | They were marked as claimed, so the rain before them seemed to have ended, and was announced. |
+| A region is judged by the arrays of each lost sound, until those have located another. | "Two of the last five bursts" was not built: a sound half of a region would keep clearing a wrecked half. |
+| A late burst is dated by the calibration if that agrees with its arrays' deliveries, and else at its receipt. | Dating it by its deliveries alone could put a report in two events once a stepped clock is corrected. |
+
+On healthy worlds, rifles included, at most 5 arrays disputed a line, against 12 or more that agreed. On wrong maps it was up to 23 against 6.
+
 ## What is left
 
-With no map, a low helicopter that detectors call a saw brings about two alerts in half an hour. A shot is missed while thunder or an
-engine fills the same arrays, and in a backlog until it is located.
+A low helicopter or a motorbike that detectors call a saw can still bring an alert. A shot that cannot be located is missed while rain, birds,
+thunder or an engine fill the same arrays. A backlog that waits to be searched is held only in memory. A shift of the whole map leaves no burst unexplained.

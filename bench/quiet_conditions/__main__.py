@@ -9,7 +9,7 @@ that onset counts. A shot counts if four arrays heard it, outside any spell of n
     missed     At most 5% of ellipses miss.
     ghosts     At most 0.5% of events are of no one sound.
     unlocated  At most 5% of shots end with no position. After `swapped`, a `delayed` line will do.
-    no_line    At most 1% of shots end with no line at all.
+    no_line    At most 1% of shots get no line in an incident that still stands.
     unwarned   No shot is lost, as were most of the last five, while every region says `healthy`.
 
 "False alerts" are incidents of a gunshot or a saw that were neither. "Warned" is the share of shots at which

@@ -78,7 +78,8 @@ def tally(folder, calm_days, is_locatable=True):
     is_ghost = verdicts.ghost & ~is_right
 
     is_found = np.isin(shots, feed.true_event[feed.final]) | np.isfinite(verdicts.covered_s[shots])
-    is_told = is_found | np.isin(shots, told[feed.next_line[telling] == len(lines)])
+    standing = lines["incident"][(feed.next_line == len(lines)) & (lines["status"] != RETRACTED)]
+    is_told = is_found | np.isin(shots, told[np.isin(lines["incident"][telling], standing)])
     alerts = counted & np.isin(kinds[lines["kind"]], ALERT_KINDS)
     counts = {
         "shots": len(shots),

@@ -36,7 +36,7 @@ def test_no_shot_is_put_at_the_old_site_of_a_tied_site_that_was_carried_off():
     assert stage.calibration.frames[0].is_surveyed
     assert not since_back(each.location for each in stage.feed)
     assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
-        ("unconfirmed", "rebooted")
+        ("degraded", "unlocated")
     ]
 
 

@@ -88,7 +88,7 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     """True if the frame's arrays are flat, so that `z` may be upside down. Nothing else depends on it."""
     unconfirmed: bool | None = None
     """True if its ellipse holds only as long as something untested is right. That is a survey which sounds
-    have yet to bear out, ties that cannot check each other, or the map of a deafened region."""
+    have yet to bear out, ties that cannot check each other, or a map that is deafened or loses sounds."""
     may_repeat: bool | None = None
     """True if it may be a second event of a sound that its incident has already, and not a new sound."""
     lat: float | None = None
@@ -131,6 +131,8 @@ class RegionReason(StrEnum):
     """Sounds came out double along a crack in its map."""
     UNEXPLAINED = "unexplained"
     """Its map does not explain what a district of its arrays reports."""
+    UNLOCATED = "unlocated"
+    """Its arrays have lately heard shots that its map could not locate, so its positions may be wrong."""
     OVERLOADED = "overloaded"
     """Its sounds come faster than they can be located, so some are located only afterwards."""
     UNSERVED = "unserved"

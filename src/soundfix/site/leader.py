@@ -25,13 +25,13 @@ from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.invalidations import Invalidations
 from soundfix.site.backfill.misreadings import Misreadings
+from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.narrowing import Narrowing
 from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.arbiter import Arbiter
-from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
@@ -87,7 +87,7 @@ class Leader:
         self._checkpoint = Checkpoint.decode(head.checkpoints.get(ground.part) or _OF_NO_ARRAY)
         self._plan_number = self._checkpoint.plan_number
         feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
-        self._dealer = feed_writer.dealer
+        self._dealer, self.lost_sounds = feed_writer.dealer, feed_writer.lost_sounds
         feed_writer.note_regions(state for states in head.regions.values() for state in states)
         arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
         corrections = Corrections(published, arbiter, self._refit, jobs, self._owe_reports)
@@ -127,7 +127,7 @@ class Leader:
             and self.narrowing.settled
             and not self._invalidations.is_reading
             and not (self._lone_pairs.pending or self._feed_writer.repeats.pending)
-            and not self._unsettled.pending
+            and not (self._unsettled.pending or self._unplaced.pending)
         )
 
     @property
@@ -135,7 +135,7 @@ class Leader:
         """A time before which time alone will bring no line, open tracks aside."""
         if self._unsettled.pending or self.withdrawals.busy or not self._dealer.is_idle:
             return -math.inf
-        return min(self.backfill.idle_until_s, self._invalidations.idle_until_s)
+        return min(self.backfill.idle_until_s, self._invalidations.idle_until_s, self._unplaced.idle_until_s)
 
     def withdraw(self, withdrawals: Sequence[Withdrawn], next_report_id: int) -> None:
         """Take the present withdrawals, which every locator knows of before it reads the next report."""
@@ -157,6 +157,7 @@ class Leader:
         if taken := self._dealer.follow():
             self._unsettled.note(taken.lines)
             self._lone_pairs.note(taken.lines)
+            self._unplaced.note(taken.lines)
             if taken.verdict and not all(taken.verdict.cursors):
                 self._checkpoint_changed |= self._checkpoint_was_sent
             # A neighbour may have read too few of an event's reports to locate it again.
@@ -238,7 +239,7 @@ class Leader:
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
         self._feed_writer.advance(now_s)
-        self._unplaced.tell(bursts, places, self._epoch)
+        self._unplaced.tell(bursts, places, self._epoch, is_swept=self.backfill.settled)
 
     def do_chores(
         self,
@@ -265,7 +266,8 @@ class Leader:
         self._live_arbiter.age()
         self._feed_writer.note_regions(in_force)
         self._feed_writer.outages = Outages(epoch, verdicts.unreachable)
-        if _conditions(states) != _conditions(self._regions):
+        has_lost = self.lost_sounds.open != self._checkpoint.lost_sounds
+        if has_lost or _conditions(states) != _conditions(self._regions):
             self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
@@ -345,6 +347,7 @@ class Leader:
         self._misreadings.inherit(checkpoint.suspects)
         self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
         self._unsettled.inherit(checkpoint.settled_cursor)
+        self.lost_sounds.inherit(checkpoint.lost_sounds)
         self.withdrawals.inherit(progress := checkpoint.withdrawals)
         cancelled = [each for each in self._withdrawn if each.cancelled and progress.get(each.name) != DONE]
         self._owe_restored(cancelled, arrays, stop_id)
@@ -362,6 +365,7 @@ class Leader:
             epoch=epoch,
             last_change=last_change,
             settled_cursor=self._unsettled.settled_cursor,
+            lost_sounds=self.lost_sounds.open,
             withdrawals=dict(self.withdrawals.progress),
             lags_s=self._spans.lags_s,
             unseen_s=self._spans.unseen_s,

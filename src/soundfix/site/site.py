@@ -25,10 +25,10 @@ from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import joined, widened
 from soundfix.model.tie import Tie
+from soundfix.site.bursts.live import Bursts
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
-from soundfix.site.feed.bursts import Bursts
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
 from soundfix.site.health.deafness import Deafness
@@ -462,6 +462,9 @@ class Site:
         states = self._prepared.regions.states(reachable, overdue, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, epoch)
+        if self._leader:
+            self._leader.tell_unplaced(self._bursts, self._places, now_s)
+            states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)
         if self._lateness.has_skipped(now_s):
             states = overloaded(states)
         own, states = self._divide(states, now_s)
@@ -470,7 +473,6 @@ class Site:
             reachable & present, np.array([name in cut_off for name in epoch.region_names], bool)
         )
         if self._leader:
-            self._leader.tell_unplaced(self._bursts, self._places, now_s)
             verdicts = self._reachability.verdicts(self.next_report_id)
             self._leader.do_chores(self._heard_s, own, states, verdicts, self.next_report_id)
         else:

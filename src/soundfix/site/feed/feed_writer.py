@@ -4,6 +4,7 @@ They go into the view's draft, numbered as if no other part wrote meanwhile. The
 Which event a line is for is the arbiter's business.
 """
 
+import math
 from collections.abc import Iterable, Set
 from itertools import islice
 from typing import NamedTuple
@@ -21,9 +22,11 @@ from soundfix.site.dating.outages import Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.dealer import Dealer
+from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
 from soundfix.site.feed.packed.layout import ANY_ARRAY
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
+from soundfix.site.health.lost_sounds import LostSounds
 from soundfix.site.health.regions import UNPLACED, region_boxes
 from soundfix.site.storage.history import LABEL_BYTES, Deals, Head, Revision
 from soundfix.site.storage.labels import Labels
@@ -45,6 +48,8 @@ class Unlocated(NamedTuple):
     time_doubt_s: float
     area: Box | None
     """West, south, east and north in degrees."""
+    earliest_s: float = math.inf
+    """If it came late and no clock dates it: a time that it may have been as early as."""
 
 
 class FeedWriter:
@@ -63,8 +68,8 @@ class FeedWriter:
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
         """The names of the degraded regions."""
-        self._deafened: Set[str] = frozenset()
-        """Those of them in which false reports keep sounds from testing the map."""
+        self._reasons: dict[str, str | None] = {}
+        self.lost_sounds = LostSounds()
         self.repeats = Repeats(published, labels)
         self.outages = Outages(Epoch(0, Calibration()), [])
         self._wide: dict[int, tuple[Revision, Onsets]] = {}
@@ -101,9 +106,8 @@ class FeedWriter:
 
     def note_regions(self, states: Iterable[RegionState]) -> None:
         """Mark further lines by these states of their regions."""
-        reasons = {state.region: state.reason for state in states if state.state == "degraded"}
-        self.degraded = reasons.keys()
-        self._deafened = {region for region, reason in reasons.items() if reason == RegionReason.DEAFENED}
+        self._reasons = {state.region: state.reason for state in states if state.state == "degraded"}
+        self.degraded = self._reasons.keys()
 
     def write(self, proposal: Proposal, solved: Epoch, previous: Revision | None) -> Location:
         """Publish a proposal as a revision of `previous`, or as a new event. Return the line."""
@@ -126,10 +130,17 @@ class FeedWriter:
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
-        ids = proposal.report_ids
+        ids, reason = proposal.report_ids, self._reasons.get(region)
+        # Only another calibration can answer the doubts that an earlier line was widened for.
+        is_wide = bool(old and is_widened(old) and old.solved_epoch == solved.number)
+        if reason == RegionReason.UNLOCATED:
+            is_wide |= rests_on_doubted_map(ids, previous, self.labels, self.lost_sounds.arrays)
+        if ellipse and is_wide:
+            ellipse = widened_to_earshot(ellipse)
         is_doubted = fix and (
             frame.ties_unchecked
-            or region in self._deafened
+            or is_wide
+            or reason in (RegionReason.DEAFENED, RegionReason.UNLOCATED)
             or (frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"]))
         )
         location = Location(
@@ -174,19 +185,15 @@ class FeedWriter:
 
     def narrow(self, standing: Revision, onsets: Onsets, bounds: Bounds) -> None:
         """Publish one of the `wide` lines again, with other bounds on its time."""
-        cursor = self._next_cursor()
-        location = replace(
-            standing.location,
-            revision=self._next_revision(standing.location),
-            epoch=self.epoch,
-            time_earliest=bounds.earliest_s,
-            time_latest=bounds.latest_s,
-            published=self.now_s,
-            cursor=str(cursor),
-        )
-        self._published.record(revision := Revision(location, standing.report_ids, standing.labels))
-        if _is_wide(location, bounds):
+        revision = self._amend(standing, time_earliest=bounds.earliest_s, time_latest=bounds.latest_s)
+        if _is_wide(revision.location, bounds):
             self._note_wide(revision, onsets)
+
+    def widen(self, standing: Revision) -> None:
+        """Publish a located line again, as known only to be within earshot of its position."""
+        if (ellipse := standing.location.ellipse) and not is_widened(standing.location):
+            self._date()
+            self._amend(standing, ellipse=widened_to_earshot(ellipse), unconfirmed=True)
 
     def write_unlocated(self, sound: Unlocated, previous: Revision | None, incident: str | None) -> None:
         """Publish a `delayed` line that belongs to no frame. With no `incident`, it begins one."""
@@ -206,7 +213,7 @@ class FeedWriter:
             kind=sound.kind,
             incident=incident or make_id("i", cursor),
             time=time_s,
-            time_earliest=bounds.earliest_s,
+            time_earliest=min(bounds.earliest_s, round(sound.earliest_s, 2)),
             time_latest=bounds.latest_s,
             published=self.now_s,
             region=UNPLACED,
@@ -235,6 +242,15 @@ class FeedWriter:
             cursor=str(cursor),
         )
         self._published.record(Revision(location, []))
+
+    def _amend(self, standing: Revision, **changes: object) -> Revision:
+        old, cursor = standing.location, str(self._next_cursor())
+        number = self._next_revision(old)
+        location = replace(
+            old, revision=number, epoch=self.epoch, published=self.now_s, cursor=cursor, **changes
+        )
+        self._published.record(revision := Revision(location, standing.report_ids, standing.labels))
+        return revision
 
     def _next_cursor(self) -> int:
         return self._published.cursor + len(self._published.draft) + 1

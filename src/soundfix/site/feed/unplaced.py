@@ -2,22 +2,30 @@
 
 The line holds the burst's reports, so the arbiter makes any later location of them its next revision. It has
 an incident, and so brings an alert. It has a rough area if any of the hearers has a place on the Earth.
+A burst that is left over beside a located sound either disputes its position, or is a second sound.
 """
 
 import math
+from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import has_heading
 from soundfix.model.report import Roster
+from soundfix.site.bursts.dissent import dissent
+from soundfix.site.bursts.live import LONGEST_WAY_S, Bursts
+from soundfix.site.bursts.search import WINDOW_S, Burst, are_near
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
-from soundfix.site.feed.bursts import LONGEST_WAY_S, Burst, Bursts
+from soundfix.site.feed.earshot import EARSHOT_M
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
 from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.incidents import ALERT_KINDS
+from soundfix.site.feed.places import SAW
 from soundfix.site.feed.published import Published
+from soundfix.site.feed.unsettled import UNPLACED_WAIT_S
 from soundfix.site.feed.withdrawals import Withdrawals
 from soundfix.site.health.regions import UNPLACED
 from soundfix.site.storage.history import Revision
@@ -25,12 +33,17 @@ from soundfix.site.storage.history import Revision
 _FLIGHT_S = 1.5  # from a sound to its median hearer, and over the radio at its quickest
 _TIME_DOUBT_S = 5.0  # covers any such flight, and a radio that is never quicker than a few seconds
 _FIRST_HEARERS = 3  # the median of so many places is near the source, though one be a stray or a wrong fix
-_AREA_REACH_M = 700.0  # from that median to the source
-_LONE_REACH_M = 1100.0  # the same from a place that may be of the farthest hearer
+_LONE_REACH_M = 1100.0  # to the source from a place that may be of the farthest hearer
 _GRID_DEG = 0.005  # an area is rounded outward to this, about 550 m, so that it gives away no array
 _SAME_INCIDENT_S = 30.0
 _MOST_AT_ONCE = 10  # new events; after these, one more for each of the next
 _EVENT_GAP_S = 60.0
+_BACKLOG_AT_ONCE = 5  # A backlog's sounds wait their turn, and leave the rest of those to live ones.
+_BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
+# So many arrays outweigh echoes and a bullet's cracks, if they are also this share of those that agree.
+_FEWEST_DISSENTING, _DISSENTING_SHARE = 5, 0.6
+_FEWEST_REPEATING, _REPEATING_SHARE = 4, 0.4  # In the same way, so many show a further shot of a volley.
+_MOST_SOURCES = 2  # Among more at once, what is left over says nothing of any one of them.
 
 
 class Unplaced:
@@ -43,40 +56,168 @@ class Unplaced:
         self._withdrawals = withdrawals
         self._paid_until_s = -math.inf
         """When the events so far would have ended, had they kept their gap."""
+        self._late: Iterator[Burst | None] | None = None
+        self.idle_until_s = math.inf
+        """A time before which it will write nothing, unless more reports come."""
 
-    def tell(self, bursts: Bursts, places: Places, epoch: Epoch) -> None:
-        """Write a line for each new burst that needs one. Call it about once a second."""
+    @property
+    def pending(self) -> bool:
+        """Whether it is searching a backlog."""
+        return self._late is not None
+
+    def tell(self, bursts: Bursts, places: Places, epoch: Epoch, *, is_swept: bool) -> None:
+        """Write a line for each new burst that needs one. Call it about once a second.
+
+        Say whether the backfill has located all that it can.
+        """
+        deal = self._feed_writer.dealer.deal
         if bursts.is_due:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
-                if self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
-                    self._feed_writer.dealer.deal(partial(self._tell, burst, places.lat_lon))
+                deal(partial(self._judge, burst, places, epoch))
+        if is_swept and bursts.backlog.is_due and not self._late:
+            places.update(epoch)
+            self._late = bursts.backlog.take(places.xyz_m, epoch, partial(self._are_held, epoch))
+        for _ in range(_BACKLOG_STEPS):
+            turn_s = self._paid_until_s - (_BACKLOG_AT_ONCE - 1) * _EVENT_GAP_S
+            self.idle_until_s = turn_s if self._late else bursts.backlog.due_s
+            if (
+                not (self._late and is_swept and self._feed_writer.dealer.is_open)
+                or self._feed_writer.now_s < turn_s
+            ):
+                break
+            try:
+                if late := next(self._late):
+                    deal(partial(self._judge_late, late, places, epoch))
+            except StopIteration:
+                self._late = None
 
-    def _tell(self, burst: Burst, lat_lon: Floats) -> None:
-        time_s, kind = burst.heard_s - _FLIGHT_S, self._kinds[burst.kind]
-        self._published.recall(time_s)
+    def note(self, lines: list[Revision]) -> None:
+        """Take newly committed lines, whoever wrote them."""
+        lost_sounds, labels = self._feed_writer.lost_sounds, self._feed_writer.labels
+        for line in lines if lost_sounds.open else ():
+            if line.location.status == "located" and line.report_ids:
+                arrays = labels.reports(line.report_ids)["array"]
+                lost_sounds.prove(line.report_ids[-1], set(arrays.tolist()))
+
+    def _judge(self, burst: Burst, places: Places, epoch: Epoch) -> None:
+        self._published.recall(time_s := burst.heard_s - _FLIGHT_S)
+        if not len(free := self._free_reports(burst)):
+            return
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
-        if kind not in ALERT_KINDS or not all(map(is_unplaced, holders)):
-            return
-        if NEVER in self._published.followed.from_ids(self._feed_writer.labels.arrays(burst.report_ids)):
-            return
-        if self._withdrawals.kept(burst.report_ids) != burst.report_ids:
-            return
-        report_ids = [each for each in burst.report_ids if each not in self._published.owners]
-        area = _area(lat_lon, burst.hearers)
-        for event in holders[:1]:
-            line = event.location
-            assert line.time is not None
-            if abs(time_s - line.time) < LONGEST_WAY_S and line.kind == kind:
-                if report_ids:
-                    more = sorted([*event.report_ids, *report_ids])
-                    sound = Unlocated(more, kind, line.time, _TIME_DOUBT_S, line.region_bbox or area)
-                    self._feed_writer.write_unlocated(sound, event, line.incident)
+        bangs = [event for event in holders if event.location.ellipse and not event.location.sort]
+        if all(map(is_unplaced, holders)):
+            self._lose(burst, free, epoch)
+            self._write(burst, free, time_s, places)
+        elif (
+            0 < len({each.location.incident for each in bangs}) <= _MOST_SOURCES
+            and self._kinds[burst.kind] != SAW
+        ):
+            self._judge_beside(bangs, burst, free, places, epoch)
+
+    def _judge_beside(
+        self, bangs: list[Revision], burst: Burst, free: Table, places: Places, epoch: Epoch
+    ) -> None:
+        """Deal with what some located bangs have left over. Mostly that is only their echoes."""
+        time_s, labels = burst.heard_s - _FLIGHT_S, self._feed_writer.labels
+        lines = [(each.location, labels.reports(each.report_ids)) for each in bangs]
+        found = dissent(lines, free, epoch, self._feed_writer.now_s)
+        others = np.union1d(found.within, found.beyond)
+        if len(others) >= max(_FEWEST_DISSENTING, _DISSENTING_SHARE * len(found.agreeing)):
+            self._lose(burst, theirs := free[np.isin(free["array"], others)], epoch)
+            if len(found.beyond) > 2 * len(found.within):
+                self._write(burst._replace(hearers=theirs["array"]), theirs, time_s, places)
                 return
-        if report_ids and self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S:
+            for event in filter(labels.is_home, bangs):
+                self._feed_writer.widen(event)
+        if len(found.repeating) >= max(_FEWEST_REPEATING, _REPEATING_SHARE * len(found.agreeing)):
+            self._write(burst, free, time_s, places, bangs[0].location.incident)
+
+    def _judge_late(self, burst: Burst, places: Places, epoch: Epoch) -> None:
+        """The arbiter seeks a report's event near its receipt, and near its time by the calibration.
+
+        So the line must have one of those times, even if the burst's own is more likely.
+        """
+        time_s = burst.heard_s - _FLIGHT_S
+        self._are_held(epoch, self._feed_writer.labels.reports(burst.report_ids), burst.heard_s)
+        if not len(free := self._free_reports(burst)):
+            return
+        read_s = epoch.clock_index.read(free)[1]
+        times_s = np.unique(np.append(read_s[np.isfinite(read_s)], burst.heard_s).round())
+        if any(self._has_event(burst, at_s, places) for at_s in times_s.tolist()):
+            return
+        self._lose(burst, free, epoch)
+        is_read = np.abs(read_s - burst.heard_s) < 2 * WINDOW_S
+        if is_read.mean() > 1 / 2 and time_s > self._feed_writer.now_s - UNPLACED_WAIT_S / 2:
+            self._write(burst, free[is_read], time_s, places)
+        else:
+            received_s = float(free["received_s"][len(free) // 2])
+            free = free[np.abs(free["received_s"] - received_s) < WINDOW_S]
+            self._write(burst, free, received_s - _FLIGHT_S, places)
+
+    def _has_event(self, burst: Burst, heard_s: float, places: Places) -> bool:
+        """Return whether neighbours' reports have given an event to a late burst, if it was heard then."""
+        others = [
+            event.report_ids[0]
+            for event in self._published.between(heard_s - 2 * WINDOW_S, heard_s + WINDOW_S)
+            if not is_unplaced(event) or set(event.report_ids).isdisjoint(burst.earlier_ids)
+        ]
+        arrays = self._feed_writer.labels.reports(others)["array"]
+        near = np.append(are_near(places.xyz_m, places.xyz_m[burst.hearers[0]]), True)
+        return bool(near.take(arrays, mode="clip").any())
+
+    def _are_held(self, epoch: Epoch, reports: Table, made_s: float) -> Mask:
+        """Return which of some late reports, made at about this time, belong to events."""
+        times_s = np.concatenate([[made_s], reports["received_s"], epoch.clock_index.read(reports)[1]])
+        for step in np.unique(np.round(times_s[np.isfinite(times_s)] / WINDOW_S)).tolist():
+            self._published.recall(step * WINDOW_S)
+        return np.array([each in self._published.owners for each in reports["id"].tolist()], np.bool_)
+
+    def _free_reports(self, burst: Burst) -> Table:
+        """Return a burst's `REPORT` rows that no event holds, or none if it is no business of this part's."""
+        labels, ids = self._feed_writer.labels, burst.report_ids
+        counts = (
+            self._kinds[burst.kind] in ALERT_KINDS
+            and labels.ground.owns(burst.hearers).any()
+            and NEVER not in self._published.followed.from_ids(labels.arrays(ids))
+            and self._withdrawals.kept(ids) == ids
+        )
+        return labels.reports([each for each in ids if counts and each not in self._published.owners])
+
+    def _lose(self, burst: Burst, free: Table, epoch: Epoch) -> None:
+        """Count a burst against the map. One that lacks headings does not claim to locate a saw."""
+        calibration, hearers = epoch.calibration, np.unique(free["array"])
+        placements = calibration.placements[
+            calibration.arrays["placement"][np.intersect1d(hearers, epoch.placed)]
+        ]
+        if self._kinds[burst.kind] != SAW or 2 * has_heading(placements).sum() > len(hearers):
+            self._feed_writer.lost_sounds.add(int(free["id"][0]), burst.heard_s, hearers, epoch)
+
+    def _write(
+        self, burst: Burst, free: Table, time_s: float, places: Places, incident: str | None = None
+    ) -> None:
+        if not self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
+            return
+        kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst.hearers)
+        earliest_s = burst.heard_s - _FLIGHT_S - _TIME_DOUBT_S
+        sound = Unlocated(free["id"].tolist(), kind, time_s, _TIME_DOUBT_S, area, earliest_s)
+        earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
+        event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
+        if event and (line := event.location).time is not None and self._reads_all(event):
+            if abs(time_s - line.time) < LONGEST_WAY_S:
+                more, area = sorted([*event.report_ids, *sound.report_ids]), line.region_bbox or area
+                sound = Unlocated(
+                    more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s
+                )
+                self._feed_writer.write_unlocated(sound, event, line.incident)
+        elif self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S:
             self._paid_until_s = max(self._paid_until_s, self._feed_writer.now_s) + _EVENT_GAP_S
-            sound = Unlocated(report_ids, kind, time_s, _TIME_DOUBT_S, area)
-            self._feed_writer.write_unlocated(sound, None, self._incident_of(sound))
+            self._feed_writer.write_unlocated(sound, None, incident or self._incident_of(sound))
+
+    def _reads_all(self, event: Revision) -> bool:
+        """A neighbour's event may list arrays beyond this part's margin, of which it may not write."""
+        labels = self._feed_writer.labels
+        return bool(labels.ground.reads(labels.reports(event.report_ids)["array"]).all())
 
     def _incident_of(self, sound: Unlocated) -> str | None:
         """Return that of a like line of the last half minute, whose area holds the middle of this one's."""
@@ -106,7 +247,7 @@ def _area(lat_lon: Floats, hearers: Ints) -> Box | None:
     if not len(first := lat_lon[hearers[known][:_FIRST_HEARERS]]):
         return None
     middle = first[0] + np.median((first - first[0] + 180) % 360 - 180, axis=0)
-    reach_m = _AREA_REACH_M if known[: 2 * _FIRST_HEARERS].sum() >= _FIRST_HEARERS else _LONE_REACH_M
+    reach_m = EARSHOT_M if known[: 2 * _FIRST_HEARERS].sum() >= _FIRST_HEARERS else _LONE_REACH_M
     reach = np.degrees(reach_m / EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
     corners = np.array([np.floor((middle - reach) / _GRID_DEG), np.ceil((middle + reach) / _GRID_DEG)])
     (south, west), (north, east) = ((corners * _GRID_DEG + 180) % 360 - 180).round(3).tolist()

@@ -17,7 +17,7 @@ from soundfix.site.storage.history import History, Revision
 _BACKLOG_WAIT_S = 60.0
 # A sound that no map has placed was still real, so its line stands while a map may yet come. But a new leader
 # reads the feed back to it, and a feed that has grown by so many lines has long had its map.
-_UNPLACED_WAIT_S = 7 * 86_400.0
+UNPLACED_WAIT_S = 7 * 86_400.0
 _UNPLACED_WAIT_LINES = 50_000
 _RETRACTIONS_A_SECOND, _RETRACT_SPAN_S = 200, 30.0  # and the span of sound time that they may lie in
 _RETRACT_STEPS = 4  # On a large site that span is so many of `Published.step_s`, which is over a second.
@@ -102,7 +102,7 @@ class Unsettled:
     def _has_waited(self, line: _Open, now_s: float) -> bool:
         if line.region == UNPLACED:
             is_buried = self._published.cursor > line.cursor + _UNPLACED_WAIT_LINES
-            return now_s > line.time_s + _UNPLACED_WAIT_S or (
+            return now_s > line.time_s + UNPLACED_WAIT_S or (
                 is_buried and now_s > line.seen_s + _BACKLOG_WAIT_S
             )
         return now_s - max(line.seen_s, self._degraded_s.get(line.region, line.seen_s)) > _BACKLOG_WAIT_S

@@ -23,6 +23,7 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.site.backfill.backfill_queue import BackfillQueue
 from soundfix.site.backfill.unread_reports import Doubt
+from soundfix.site.health.lost_sounds import LostSound
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.ground import Ground
 
@@ -77,6 +78,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     """The same for the arrays' changes up to this number."""
     settled_cursor: int = 0
     """`Unsettled.settled_cursor`."""
+    lost_sounds: list[LostSound] = []
+    """`LostSounds.open`."""
     lags_s: dict[int, float] = {}
     """This and the next three are the properties of `LiveSpans`."""
     unseen_s: dict[int, float] = {}
@@ -140,6 +143,10 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             old_shared_debts=shared(self.old_shared_debts),
             doubts=[replace(doubt, array=array) for doubt, array in doubted if array != NO_ROW],
             suspects=keyed(self.suspects),
+            lost_sounds=[
+                replace(each, arrays=kept(each.arrays).tolist(), unproven=kept(each.unproven).tolist())
+                for each in self.lost_sounds
+            ],
             lags_s=keyed(self.lags_s),
             unseen_s=keyed(self.unseen_s),
             good_ages=kept(self.good_ages).tolist(),

@@ -14,6 +14,7 @@ const REASONS = {
   overloaded: ["There are more sounds than can be located at once in", "Some come late."],
   detached: ["Part of the map has come loose from the rest in", "Sounds there may come late."],
   doubled: ["A crack in the map made sounds come out double in", "Sounds there may come late."],
+  unlocated: ["Shots were heard that could not be located in", "Positions there may be wrong."],
   unexplained: ["The map does not fit what the arrays hear in", "Sounds there may come late."],
 };
 

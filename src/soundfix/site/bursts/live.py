@@ -1,0 +1,123 @@
+"""Dates each detection by its receipt, and finds the bursts among those that came promptly.
+
+Times are on the clock of `received_s`.
+"""
+
+import math
+from collections.abc import Container, Iterator
+
+import numpy as np
+
+from soundfix.calibrate.signs import Signs
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tables import joined, recast, widened
+from soundfix.site.bursts.background import KEPT_S, Background
+from soundfix.site.bursts.backlog import MOST_AT_ONCE, Backlog
+from soundfix.site.bursts.search import (
+    DETECTION,
+    LEAST_FLANK_S,
+    LEAST_HEARERS,
+    LOOKS_S,
+    VOLLEY_S,
+    Burst,
+    Search,
+)
+from soundfix.site.epochs.epoch import Epoch
+
+LONGEST_WAY_S = 10.0
+"""A report that the radio has held for longer goes to the backlog, so a live burst is near its receipts."""
+_STEADY_S = 30.0  # A queue that is being sent gains on the present within this.
+
+# For each array: its boot, and since when its reports have neither gained on the present nor changed boots.
+_LINK = np.dtype([("boot", "i8"), ("since_s", "f8")])
+
+
+class Bursts:
+    """Listens on every core, so that a new leader knows the background. Only the leader's `find` any."""
+
+    def __init__(self) -> None:
+        self._signs, self._links, self._background = Signs(), np.zeros(0, _LINK), Background()
+        self._search, self.backlog = Search(self._background), Backlog(self._background)
+        self._unread: list[Table] = []
+        self._recent = np.zeros(0, DETECTION)
+        """In order of `made_s`."""
+        self._since_s = self._now_s = math.nan
+        """From when `_recent` has missed nothing, and up to when."""
+
+    @property
+    def is_due(self) -> bool:
+        """Whether `find` has anything to look at."""
+        return len(self._recent) >= LEAST_HEARERS and bool((self._looks() > self._recent["looks"]).any())
+
+    def hear(self, reports: Table) -> None:
+        """Take the next `REPORT` rows."""
+        self._unread.append(reports)
+
+    def advance(self, now_s: float, num_arrays: int, epoch: Epoch) -> None:
+        """Read what was heard. Call it about once a second."""
+        if math.isnan(self._now_s):
+            self._since_s = self._now_s = now_s
+        if num_arrays > len(self._links):
+            self._links = widened(self._links, 2 * num_arrays)
+        unread, self._unread, most = self._unread, [], MOST_AT_ONCE + num_arrays / 100
+        is_whole = not unread or self._read(joined(*unread), epoch, most)
+        count = int(self._recent["made_s"].searchsorted(now_s - KEPT_S))
+        if not is_whole or len(self._recent) - count > most:
+            count, self._since_s = len(self._recent), now_s
+        old, self._recent = self._recent[:count], self._recent[count:]
+        self._background.learn(old[~old["claimed"]], max(now_s - self._now_s, 0.0), num_arrays)
+        self.backlog.advance(now_s)
+        self._now_s = now_s
+
+    def find(self, places_m: Floats, held: Container[int]) -> Iterator[Burst]:
+        """Yield the new bursts. `places_m` is (arrays, 3), NaN if unknown. Events have the `held` reports."""
+        recent, looks, since_s = self._recent, self._looks(), max(self._since_s, self._now_s - KEPT_S)
+        due, recent["looks"] = np.flatnonzero(looks > recent["looks"]), looks
+        recent["claimed"] |= [report_id in held for report_id in recent["id"].tolist()]
+        for first in due.tolist():
+            if burst := self._search.burst_from(recent, first, places_m, since_s, self._now_s):
+                yield burst
+
+    def _looks(self) -> Ints:
+        """Return how many looks each recent detection should have had. One with no past awaits its future."""
+        made_s, flank_s = self._recent["made_s"], VOLLEY_S + LEAST_FLANK_S
+        has_flank = (made_s >= self._since_s + flank_s) | (made_s <= self._now_s - flank_s)
+        return np.asarray(np.searchsorted(LOOKS_S, self._now_s - made_s) * has_flank)
+
+    def _read(self, reports: Table, epoch: Epoch, most: float) -> bool:
+        """Keep the detections. Return False, and keep none, if the prompt ones alone are too many."""
+        received_s, signed_s = reports["received_s"], self._signs.read(reports)["made_s"]
+        is_aged = reports["age_s"] >= LONGEST_WAY_S
+        made_s = np.fmin(signed_s, received_s - reports["age_s"] * is_aged)
+        is_steady, is_held = (
+            self._are_steady(reports, np.isnan(signed_s)),
+            received_s - made_s >= LONGEST_WAY_S,
+        )
+        rows = np.flatnonzero(reports["kind"] != HEARTBEAT_KIND)
+        is_prompt = ~is_held[rows] & ~np.isnan(signed_s[rows])
+        if np.count_nonzero(received_s[rows[is_prompt]] > received_s[-1] - KEPT_S) > most:
+            return False
+        detected = reports.take(rows)
+        is_prompt &= ~(received_s[rows] - epoch.clock_index.read(detected)[1] >= LONGEST_WAY_S)
+        new, late = recast(detected[is_prompt], DETECTION), rows[~is_prompt]
+        new["made_s"] = made_s[rows[is_prompt]]
+        self.backlog.add(detected[~is_prompt], np.where(is_steady | is_aged, made_s, np.nan)[late])
+        self.backlog.date(reports, is_steady & ~is_held)
+        # The first reports of a backlog pass for prompt ones if nothing earlier is known of their arrays.
+        recent = joined(self._recent, new)
+        recent = recent[~np.isin(recent["array"], reports["array"][np.isnan(signed_s)])]
+        self._recent = recent.take(np.argsort(recent["made_s"], kind="stable"))
+        return True
+
+    def _are_steady(self, reports: Table, has_gained: Mask) -> Mask:
+        """Return which reports' arrays have lately kept pace with the present, as those in a queue do not."""
+        links, arrays = self._links, reports["array"]
+        rows = np.flatnonzero(
+            has_gained | (links["boot"][arrays] != reports["boot"]) | (links["since_s"][arrays] == 0)
+        )
+        links["boot"][arrays[rows]], links["since_s"][arrays[rows]] = (
+            reports["boot"][rows],
+            reports["received_s"][rows],
+        )
+        return np.asarray(reports["received_s"] > links["since_s"][arrays] + _STEADY_S)

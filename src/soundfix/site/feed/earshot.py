@@ -1,0 +1,41 @@
+"""Widens the ellipse of a sound that a wrong map may have misplaced. It was still within earshot."""
+
+from collections.abc import Set
+
+from soundfix.model.location import Ellipse, Location
+from soundfix.site.storage.history import Revision
+from soundfix.site.storage.labels import Labels
+
+EARSHOT_M = 700.0
+"""A sound is nearly always within this of the middle of the arrays that heard it best."""
+_DOUBTED_SHARE = 0.2  # A line rests on doubted ground if this share of its arrays have heard a lost sound.
+_ACCOUNTED_SHARE = 0.7  # A map that fits this share of a lost sound's hearers to one place has mended there.
+
+
+def widened_to_earshot(ellipse: Ellipse) -> Ellipse:
+    """Return an ellipse that holds this one, and whose axes are both at least that long."""
+    return Ellipse(
+        max(ellipse.semi_major_m, EARSHOT_M), max(ellipse.semi_minor_m, EARSHOT_M), ellipse.azimuth_deg
+    )
+
+
+def is_widened(line: Location) -> bool:
+    """Return whether a line's ellipse was made by `widened_to_earshot`."""
+    return bool(line.unconfirmed and line.ellipse and line.ellipse.semi_minor_m == EARSHOT_M)
+
+
+def rests_on_doubted_map(
+    report_ids: list[int], previous: Revision | None, labels: Labels, doubted: Set[int]
+) -> bool:
+    """Return whether an event's next line, from these reports in a region that loses sounds, must be wide."""
+    if previous and previous.location.status == "located" and not is_widened(previous.location):
+        return False
+    arrays = set(labels.reports(report_ids)["array"].tolist())
+    was_lost = previous and previous.location.frame is None
+    if (
+        previous
+        and was_lost
+        and len(arrays) >= _ACCOUNTED_SHARE * len(set(labels.arrays(previous.report_ids)))
+    ):
+        return False
+    return len(arrays & doubted) >= _DOUBTED_SHARE * len(arrays)

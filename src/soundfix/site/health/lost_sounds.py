@@ -1,0 +1,106 @@
+"""Degrades a region whose arrays have heard shots that its map does not account for, whatever the cause.
+
+A *lost sound* is a burst that was not located, or whose position many of its hearers dispute. It stays open
+until most of those arrays have been part of a located sound, which may be that very one. The open ones are
+in the checkpoint, so they outlast a leader.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from soundfix.model.arrays import Ints
+from soundfix.model.calibration import NO_ROW, State
+from soundfix.model.location import RegionReason, RegionState
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.places import Places
+
+_LEAST_HEARERS = 5  # A sound that fewer arrays hear may be beyond a good map, and proves little if located.
+_SAME_SOUND_S = 30.0  # The shots of one volley count once.
+_DEGRADING_SOUNDS = 2  # One alone may have been thunder, or two shots at once.
+_OPEN_SHARE = 0.5  # A sound is open while more than this share of its arrays have located nothing since.
+_OPEN_S = 7 * 86_400.0  # It is forgotten after this long, as is its line.
+_MOST_OPEN = 50
+
+
+class LostSound(msgspec.Struct, frozen=True, array_like=True):
+    """Its fields are stored by position, so new ones go at the end."""
+
+    first_id: int
+    """That of its first report."""
+    heard_s: float
+    arrays: list[int]
+    """Its hearers that no position accounts for."""
+    unproven: list[int]
+    """Those of them that have not been part of a located sound since."""
+
+
+class LostSounds:
+    """One leader's. Arrays go by local numbers."""
+
+    def __init__(self) -> None:
+        self.open: list[LostSound] = []
+        self._judged: tuple[Epoch, list[LostSound], set[str]] | None = None
+
+    @property
+    def arrays(self) -> set[int]:
+        """Those that heard an open sound."""
+        return {array for sound in self.open for array in sound.arrays}
+
+    def inherit(self, sounds: Iterable[LostSound]) -> None:
+        """Take over a former owner's."""
+        merged = {sound.first_id: sound for sound in (*sounds, *self.open)}
+        self.open = [sound for _, sound in sorted(merged.items()) if sound.unproven]
+
+    def add(self, first_id: int, heard_s: float, hearers: Ints, epoch: Epoch) -> None:
+        """Take a burst that the map does not account for. Arrays that it has never placed do not count."""
+        known = epoch.calibration.arrays
+        hearers = hearers[hearers < len(known)]
+        is_mapped = (known["placement"][hearers] != NO_ROW) | (known["state"][hearers] == State.SUSPECT)
+        arrays = sorted(hearers[is_mapped].tolist())
+        latest = (sound for sound in self.open if abs(heard_s - sound.heard_s) < _SAME_SOUND_S)
+        if len(arrays) >= _LEAST_HEARERS and all(set(arrays).isdisjoint(each.arrays) for each in latest):
+            self.open = [*self.open, LostSound(first_id, heard_s, arrays, arrays)][-_MOST_OPEN:]
+
+    def prove(self, last_id: int, arrays: set[int]) -> None:
+        """Take the arrays of a located sound, and the id of its last report."""
+        if len(arrays) >= _LEAST_HEARERS - 1:
+            sounds = (
+                msgspec.structs.replace(sound, unproven=sorted(set(sound.unproven) - arrays))
+                if last_id >= sound.first_id
+                else sound
+                for sound in self.open
+            )
+            self.open = [sound for sound in sounds if len(sound.unproven) > _OPEN_SHARE * len(sound.arrays)]
+
+    def mark(
+        self, states: list[RegionState], now_s: float, places: Places, epoch: Epoch
+    ) -> list[RegionState]:
+        """Return the states, with the regions degraded that lose sounds and have no other known fault."""
+        self.open = [sound for sound in self.open if now_s < sound.heard_s + _OPEN_S]
+        if len(self.open) < _DEGRADING_SOUNDS:
+            return states
+        if self._judged is None or self._judged[:2] != (epoch, self.open):
+            places.update(epoch)
+            counts = Counter(name for sound in self.open for name in _regions_of(sound, places, epoch))
+            self._judged = epoch, self.open, {name for name in counts if counts[name] >= _DEGRADING_SOUNDS}
+        return [
+            msgspec.structs.replace(state, state="degraded", reason=RegionReason.UNLOCATED.value)
+            if state.region in self._judged[2]
+            and (state.state != "degraded" or state.reason == RegionReason.DEAFENED)
+            else state
+            for state in states
+        ]
+
+
+def _regions_of(sound: LostSound, places: Places, epoch: Epoch) -> list[str]:
+    """Return those with a third of its placed hearers. If all have been set aside, return the nearest."""
+    calibration, arrays = epoch.calibration, np.intersect1d(sound.arrays, epoch.placed)
+    if not len(arrays):
+        placed = epoch.placed[epoch.placed < len(places.xyz_m)]
+        apart_m = np.linalg.norm(places.xyz_m[placed, None] - places.xyz_m[sound.arrays], axis=2)
+        arrays = placed[(apart_m == np.fmin.reduce(apart_m, axis=None, initial=np.inf)).any(axis=1)]
+    counts = Counter(calibration.placements["region"][calibration.arrays["placement"][arrays]].tolist())
+    return [epoch.region_names[row] for row, count in counts.items() if 3 * count >= len(arrays)]

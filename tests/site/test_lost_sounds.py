@@ -1,0 +1,141 @@
+"""A map that is wrong says so: its shots get lines, its region is degraded, and its ellipses are wide."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from tests.locate.forest import START_S, hear
+from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
+from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
+
+
+def wrong_map(arrays=slice(None)):
+    """It claims to be sharp, but these arrays face any way and their clocks are up to a second out."""
+    placements, clocks, rng = GROVE.placements.copy(), GROVE.clocks.copy(), np.random.default_rng(1)
+    turns = Rotation.from_euler("z", rng.uniform(1, 5, (49, 1))).as_matrix()
+    placements["frame_from_array"][arrays] = (turns @ placements["frame_from_array"])[arrays]
+    clocks["offset_s"][arrays] += rng.uniform(-1, 1, 49)[arrays]
+    return replace(GROVE, placements=placements, clocks=clocks)
+
+
+def shot(time_s, count=14):
+    return hear(GROVE, *SPOTS_M[0], time_s, count)
+
+
+def beating(*reports, calibration):
+    return Stage(heartbeats(np.arange(0.0, 900.0, 30.0)), *reports, calibration=calibration)
+
+
+def regions(stage):
+    return {(each.state, each.reason) for each in stage.history.head().regions[0]}
+
+
+def test_a_shot_that_a_sharp_but_wrong_map_cannot_locate_gets_a_line():
+    stage = beating(shot(60.0), calibration=wrong_map())
+    stage.until(70)
+    (line,) = stage.standing("delayed")
+    assert line.heard_by == 14
+    assert regions(stage) == {("healthy", None)}
+
+
+def test_a_second_lost_shot_degrades_the_region_through_a_restart_and_until_the_map_has_mended():
+    stage = beating(shot(60.0), shot(200.0), shot(500.0), shot(600.0), calibration=wrong_map())
+    stage.until(210)
+    assert regions(stage) == {("degraded", "unlocated")}
+    stage.until(300)
+    stage.restart()
+    stage.until(400)
+    assert regions(stage) == {("degraded", "unlocated")}
+    stage.adopt(GROVE)
+    stage.until(700)
+    assert [state for _, state in stage.states] == ["healthy", "degraded", "healthy"]
+    last = stage.standing()[-1]
+    assert last.ellipse.semi_major_m < 30
+    assert not last.unconfirmed
+
+
+def test_a_volley_is_one_lost_sound():
+    stage = beating(*(shot(60.0 + 2.3 * number) for number in range(5)), calibration=wrong_map())
+    stage.until(120)
+    assert regions(stage) == {("healthy", None)}
+
+
+def test_a_position_from_arrays_that_lose_shots_is_wide_and_unconfirmed():
+    lost = np.concatenate([shot(60.0), shot(200.0)])
+    lost["doa"] = np.roll(lost["doa"], 5, axis=0)
+    lost["array_time_s"] += np.random.default_rng(2).uniform(-0.25, 0.25, len(lost))
+    stage = beating(lost, shot(400.0), calibration=GROVE)
+    stage.until(420)
+    line = stage.standing()[-1]
+    assert line.time == pytest.approx(START_S + 400, abs=1)
+    assert (line.unconfirmed, line.delayed, line.ellipse.semi_minor_m) == (True, True, 700)
+
+
+def test_a_position_that_most_of_its_hearers_dispute_is_widened():
+    reports = shot(60.0, 20)
+    stage = beating(reports, calibration=wrong_map(reports["array"][1::2]))
+    stage.until(80)
+    (line,) = stage.standing()
+    assert (line.unconfirmed, line.ellipse.semi_minor_m) == (True, 700)
+
+
+@pytest.mark.parametrize("per_s", [3.0, 25.0])
+def test_a_shower_does_not_hide_a_faint_shot_ten_minutes_later(per_s):
+    stage = stage_of(strays(per_s, 3000, 3300), shots(3900.0, count=6))
+    stage.until(2990, step_s=10.0)
+    stage.until(3920, step_s=1.0)
+    (line,) = stage.standing("delayed")
+    assert line.time == pytest.approx(START_S + 3900, abs=5)
+
+
+@pytest.mark.parametrize("origin", [None, ORIGIN])
+@pytest.mark.parametrize("seed", range(6))
+def test_rain_that_starts_abruptly_and_is_mostly_called_shots_gets_no_line(seed, origin):
+    drops = strays(1.5 + seed, 20_000, 20_060, seed)
+    drops["kind"][::2] = shots(0.0)["kind"][0]
+    stage = stage_of(drops, origin=origin)
+    stage.until(19_990, step_s=999.5)
+    stage.until(20_080, step_s=1.0)
+    assert stage.feed == []
+
+
+def outage(*reports, calibration):
+    """Nothing comes from 100 s until 700 s."""
+    beats = heartbeats(np.arange(0.0, 900.0, 30.0))
+    is_held = beats["received_s"] > START_S + 100
+    return Stage(
+        beats[~is_held],
+        *(held_until(each, 700) for each in (beats[is_held], *reports)),
+        calibration=calibration,
+    )
+
+
+@pytest.mark.parametrize("calibration", [NO_MAP, wrong_map()], ids=["no map", "wrong map"])
+def test_each_shot_of_a_backlog_that_cannot_be_located_gets_a_line_and_is_located_later(calibration):
+    stage = outage(shots(200.0, 500.0), calibration=calibration)
+    stage.until(800)
+    lines = sorted(stage.standing("delayed"), key=lambda line: int(line.cursor))
+    for line, time_s in zip(lines, [200, 500], strict=True):
+        assert line.time_earliest <= START_S + time_s <= line.time_latest
+    stage.adopt(GROVE)
+    stage.until(890)
+    assert stage.times_s() == [200, 500]
+    assert not stage.standing("delayed")
+
+
+def test_a_backlog_that_is_located_gets_no_other_line():
+    stage = outage(shots(200.0, 500.0, count=20), calibration=GROVE)
+    stage.until(890)
+    assert {line.location.status for line in stage.feed} == {"located"}
+
+
+@pytest.mark.parametrize("step_s", [-3e8, -3600.0, -18.0, 18.0, 3600.0])
+def test_a_shot_just_after_all_clocks_have_stepped_gets_a_line(step_s):
+    reports = np.concatenate([heartbeats(np.arange(0.0, 900.0, 30.0)), shot(305.0)])
+    reports["array_time_s"][reports["received_s"] > START_S + 302] += step_s
+    stage = Stage(reports, calibration=NO_MAP)
+    stage.until(500)
+    (line,) = stage.standing("delayed")
+    assert line.time_earliest <= START_S + 305 <= line.time_latest
