@@ -8,8 +8,11 @@ import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.districts.overview import briefs_of
 from soundfix.model.calibration import NO_ROW
+from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import unpack_calibration, unpack_tables
+from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
@@ -59,6 +62,39 @@ def test_an_array_that_was_carried_out_of_earshot_is_set_aside():
     woods.put([array], [9000 + 0j])
     assert_located(woods.volley(24), 20)
     assert np.flatnonzero(woods.last.arrays["placement"] == NO_ROW).tolist() == [array]
+
+
+def test_a_move_and_a_turn_are_listed_as_changes_and_outlast_a_restart():
+    woods = taught(6)
+    moved, turned = sorted(ALL, key=lambda array: abs(woods.places[array]))[:2]
+    places, when_s = [woods.places[moved] + 400, woods.places[turned]], START_S + woods.now_s
+    woods.put([moved, turned], places, [woods.headings[moved], woods.headings[turned] + np.pi / 2])
+    woods.wait(HOUR_S).volley(14)
+    numbers = woods.last.changes["number"].tolist()
+    for _ in range(2):
+        lines = calibration_lines(1, 0.0, woods.last, woods.roster)
+        (move,), (turn,) = lines[moved].changes, lines[turned].changes
+        assert (move.what, turn.what) == ("moved", "turned") and abs(move.time - when_s) < 700
+        assert move.moved_m == pytest.approx(400, abs=25) and turn.turned_deg == pytest.approx(90, abs=8)
+        assert set(np.flatnonzero(briefs_of(woods.last)["moved_s"])) == {moved, turned}
+        assert woods.last.changes["number"].tolist() == numbers
+        woods.restart()
+        woods.wait(HOUR_S)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/limits.md: a wrong tie at a corner")
+def test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside():
+    array, place = max(Woods(3).places.items(), key=lambda each: abs(each[1]))
+    woods = Woods(3, wrong_m={array: 100 * place / abs(place)}).wait(3 * HOUR_S)
+    woods.volley(40)
+    assert [each for each, _ in woods.last.rejected_ties] == [array]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/limits.md: arrays that change spots")
+def test_the_first_shots_after_arrays_changed_spots_are_not_misplaced():
+    swap_the_west(woods := taught(2))
+    lines = np.concatenate([woods.fire(place) for place in (-400 + 100j, -400 - 200j)])
+    assert (lines[:, 0] < lines[:, 1]).all()
 
 
 @pytest.mark.parametrize("name", WRECKS)

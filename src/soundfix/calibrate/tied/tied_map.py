@@ -24,6 +24,7 @@ from soundfix.calibrate.tied.handedness import Handedness, looks_mirrored
 from soundfix.calibrate.tied.headings import contradicted_headings, doubted_headings
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
+from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.retrials import Maps, Retrials
@@ -243,6 +244,7 @@ class TiedMap:
             clocks,
             evidence.noise,
             rejected,
+            moves_of(evidence.stations, self._last.changes),
             last_numbers=dict(plan.numbers),
             ties=ties,
             radio_delays_s=receipts.known_delays_s,
