@@ -28,7 +28,7 @@ from tests.web.test_map_page import pytestmark as needs_browser
 SEED = 1
 DEGREES = re.compile(r"(-?\d+\.\d{5}), (-?\d+\.\d{5})")
 SECTIONS = {
-    "Forest": [[-80, -80], [80, -80], [80, 80], [-80, 80]],
+    "Forest": [[-179, -80], [179, -80], [179, 80], [-179, 80]],
     "Ice": [[0, 85], [1, 85], [1, 86], [0, 86]],
 }
 TABLES = {

@@ -110,3 +110,7 @@ def test_a_polygon_across_180_keeps_its_inside_and_its_lake(turn):
     ground = Ground.of([outline for _, outline in read_polygons(data)])
     assert ground.outline_m.area == pytest.approx(17.7e6, rel=0.01)
     assert not shapely.contains_xy(ground.outline_m, 50, 0)
+
+
+def test_a_box_round_the_whole_world_is_no_strip_along_180():
+    assert read_sections(kml(ring("outer", -179, 179, -80, 80)))["Beat"].is_within(0, 54.3, -2.4)

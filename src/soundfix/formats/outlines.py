@@ -21,6 +21,7 @@ from soundfix.model.errors import InputError
 MAX_OUTLINE_BYTES = 10 << 20
 _NAME_KEYS = ("name", "section", "title", "label")  # The properties that may hold a name, in any case.
 _KML_NAME = re.compile(r"[^.].*\.kml", re.IGNORECASE)  # macOS adds a hidden file of attributes beside each.
+_TALLEST_SITE_DEG = 10.0
 _POLYGONS = ("Polygon", "MultiPolygon")
 _FORMAT_ERRORS = (expat.ExpatError, zipfile.BadZipFile, shapely.errors.ShapelyError, RecursionError)
 
@@ -52,12 +53,13 @@ def read_polygons(data: bytes) -> list[tuple[str, shapely.Geometry]]:
 
 def _tidied(outline: shapely.Geometry) -> shapely.Geometry:
     """Return an outline that does not cross itself, as a drawn one often does, and is cut at 180°."""
-    west, _, east, _ = shapely.bounds(outline := shapely.force_2d(outline)).tolist()
+    west, south, east, north = shapely.bounds(outline := shapely.force_2d(outline)).tolist()
     sides = np.abs(
         np.concatenate([np.diff(ring.xy[0]) for ring in shapely.get_rings(shapely.get_parts(outline))])
     )
-    # A side takes the shorter way round the Earth, unless it runs the whole way from -180° to 180°.
-    if west >= -180 and east <= 180 and not ((sides > 180) & (sides < 360)).any():
+    # A side takes the shorter way round the Earth, but in a box that is drawn round the whole world.
+    is_across = north - south < _TALLEST_SITE_DEG and ((sides > 180) & (sides < 360)).any()
+    if west >= -180 and east <= 180 and not is_across:
         return shapely.make_valid(outline, method="structure")
     eastward = shapely.transform(outline, lambda points: np.column_stack([points[:, 0] % 360, points[:, 1]]))
     near, far = shapely.intersection(
