@@ -6,4 +6,5 @@
 - **Fix.** `site/backfill/missing_clocks.py` says which reports cannot be judged. They are no ground for a retraction. If an event must lose reports while its others have no clocks, it is located again by the epoch that first located it. When a changed array gets its clocks back, its events are checked again, so a misdated one does not stay so.
 - **Two kinds of missing clock still refute.** One is a rough clock, which was only a guess. The other is that of an array whose tie the sounds have shown to be wrong.
 - **An option that lost.** The suspects could have been kept and tried again every 30 s. For an array that never returns, that would read the feed back for ever, and it needs more state in the checkpoint. The epochs already show a return, also to a new leader.
+- **A mistake on the way.** The first fix crashed the core on an epoch with fewer arrays than the last. An independent test of the fixes (by a model) found that.
 - **Test.** `tests/site/test_missing_clocks.py`.

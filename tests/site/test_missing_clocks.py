@@ -74,3 +74,10 @@ def test_a_misdated_event_that_had_to_stand_is_corrected_when_its_clocks_return(
     stage.until(240)
     assert [line.event for line in stage.standing()] == events
     assert_at_their_spots(stage, TIMES_S)
+
+
+def test_an_epoch_may_have_fewer_arrays_than_the_one_before():
+    stage = located(replace(GROVE, arrays=np.append(GROVE.arrays, WITHHELD.arrays[:1])))
+    stage.adopt(GROVE)
+    stage.until(100)
+    assert_none_was_retracted(stage)

@@ -9,7 +9,7 @@ from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
-from soundfix.model.tables import counterparts, joined, recast, rows_of, widened
+from soundfix.model.tables import counterparts, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import reading_error_s
 from soundfix.site.backfill.seams import joined_seams, mended_seams
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
@@ -70,8 +70,8 @@ def spoiled_since(
 def _unchecked(earlier: Epoch, epoch: Epoch, since_id: int, stop_id: int) -> list[Invalidated]:
     """Return the recent changes of arrays that have got their clocks back, and can now refute events."""
     changes = epoch.calibration.changes
-    is_back = epoch.clocked & ~widened(earlier.clocked, len(epoch.clocked))[: len(epoch.clocked)]
-    changes = changes[is_back[changes["array"]] & (changes["first_id"] >= since_id)]
+    back = np.setdiff1d(np.flatnonzero(epoch.clocked), np.flatnonzero(earlier.clocked))
+    changes = changes[np.isin(changes["array"], back) & (changes["first_id"] >= since_id)]
     return _after_changes(changes, stop_id)
 
 
