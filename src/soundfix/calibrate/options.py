@@ -30,6 +30,8 @@ class CalibratorOptions:
     """The most by which the thermometers, or the stated temperature, may all be wrong the same way."""
     frame_floor: int = 0
     """New frames are numbered above this, since a history that a restore lost may have used those below."""
+    has_receipts: bool = True
+    """Receipts were measured. Those of a recording without `received` are made up, and show no clock."""
     shares_cores: bool = False
     """It is one of several districts, and may have so little of a core that any solve would hold it up."""
 

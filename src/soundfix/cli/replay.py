@@ -7,6 +7,7 @@ import tempfile
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import ExitStack, closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -106,6 +107,7 @@ def replay(
         with bars.open(reports, "rb", description="Reading") as lines:
             rest = write_recording(utf8_lines(lines), file)
         _show_rejections(rest, reports)
+        options = replace(options, has_receipts=rest.has_receipts)
         compile_locator(bars.console.print)
         spool = Spool(Path(file.name), rest)
         recording = spool.recording
@@ -137,6 +139,12 @@ def replay(
             click.echo(f"The tie of {recording.roster.arrays.names[array]} was set aside: {cause}", err=True)
     if any(cause == MIRRORED for _, cause in folder.calibration.rejected_ties):
         click.echo(f"There is no latitude or longitude, because {MIRRORED}.", err=True)
+    if fixes and not (options.has_receipts or true_clocks or folder.calibration.frames):
+        click.echo(
+            "There is no map. The reports have no `received`, so only sounds can show the arrays' clocks, "
+            "and that takes about 20. If the clocks are right to a few milliseconds, give --true-clocks.",
+            err=True,
+        )
     if unknown := sorted({fix.array for fix in fixes}.difference(recording.roster.arrays.names)):
         click.echo(f"These ties name no array in the recording: {', '.join(unknown)}", err=True)
 

@@ -78,7 +78,7 @@ def write_recording(lines: Iterable[bytes], file: IO[bytes]) -> Recording:
         _stamp(file)
     repeats = _find_repeats(file, np.frombuffer(keys, np.int64))
     _compact(file, repeats)
-    return Recording(np.zeros(0, REPORT), roster, rejected, len(repeats))
+    return Recording(np.zeros(0, REPORT), roster, rejected, len(repeats), bool(stamped))
 
 
 class _Receipts:

@@ -14,3 +14,5 @@ class Recording:
     roster: Roster
     rejected: list[Rejection]
     num_repeats: int
+    has_receipts: bool = True
+    """If not, each `received_s` was made up from the arrays' own times, and says nothing of their clocks."""

@@ -5,6 +5,7 @@ sounds are frequent, the map from sounds takes over if it has nearly all the tie
 refutes the ties. With true clocks it does so however quiet the site is. The map from ties comes back, as a
 new frame, whenever it has many arrays that sounds have never placed, or not since the ties say that they were
 moved. Arrays that report no directions never are. It then borrows the places of those with no ties.
+Its clocks are true or come from receipts, so a recording that has neither gets only the map from sounds.
 """
 
 import math
@@ -137,7 +138,7 @@ class SiteCalibrator:
     def _wants_ties(self, now_s: float) -> bool:
         """Return whether the ties should give the map, since that from sounds lacks many of their arrays."""
         fewest = max(FEWEST_ARRAYS, _LEAST_COVER * len(self._traffic.heard))
-        if len(self._stays) < fewest:
+        if len(self._stays) < fewest or not (self._options.has_receipts or self._options.true_clocks):
             return False
         traffic = self._traffic
         if traffic.is_busy(now_s) and not (
