@@ -20,7 +20,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
-from soundfix.model.sightings import KEPT_SOUND, SIGHTING
+from soundfix.model.sightings import KEPT_SOUND, LINK_DELAY, SIGHTING
 
 
 class State(IntEnum):
@@ -351,6 +351,7 @@ class Calibration:
     """When all reports last became late alike and were proven not to owe it to the link, and by how much."""
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
+    link_delays: Table = field(default_factory=lambda: np.zeros(0, LINK_DELAY))
     forgotten: tuple[str, ...] = ()
     """The ids of the withdrawals whose places have been forgotten."""
 

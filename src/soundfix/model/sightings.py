@@ -14,6 +14,19 @@ KEPT_SOUND = np.dtype(
     align=True,
 )
 
+# A run of a clock that began with a slight step of its lead, or whose link is not as fast as it first was.
+LINK_DELAY = np.dtype(
+    [
+        ("array", "i4"),
+        ("boot", "i8"),
+        ("first_id", "i8"),  # as in the run's `CLOCK` rows
+        ("step_s", "f8"),  # by which the lead rose as the run began; 0 if that was no slight step
+        ("link_s", "f8"),  # how much longer than at first its link is taken to hold each report
+        ("former_link_s", "f8"),  # the same before the step, so they are equal if the clock itself stepped
+    ],
+    align=True,
+)
+
 # One array's report of such a sound. In order of sound.
 SIGHTING = np.dtype(
     [

@@ -10,40 +10,28 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.clocks.receipts.radio import QUANTILES
+from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S, QUANTILES
 from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.backlogs import QUEUED_S, are_queued, rest_on_queues
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
+from soundfix.calibrate.tied.links import first_link_s
+from soundfix.calibrate.tied.runs import (
+    RECEIPT,
+    RUN,
+    leads_s,
+    least_delays_s,
+    made_s,
+    pooled_by_hour,
+    runs_of,
+    standing_for,
+)
 from soundfix.calibrate.tied.steps import find_steps
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import CLOCK, NO_ROW, Calibration
+from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.model.tables import extended, joined, ranks, recast, renumbering, widened
-
-RUN = extended(
-    CLOCK,
-    ("first_s", "f8"),  # the array's time at its first report; -inf if that was before a restart
-    ("last_s", "f8"),  # and at its newest
-    ("heard_s", "f8"),  # the service's time at its newest receipt
-    ("fitted", "?"),  # its row comes from receipts in hand, and not from an earlier epoch
-    ("ended", "?"),  # another has followed it, and the receipts that its row rests on have been dropped
-    ("queued", "?"),  # its lead rests on receipts that may all have waited in a queue, so it dates nothing
-)
-"""A `CLOCK` row without its placement. Its offset is the lead at the median delay."""
-
-RECEIPT = np.dtype(
-    [
-        ("run", "i8"),
-        ("id", "i8"),
-        ("received_s", "f8"),
-        ("lead_s", "f8"),
-        ("fitted_s", "f8"),  # the run's lead at that time, by the last fit
-        ("pooled", "f8"),  # the precision of a row that stands for many receipts, or 0 for a single one
-        ("beat", "?"),  # it is a heartbeat's
-    ]
-)
+from soundfix.model.tables import joined, ranks, renumbering, widened
 
 AHEAD_S = 3600.0
 """A clock is published as the line through its lead now and this long from now."""
@@ -68,6 +56,10 @@ _FIRST_STEPS = 8  # While many runs are young, a fit is reweighted so many times
 _YOUNG_SHARE = 0.3
 _FIT_GAP_S = 900.0  # Heartbeats bring too little news to fit them more often than this.
 _FARTHEST_PULL_S = 30.0
+_MOST_STAGES = 12  # Receipts of many hours that come at once are fitted in up to so many stages.
+_UNREAD_S = 10.0  # An epoch may not have had the reports that came within this time before its fit.
+_COARSE_RECEIPTS = 8  # A run keeps so many, which are enough to show a step.
+_COARSE_SIGMA_S = 0.3  # of the fraction that is cut off, which may be much the same in all of a run's times
 _SWING_GAP_S = 3 * 3600.0  # The crystals' swing is learned again after this long.
 _SWING_RUNS = 60  # So many runs are enough to learn it from.
 _FIRST_DRIFTS = 3.0  # The first guess of the drifts' sigma counts as so many clocks.
@@ -84,8 +76,11 @@ class Receipts:
 
     def __init__(self, previous: Calibration, true_clocks: bool) -> None:
         self.true_clocks, self.law, self.crystals = true_clocks, DelayLaw.guess(_FIRST_SPREAD_S), Crystals()
-        self.runs = _runs_of(previous)
+        self.runs = runs_of(previous)
         """In order of their first reports."""
+        self.runs["stored"] &= not true_clocks
+        fitted_s = self.runs["reference_array_time_s"] - self.runs["offset_s"]
+        self._stored_s = float(fitted_s.max(initial=-np.inf)) - _UNREAD_S
         self.heard = set(self.runs["array"].tolist())
         """The arrays that have reported."""
         self._newest = {key: row for row, key in enumerate(self.runs[["array", "boot"]].tolist())}
@@ -145,7 +140,8 @@ class Receipts:
         arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
         arrivals["received_s"] = reports["received_s"]
         arrivals["lead_s"] = reports["array_time_s"] - reports["received_s"]
-        arrivals["beat"] = reports["kind"] == HEARTBEAT_KIND
+        beats, whole = reports["kind"] == HEARTBEAT_KIND, reports["array_time_s"] % 1 == 0
+        arrivals["beat"], arrivals["coarse"] = beats & ~whole, beats & whole
         self._arrivals.append(arrivals)
         return rebooted
 
@@ -162,28 +158,29 @@ class Receipts:
         if self.are_frequent and is_recent and not len(self.queued_arrays):
             return
         arrivals, self._arrivals = joined(self._receipts[:0], *self._arrivals), []
-        arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
-        self._extend(arrivals[~self.runs["ended"][arrivals["run"]]])
-        if self.true_clocks:
-            self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
-            self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
-        elif len(arrivals):
-            own = self.runs[arrivals["run"]]
-            arrivals["fitted_s"] = leads_s(own, arrivals["received_s"] + own["offset_s"])
-            self._receipts = joined(self._receipts, arrivals)
-            self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
-            self._split_at_steps()
-            # A late receipt of an ended run is from a backlog, or else its boot's number is being used again.
-            # That will show as a step. Meanwhile the row must stay, since it dates the sounds of the past.
-            waits = self.runs["ended"][self._receipts["run"]] & are_queued(self._receipts)
-            waiting, self._receipts = self._receipts[waits], self._receipts[~waits]
-            self._extend(self._receipts[self.runs["ended"][self._receipts["run"]]])
-            if len(self._receipts):
-                self._refit(now_s)
-            self._receipts = joined(self._receipts, waiting)
+        for end_s in self._stages_s(arrivals["received_s"]):
+            due = arrivals["received_s"] <= end_s
+            self._take(arrivals[due], end_s)
+            arrivals = arrivals[~due]
+            newest = np.array([self._newest[key] for key in self.runs[["array", "boot"]].tolist()])
+            arrivals["run"] = newest[arrivals["run"]]
+        self._take(arrivals, now_s)
         self._forget(now_s)
         self._fitted_s, self._num_fitted = now_s, len(self.runs)
-        self._num_daily = int((self._receipts["received_s"] > now_s - _DAY_S).sum())
+        self._num_daily = int(
+            ((self._receipts["received_s"] > now_s - _DAY_S) & ~self._receipts["coarse"]).sum()
+        )
+
+    def set_links(self, rows: Ints, links_s: Floats) -> None:
+        """Give some runs another `link_s`, and move their leads to suit."""
+        runs, receipts, slower_s = self.runs, self._receipts, np.zeros(len(self.runs))
+        slower_s[rows], runs["link_s"][rows] = links_s - runs["link_s"][rows], links_s
+        runs["offset_s"] += slower_s
+        runs["heard_s"] -= slower_s
+        for name, sign in (("received_s", -1), ("lead_s", 1), ("fitted_s", 1)):
+            receipts[name] += sign * slower_s[receipts["run"]]
+        fitted = self._fit_rows != NO_ROW
+        self._base_s[self._fit_rows[fitted]] += slower_s[fitted]
 
     def posterior(self, rows: Ints, array_times_s: Floats) -> tuple[Floats, Floats, Mask]:
         """Return n runs' leads at (n, k) times, their (n, k, k) covariances, and where receipts bear on them.
@@ -203,6 +200,56 @@ class Receipts:
             means_s[fitted] += self._base_s[fits[fitted], None]
         return means_s, covariances_s2, self.true_clocks | (fitted[:, None] & (ages_s > -MEMORY_S))
 
+    def _stages_s(self, received_s: Floats) -> list[float]:
+        """Return the times, before the present, at which to fit some new receipts.
+
+        A step shows only against a line that was fitted before it. Receipts that come all at once, as after a
+        restart, are therefore taken in order: first those that the stored rows rest on, then hour by hour.
+        """
+        later_s = received_s[received_s > self._stored_s]
+        if self.true_clocks or not len(later_s):
+            return []
+        stage_s = max(AHEAD_S, np.ptp(later_s) / _MOST_STAGES)
+        ends_s = later_s.min() + stage_s * (np.unique((later_s - later_s.min()) // stage_s)[:-1] + 1)
+        return [*[self._stored_s] * (len(later_s) < len(received_s)), *ends_s.tolist()]
+
+    def _take(self, arrivals: Table, now_s: float) -> None:
+        arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
+        arrivals["received_s"] -= (links_s := self.runs["link_s"][arrivals["run"]])
+        arrivals["lead_s"] += links_s
+        own = self.runs[arrivals["run"]]
+        arrivals["fitted_s"] = leads_s(own, arrivals["received_s"] + own["offset_s"])
+        # The prompt receipts that a stored row rests on take its place.
+        known = (arrivals["received_s"] <= self._stored_s) & (np.abs(least_delays_s(arrivals)) < QUEUED_S)
+        ahead = arrivals["run"][least_delays_s(arrivals) < -QUEUED_S]
+        self.runs["stored"][np.setdiff1d(arrivals["run"][known], ahead)] = False
+        self._extend(arrivals[~self._remembered[arrivals["run"]]])
+        if self.true_clocks:
+            self.runs["reference_array_time_s"] = self.runs["last_s"] // _DAY_S * _DAY_S
+            self.runs["offset_sigma_s"] = _TRUE_SIGMA_S
+        elif len(arrivals):
+            self._receipts = joined(self._receipts, arrivals)
+            self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
+            self._split_at_steps()
+            # A late receipt of a remembered run is from a backlog, or else its clock has gone back. That will
+            # show as a step. Meanwhile the row must stay, since it dates the sounds of the past.
+            receipts = self._receipts
+            waits = self._remembered[receipts["run"]] & are_queued(receipts)
+            late = receipts[waits]
+            waits[waits] = least_delays_s(late) > clock_sigma_s(self.runs[late["run"]], made_s(late))
+            taken = receipts[~waits]
+            resumed = np.unique(taken["run"][self.runs["stored"][taken["run"]]])
+            self._receipts = joined(standing_for(self.runs, resumed), taken)
+            self._extend(taken[self._remembered[taken["run"]]])
+            if len(self._receipts):
+                self._refit(now_s)
+            self._receipts = joined(self._receipts, receipts[waits])
+
+    @property
+    def _remembered(self) -> Mask:
+        """The runs whose lines rest on receipts that are no longer in hand."""
+        return np.asarray(self.runs["ended"] | self.runs["stored"])
+
     def _begin(self, reports: Table) -> list[int]:
         """Begin a run with each of these reports."""
         runs = np.zeros(len(reports), RUN)
@@ -210,6 +257,8 @@ class Receipts:
         # If a later boot's clock is repaired, the backfill need read nothing from before that boot.
         runs["first_id"] = reports["id"] * np.isin(reports["array"], self.runs["array"])
         self.heard.update(reports["array"].tolist())
+        before = self.present(max(self.heard) + 1)[reports["array"]]
+        runs["link_s"] = runs["former_link_s"] = np.append(self.runs["link_s"], 0.0)[before]
         runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
         runs["first_s"] = runs["last_s"] = runs["reference_array_time_s"] = reports["array_time_s"]
         if not self.true_clocks:
@@ -219,9 +268,9 @@ class Receipts:
 
     def _extend(self, receipts: Table) -> None:
         """Note that these receipts' runs have gone on."""
-        np.maximum.at(self.runs["last_s"], receipts["run"], _made_s(receipts))
+        np.maximum.at(self.runs["last_s"], receipts["run"], made_s(receipts))
         np.maximum.at(self.runs["heard_s"], receipts["run"], receipts["received_s"])
-        self.runs["ended"][receipts["run"]] = False
+        self.runs["ended"][receipts["run"]] = self.runs["stored"][receipts["run"]] = False
 
     def _add(self, runs: Table) -> None:
         keys = runs[["array", "boot"]].tolist()
@@ -231,31 +280,35 @@ class Receipts:
     def _split_at_steps(self) -> None:
         """End each run whose newest receipts show a step, and give those receipts to a new run."""
         receipts = self._receipts
-        ended = self.runs["ended"]
+        ended = self._remembered
         single = receipts[(receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]]]
-        for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters), ended):
-            row, time_s = int(first["run"]), float(_made_s(first))
+        lasting = ended | (np.bincount(receipts["run"], receipts["pooled"], len(self.runs)) > 0)
+        for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters), lasting):
+            row, time_s = int(first["run"]), float(made_s(first))
             later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-            before_s = _made_s(receipts[(receipts["run"] == row) & ~later]).max(
+            before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max(
                 initial=self.runs["last_s"][row] if ended[row] else -np.inf
             )
             run = self.runs[[row]]
-            run["ended"] = False
+            run["ended"] = run["stored"] = False
             run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
             run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
             run["from_array_time_s"] = min(time_s, before_s + step_s)
-            run["last_s"] = _made_s(receipts[later]).max()
+            run["last_s"], run["heard_s"] = made_s(receipts[later]).max(), receipts["received_s"][later].max()
             self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
             self.runs["heard_s"][row] = first["received_s"]
             self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
+            run["former_link_s"], run["step_s"] = run["link_s"], step_s * (abs(step_s) < LONGEST_DELAY_S)
             self._add(run)
+            if (link_s := first_link_s(run[0], self.runs)) != run["link_s"][0]:
+                self.set_links(np.array([len(self.runs) - 1]), np.array([link_s]))
 
     def _refit(self, now_s: float) -> None:
         receipts, runs = self._receipts, self.runs
         rows, run = np.unique(receipts["run"], return_inverse=True)
         ages_s = receipts["received_s"] - runs["heard_s"][receipts["run"]]
-        counts = np.bincount(run, ~are_queued(receipts)).clip(1)
-        single = receipts["pooled"] == 0
+        counts = np.bincount(run, ~are_queued(receipts) & ~receipts["coarse"]).clip(1)
+        single = (receipts["pooled"] == 0) & ~receipts["coarse"]
         if not self._law_learned:
             self.law = DelayLaw.guess(_spread_s(receipts[single]))
         # A young run's line may rest on late receipts alone, so it begins again from the fastest.
@@ -269,7 +322,7 @@ class Receipts:
         self._base_s[run] = receipts["fitted_s"]
         pool = run * _NUM_POOLS + np.searchsorted(_POOL_EDGES_S, -ages_s)
         prompt = ~are_queued(receipts)
-        counts = np.bincount(run, prompt)
+        counts = np.bincount(run, prompt & ~receipts["coarse"])
         runs["queued"][rows] = young & rest_on_queues(receipts, run, self.law.spread_s)
         typical = (
             single & prompt & ~runs["queued"][receipts["run"]] & (receipts["beat"] | (not self.has_beats))
@@ -300,7 +353,7 @@ class Receipts:
         steady, that is undone, as in Fisher scoring. Otherwise the clocks would seem to wander too little.
         """
         scatters = np.exp(self.log_scatters[self.runs["array"][receipts["run"]]])
-        delays_s = receipts["fitted_s"] - receipts["lead_s"]
+        delays_s = least_delays_s(receipts)
         precisions, usual_s = self.law.weigh(delays_s / scatters)
         gains = self._gains(receipts)
         precisions, usual_s = precisions / scatters**2, delays_s + gains * (usual_s * scatters - delays_s)
@@ -308,6 +361,10 @@ class Receipts:
         usual_s = delays_s + (usual_s - delays_s).clip(-_FARTHEST_PULL_S, _FARTHEST_PULL_S)
         if self.has_beats:
             precisions /= 1 + precisions * _DETECTION_SIGMA_S**2 * ~receipts["beat"]
+        # A run's coarse receipts count as one together, and half a second is taken to be cut off each.
+        counts = np.bincount(self._receipts["run"], self._receipts["coarse"])[receipts["run"]]
+        precisions /= 1 + precisions * _COARSE_SIGMA_S**2 * counts * receipts["coarse"]
+        usual_s += receipts["coarse"] / 2
         pooled = receipts["pooled"] > 0
         precisions[pooled], usual_s[pooled] = receipts["pooled"][pooled], 0.0
         return precisions, usual_s
@@ -357,19 +414,23 @@ class Receipts:
 
     def _forget(self, now_s: float) -> None:
         """Pool the older receipts, and drop those of ended runs, and the runs that ended long ago."""
-        runs, receipts = self.runs, self._receipts
+        coarse = np.flatnonzero(self._receipts["coarse"])[::-1]
+        spare = coarse[ranks(self._receipts["run"][coarse]) >= _COARSE_RECEIPTS]
+        runs, receipts = self.runs, np.delete(self._receipts, spare)
         newest = self.present(int(runs["array"].max(initial=0)) + 1)[runs["array"]] == np.arange(len(runs))
         idle_s = now_s - (runs["last_s"] - runs["offset_s"])
         age_s = runs["heard_s"][receipts["run"]] - receipts["received_s"]
         later = ranks(receipts["run"][::-1])[::-1]
         runs["ended"] = ~newest & (idle_s >= AHEAD_S) & (not self.true_clocks)
         waits = are_queued(receipts) & (receipts["received_s"] > now_s - _DAY_S)
-        kept = (~runs["ended"][receipts["run"]] | waits) & ((age_s < MEMORY_S) | (later < _LEAST_RECEIPTS))
+        # A backlog must not push out the receipts from before its outage, which help to date it.
+        is_last = ranks((2 * receipts["run"] + are_queued(receipts))[::-1])[::-1] < _LEAST_RECEIPTS
+        kept = (~runs["ended"][receipts["run"]] | waits) & ((age_s < MEMORY_S) | is_last)
         kept &= (later < _SINGLE_RECEIPTS) | ~are_queued(receipts)
         old = kept & (later >= _SINGLE_RECEIPTS)
         if (old & (receipts["pooled"] == 0)).sum() > len(receipts) / 8:
             self._receipts = joined(
-                _pooled(receipts[old], *self._weigh(receipts[old])), receipts[kept & ~old]
+                pooled_by_hour(receipts[old], *self._weigh(receipts[old])), receipts[kept & ~old]
             )
         else:
             self._receipts = receipts[kept]
@@ -380,16 +441,6 @@ class Receipts:
             )
             self._fit_rows = self._fit_rows[remembered]
             self._newest = {key: row for row, key in enumerate(self.runs[["array", "boot"]].tolist())}
-
-
-def _made_s(receipts: Table) -> Floats:
-    """Return the time that each `RECEIPT` row's report bore, on its array's clock."""
-    return np.asarray(receipts["received_s"] + receipts["lead_s"])
-
-
-def leads_s(runs: Table, array_times_s: Floats) -> Floats:
-    """Return each run's lead at one time, by its row."""
-    return np.asarray(runs["offset_s"] + runs["drift"] * (array_times_s - runs["reference_array_time_s"]))
 
 
 def write_lines(clocks: Table, array_times_s: Floats, offsets_s: Floats, covariances_s2: Floats) -> None:
@@ -403,25 +454,6 @@ def write_lines(clocks: Table, array_times_s: Floats, offsets_s: Floats, covaria
     clocks["drift_sigma"] = np.sqrt(growth_s2.clip(0)) / AHEAD_S
 
 
-def _runs_of(previous: Calibration) -> Table:
-    """Return the runs of an earlier epoch, whose rows may each hold a run's part in one placement."""
-    clocks = previous.clocks
-    present = np.isin(np.arange(len(clocks)), previous.arrays["clock"])
-    runs = recast(clocks, RUN)
-    placements = previous.placements[clocks["placement"]]
-    for end, bound, beyond in (
-        ("from", placements["from_s"], -np.inf),
-        ("until", placements["until_s"], np.inf),
-    ):
-        ends_s = runs[f"{end}_array_time_s"]
-        ends_s[np.isclose(ends_s, bound + clocks["offset_s"], rtol=0, atol=60.0)] = beyond
-    runs["first_s"], runs["last_s"] = -np.inf, runs["reference_array_time_s"]
-    runs["heard_s"] = -np.inf
-    runs = runs[np.lexsort((runs["first_id"], present))]
-    last_rows = {key: row for row, key in enumerate(runs[["array", "boot", "first_id"]].tolist())}
-    return np.asarray(runs[sorted(last_rows.values())])
-
-
 def _spread_s(receipts: Table) -> float:
     """Return the span of the middle half of the delays, from the differences of receipts in a row."""
     receipts = receipts[np.argsort(receipts["run"], kind="stable")]
@@ -431,15 +463,3 @@ def _spread_s(receipts: Table) -> float:
     gaps_s = np.diff(receipts["received_s"])[near]
     differences_s = differences_s[differences_s < np.clip(gaps_s, _BUNCHED_S, QUEUED_S)]
     return float(np.median([*differences_s / _DIFFERENCE_PER_SPREAD, *[_FIRST_SPREAD_S] * _FIRST_PAIRS]))
-
-
-def _pooled(receipts: Table, precisions: Floats, usual_s: Floats) -> Table:
-    """Return one row for each run and hour of these receipts."""
-    hours = receipts["run"] + 1j * (receipts["received_s"] // 3600.0)
-    _, firsts, hour = np.unique(hours, return_index=True, return_inverse=True)
-    pools = receipts[firsts]
-    pools["pooled"] = np.bincount(hour, precisions)
-    for name, shift_s in (("received_s", 0.0), ("lead_s", usual_s), ("fitted_s", 0.0)):
-        beyond = receipts[name] + shift_s - pools[name][hour]
-        pools[name] += np.bincount(hour, precisions * beyond) / pools["pooled"]
-    return np.asarray(pools)

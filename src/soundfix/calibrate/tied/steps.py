@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from soundfix.calibrate.tied.delay_law import DelayLaw
+from soundfix.calibrate.tied.runs import least_delays_s
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import clock_sigma_s
 from soundfix.model.tables import ranks
@@ -16,6 +17,7 @@ _LATE_SHARE = 0.85  # A report that is later than this share of them, by a sprea
 _LATE_RECEIPTS = 4  # So many in a row that are late alike show a step back. A backlog drains instead.
 _LATE_SPAN_S = 30.0  # They must span this long, since one hold-up of the radio delays a burst alike.
 _ALIKE_SPREADS = 3.0
+_STORED_LAG_S = 5.0  # A stored row is off the lead by its lag, and the radio's law is not yet known again.
 _SETTLED_RECEIPTS = 3  # With fewer before it, an early receipt only shows that those were late.
 
 
@@ -28,12 +30,13 @@ def find_steps(
     says, by array, how much more than the law its delays are spread. The `remembered` runs' lines rest on
     receipts that are no longer in hand.
     """
-    delays_s, own = receipts["fitted_s"] - receipts["lead_s"], runs[receipts["run"]]
+    delays_s, own = least_delays_s(receipts), runs[receipts["run"]]
     scatters = np.maximum(scatters[own["array"]], 1.0)
     spreads_s = law.spread_s * scatters
     margins_s = np.maximum(spreads_s, _LEAST_STEP_S) + _CLOCK_SIGMAS * clock_sigma_s(
         own, receipts["received_s"] + own["offset_s"]
     )
+    margins_s += _STORED_LAG_S * own["stored"]
     early = delays_s < scatters * _EARLIEST * law.fastest_s - margins_s
     late = (
         delays_s > np.minimum(scatters * law.quantile_s(_LATE_SHARE), _ALIKE_SPREADS * spreads_s) + margins_s

@@ -68,6 +68,7 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
         )
         clocks[live] = sharp
         clocks["offset_s"] += receipts.usual_delay_s
+        clocks[pairs["stored"]] = recast(pairs[pairs["stored"]], CLOCK)
     from_s, until_s = (own[end] + clocks["offset_s"] for end in ("from_s", "until_s"))
     clocks["placement"] = station
     # A station's start long before the run bounds nothing. As a bound it would be read by the run's line

@@ -24,6 +24,7 @@ from soundfix.calibrate.tied.handedness import Handedness, looks_mirrored
 from soundfix.calibrate.tied.headings import contradicted_headings, doubted_headings
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
+from soundfix.calibrate.tied.links import link_delays_of, misread_steps
 from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
@@ -163,6 +164,8 @@ class TiedMap:
         newest_s = evidence.sounds["time_s"].max(initial=-np.inf)
         if not (bursts := [burst for burst in bursts if burst.time_s > newest_s + _BURST_S]):
             return []
+        for burst in bursts if receipts.runs["step_s"].any() else ():
+            self._review_steps(burst, now_s, effort)
         boots_s = unproven_boots(evidence, receipts.runs)
         maps = Maps(
             learner.map_of(self._calibration(now_s), now_s).snapshot(),
@@ -178,6 +181,16 @@ class TiedMap:
         learner.set_moved_aside({array: boots_s[array] for array in verdict.moved})
         self._has_learned |= bool(verdict.turned or verdict.moved)
         return verdict.unfit_ids
+
+    def _review_steps(self, burst: Burst, now_s: float, effort: Effort) -> None:
+        """Let a burst decide between slight steps of its hearers' clocks and changes of their links."""
+        receipts = self._receipts
+        present = receipts.present(len(self._roster.arrays))
+        rows, links_s = misread_steps(burst, receipts.runs, present, self._calibration(now_s), effort)
+        if len(rows):
+            receipts.set_links(rows, links_s)
+            self._refresh(now_s, effort)
+            self._has_learned = True
 
     def _by_ties_alone(self, now_s: float) -> Calibration:
         """Return the map as it would be had no sound taught it anything."""
@@ -249,6 +262,7 @@ class TiedMap:
             ties=ties,
             radio_delays_s=receipts.known_delays_s,
             lapsed_loans=plan.lapsed_loans,
+            link_delays=link_delays_of(receipts.runs),
             kept_sounds=recast(evidence.sounds, KEPT_SOUND),
             sightings=recast(evidence.seen, SIGHTING),
         )
