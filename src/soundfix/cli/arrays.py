@@ -8,7 +8,7 @@ import click
 from soundfix.cli.remote import area_options, print_table, with_client
 from soundfix.cli.waiting import waiting
 from soundfix.client import Client
-from soundfix.formats.exports import describe_battery
+from soundfix.formats.exports import describe_battery, describe_move
 from soundfix.formats.text import plain
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
@@ -99,6 +99,5 @@ def _place(line: dict[str, Any]) -> str:
     if "ellipse" not in line:
         return "not known"
     where = "{lat:.5f}, {lon:.5f}" if "lat" in line else "x {x:.0f} m, y {y:.0f} m in {frame}"
-    return f"{where.format(**line)}, within {line['ellipse']['semi_major_m']:.0f} m" + ", by its tie" * (
-        "at_tie" in line
-    )
+    doubt = describe_move(line) or f"within {line['ellipse']['semi_major_m']:.0f} m"
+    return f"{where.format(**line)}, {doubt}" + ", by its tie" * ("at_tie" in line)

@@ -223,9 +223,15 @@ def describe_battery(row: Row) -> str:
     return ", ".join(form.format(row[name]) for name, form in forms.items() if row.get(name) is not None)
 
 
+def describe_move(row: Row) -> str:
+    """Return the words that take the place of an array's ellipse if it may have left that, or else none."""
+    may_have_moved = row.get("reason") in ("residuals", "moved", "misses_sounds")
+    return "last known place: it may have been moved" if may_have_moved else ""
+
+
 def _array_tags(row: Row) -> dict[str, str]:
     remarks = [
-        f"95% within {math.ceil(row['semi_major_m'])} m",
+        describe_move(row) or f"95% within {math.ceil(row['semi_major_m'])} m",
         row["reason"],
         row["last_heard"] and f"last heard {format_time(row['last_heard'])}",
         row["gateway"] and f"gateway {row['gateway']}",

@@ -7,6 +7,7 @@ A `Register` is the history of one kind of row. Its settings are these, here for
 | `ties` | The pieces of the set in force. The setting's version is the set's. |
 | `ties/VERSION` | A `KeptSet`, from the moment that another replaces it. |
 | `ties-by/VERSION` | That set's author and time, which come in the same record as the set. |
+| `ties-again/VERSION/DIGEST` | A `KeptSet` of those rows of that set which someone entered again. |
 | `ties-block/DIGEST` | A block of consecutive rows, compressed. It never changes. |
 
 A piece is a row, or the digest of a block. The rows themselves decide where a block ends, so an edit makes
@@ -87,6 +88,10 @@ class Register(Generic[Row]):
     def block_prefix(self) -> str:
         return f"{self.key}-block/"
 
+    @property
+    def again_prefix(self) -> str:
+        return f"{self.key}-again/"
+
     def set_key(self, version: int) -> str:
         """Return the setting that keeps a set."""
         return f"{self.key}/{version}"
@@ -159,6 +164,17 @@ class Register(Generic[Row]):
     def author_setting(self, made: KeptSet[Row]) -> dict[str, bytes]:
         """Return the setting that holds all of a set but its rows."""
         return {f"{self.author_prefix}{made.version}": _encode(msgspec.structs.replace(made, pieces=[]))}
+
+    def again_setting(self, again: KeptSet[Row]) -> dict[str, bytes]:
+        """Return the setting which says that an author has entered some rows of a set again."""
+        digest = hashlib.sha256(value := _encode(again)).digest()[:_DIGEST_BYTES].hex()
+        return {f"{self.again_prefix}{again.version}/{digest}": value}
+
+    def shared_rows(self, settings: Settings, change: KeptSet[Row]) -> set[Row]:
+        """Return the rows that other authors have entered again since a change."""
+        found = (self._read(settings, key) for key in list(settings) if key.startswith(self.again_prefix))
+        later = (each for each in found if each and each.version >= change.first_version)
+        return {row for each in later if each.by != change.by for row in self.rows(settings, each.pieces)}
 
     def _read(self, settings: Settings, key: str) -> KeptSet[Row] | None:
         setting = settings.get(key)

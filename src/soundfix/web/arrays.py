@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+import itertools
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
@@ -13,7 +14,7 @@ from aiohttp import web
 from soundfix.cluster.service import Service
 from soundfix.districts.overview import Overview
 from soundfix.formats.exports import ARRAY_COLUMNS, FORMATS, Format
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Mask
 from soundfix.model.calibration import NO_ROW, State
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, newest_by_array
@@ -25,12 +26,14 @@ from soundfix.store.array_lines import in_pieces, live_lines, live_text
 from soundfix.store.queries import MAX_PAGE
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
+from soundfix.web.condition import silent_arrays
 from soundfix.web.downloads import download
 
 _STATES = tuple(state.name.lower() for state in State)
 _QUERY = {
     "search": "Only names that contain this, in any case.",
     "state": f"Only these, separated by commas: {', '.join(_STATES)}.",
+    "to_visit": "`true` for only those that are suspect or silent, or that `/v1/condition` calls silent.",
     "gateway": "Only the arrays of this gateway.",
     **params.AREA,
     "limit": params.PAGING["limit"],
@@ -63,6 +66,8 @@ async def get_arrays(request: web.Request) -> web.StreamResponse:
     service, query, wanted = request.app[SERVICE], request.query, [State[state.upper()] for state in states]
     arrays, area = await live_arrays(service), params.area_of(request)
     names = await asyncio.to_thread(arrays.find, query.get("search", ""), wanted, query.get("gateway"))
+    if params.choice_of(request, "to_visit", ("false", "true")) == "true":
+        names = await asyncio.to_thread(_to_visit, arrays, silent_arrays(service, arrays.overview), names)
     names = await within(service, area, arrays.overview, names)
     if suffix != "json":
         pieces = _export(FORMATS[suffix], live_texts(service, arrays, sorted(names), suffix))
@@ -72,6 +77,12 @@ async def get_arrays(request: web.Request) -> web.StreamResponse:
     lines = [line async for piece in _in_pieces(service, arrays, first[:limit], live_lines) for line in piece]
     lines.sort(key=lambda line: line.array)
     return reply(Arrays(lines, len(names), first[limit - 1] if len(first) > limit else None))
+
+
+def _to_visit(arrays: LiveArrays, silent: Mask, names: list[str]) -> list[str]:
+    chosen = set(arrays.find(states=(State.SUSPECT, State.SILENT)))
+    chosen.update(itertools.compress(arrays.now.roster.arrays.names, silent.tolist()))
+    return [name for name in names if name in chosen]
 
 
 async def live_arrays(service: Service) -> LiveArrays:

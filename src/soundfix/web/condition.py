@@ -81,6 +81,20 @@ async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
         yield
 
 
+def silent_arrays(service: Service, overview: Overview) -> Mask:
+    """Return, by array, whether `Condition.silent` has it."""
+    return _judge(service, overview).silent
+
+
+def stopped_arrays(service: Service, overview: Overview) -> Mask:
+    """Return those of the silent arrays whose silence a quiet forest does not explain."""
+    found, (_, verdicts) = _judge(service, overview), service.last_heard()
+    stopped = found.silent & (
+        np.isin(np.arange(len(found.silent)), verdicts.unreachable) | (not found.all_quiet)
+    )
+    return np.asarray(stopped | (overview.padded(len(stopped))["state"] == State.SILENT))
+
+
 async def _look(app: web.Application) -> _Look:
     service, past = app[SERVICE], app[PAST]
     try:

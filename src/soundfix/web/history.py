@@ -15,6 +15,7 @@ from soundfix.cluster.serving.field_notes import Choice
 from soundfix.connectors.sections import area_round, is_in_any
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, Format, flatten
 from soundfix.model.errors import InputError
+from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
 from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
@@ -237,9 +238,15 @@ async def shown_incidents(
     verdicts: Collection[str], request: web.Request, incidents: Sequence[StoredIncident]
 ) -> list[MarkedIncident]:
     """Return the same of some incidents."""
-    sections = wanted_sections(request)
-    marked = await _marked(request.app[SERVICE], [each for each in incidents if is_in_any(sections, each)])
+    sections, query = wanted_sections(request), params.history_query(request)
+    wanted = [each for each in incidents if is_in_any(sections, each) and not is_left_out(query, each.kind)]
+    marked = await _marked(request.app[SERVICE], wanted)
     return [each for each in marked if (each.verdict or "none") in verdicts]
+
+
+def is_left_out(query: Query, kind: str | None) -> bool:
+    """Return whether an incident's own kind is unwanted, whatever some of its sounds were taken for."""
+    return kind is not None and kind_key(kind) in query.except_kinds
 
 
 _Rows = Callable[[Query], Awaitable[Page[Location] | Page[MarkedIncident]]]

@@ -3,15 +3,22 @@
 import asyncio
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
+from soundfix.cluster.service import Service
 from soundfix.cluster.serving.fixes import FixSet
 from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns
 from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.model.known_sound import KnownSound
+from soundfix.site.health.needs import places_of
+from soundfix.site.health.unused_sounds import why_unused
+from soundfix.store.archive import Archive
 from soundfix.store.fix_sets import without
+from soundfix.store.segments.directory import END
+from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 
 _FAST_WATCH_S = 300.0  # A time further ahead than this was given in the wrong zone, or on the wrong day.
@@ -30,6 +37,19 @@ class SoundsAdded(KnownSounds):
     """The headings of the file's columns that were passed over."""
 
 
+class UnusedSound(msgspec.Struct):
+    """A test sound that cannot be of use."""
+
+    test_sound: KnownSound
+    cause: str
+
+
+class UnusedSounds(msgspec.Struct):
+    """Those that their places or their times rule out. No array need have heard the others."""
+
+    unused: list[UnusedSound]
+
+
 calls = Calls()
 
 
@@ -37,6 +57,15 @@ calls = Calls()
 async def get_test_sounds(request: web.Request) -> web.Response:
     """List the test sounds."""
     return _answer(await request.app[SERVICE].test_sounds.in_force())
+
+
+@calls.add("GET /v1/test-sounds/unused", "admin", gives=UnusedSounds)
+async def get_unused_test_sounds(request: web.Request) -> web.Response:
+    """List the test sounds that no array can have heard, each with the cause."""
+    service = request.app[SERVICE]
+    sounds = (await service.test_sounds.in_force()).rows
+    judged = zip(sounds, await _causes(service, sounds) if sounds else (), strict=True)
+    return reply(UnusedSounds([UnusedSound(sound, cause) for sound, cause in judged if cause]))
 
 
 @calls.add(
@@ -65,6 +94,21 @@ async def remove_test_sounds(request: web.Request) -> web.Response:
     return _answer(
         await stored.edit(lambda old: without(old, unwanted), request[TOKEN].label, None, request[CALLER])
     )
+
+
+async def _causes(service: Service, sounds: list[KnownSound]) -> list[str | None]:
+    overview, ties, roster = await service.epochs.overview(), await newest_ties(service), service.roster
+    places = await asyncio.to_thread(places_of, overview, roster, ties, len(roster.arrays))
+    began_s = await service.epochs.read(_first_receipt_s) or service.now_s()
+    return await asyncio.to_thread(why_unused, sounds, places[~np.isnan(places[:, 0])], began_s)
+
+
+def _first_receipt_s(archive: Archive) -> float | None:
+    with archive.snapshot():
+        if began_s := archive.horizon().began_s:
+            return began_s
+        first = archive.first_id_since(0.0, END)
+        return None if first == END else float(archive.reports_by_id(first, first + 1)["received_s"][0])
 
 
 def _answer(sounds: FixSet[KnownSound]) -> web.Response:

@@ -13,6 +13,7 @@ from soundfix.cluster.service import Service
 from soundfix.site.health.needs import Needs, find_needs
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import SERVICE, Calls, reply
+from soundfix.web.condition import stopped_arrays
 
 _LOOK_EVERY_S = 60.0
 _NEWS_RATIO = 1.5  # a count that has changed by less is not logged again
@@ -52,5 +53,6 @@ def is_news(needs: Needs, logged: Needs) -> bool:
 
 async def _look(service: Service) -> Needs:
     overview, ties = await service.epochs.overview(), await newest_ties(service)
-    made, present = await service.test_sounds.in_force(), ~service.census.absent()
-    return await asyncio.to_thread(find_needs, overview, service.roster, present, ties, made.rows)
+    made, stopped = await service.test_sounds.in_force(), stopped_arrays(service, overview)
+    present = ~service.census.absent()[: len(stopped)]
+    return await asyncio.to_thread(find_needs, overview, service.roster, present, ties, made.rows, stopped)

@@ -4,13 +4,14 @@ import asyncio
 import dataclasses
 from collections.abc import Collection
 
+import numpy as np
 from aiohttp import web
 
 from soundfix.model.errors import InputError
 from soundfix.store.queries import Query
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
-from soundfix.web.history import BY_VERDICT, marked_incidents, page_size, shown_incidents
+from soundfix.web.history import BY_VERDICT, is_left_out, marked_incidents, page_size, shown_incidents
 from soundfix.web.sections import LOCALE, wanted_sections
 from soundfix.web.tally import VERDICTS, Summary, Tally
 
@@ -61,6 +62,8 @@ async def _count_outlines(
     """Only the incidents whose outlines leave a doubt are read."""
     service = request.app[SERVICE]
     outlines = await service.outlines(query)
+    unwanted = [code for code, name in outlines.names.items() if is_left_out(query, name)]
+    outlines = outlines._replace(rows=outlines.rows.compress(~np.isin(outlines.rows["kind"], unwanted)))
     doubtful = outlines.others
     if "none" in verdicts:
         doubtful += await asyncio.to_thread(tally.add_outlines, outlines, bool(wanted_sections(request)))

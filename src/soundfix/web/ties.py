@@ -119,6 +119,10 @@ async def add_ties(request: web.Request) -> web.Response:
     def add(stored: list[Tie]) -> list[Tie]:
         return merged(stored, as_moved(ties, stored, now_s) if moved else ties)
 
+    places = await asyncio.to_thread(set, ((tie.array, tie.lat, tie.lon) for tie in ties))
+    await service.ties.share(
+        lambda tie: (tie.array, tie.lat, tie.lon) in places, request[TOKEN].label, request[CALLER]
+    )
     return await _answer(
         request, await service.ties.edit(add, request[TOKEN].label, None, request[CALLER]), ignored
     )

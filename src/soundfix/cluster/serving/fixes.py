@@ -108,6 +108,16 @@ class Fixes(Generic[Row]):
         """Put in force what `edit` makes of the present rows."""
         return await self._change(lambda old: Edited(edit(old.rows)), by, seen, caller)
 
+    async def share(self, is_own: Callable[[Row], bool], by: str, caller: Caller) -> None:
+        """Note that an author has entered some present rows too, so that another's undo leaves them."""
+        present = await self.in_force()
+        pieces, blocks = await asyncio.to_thread(
+            lambda: self._register.packed([*filter(is_own, present.rows)])
+        )
+        if pieces:
+            again = self._register.again_setting(KeptSet(present.kept.version, pieces, by=by))
+            await self._store(blocks | again, caller)
+
     async def replace(
         self, rows: Sequence[Row], by: str = "", seen: int | None = None, caller: Caller = SERVICE_ITSELF
     ) -> FixSet[Row]:
@@ -134,7 +144,7 @@ class Fixes(Generic[Row]):
             if change is None or change.undo is None:
                 raise InputError(f"there is no earlier set of {self._register.noun} of yours to go back to")
             before = self._kept(change.undo)
-            if change.version == old.kept.version:
+            if change.version == old.kept.version and not self._register.shared_rows(self._settings, change):
                 return Edited(self._register.rows(self._settings, before.pieces), before)
             return Edited(self._taken_back(change, old.rows), undoes=change.first_version)
 
@@ -145,13 +155,13 @@ class Fixes(Generic[Row]):
         return await self._steadily(functools.partial(self._to_undo, present, by), present.version)
 
     def _to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
-        """A change that later ones have wholly replaced no longer stands."""
+        """A change that later ones have wholly replaced, or that others have made too, no longer stands."""
         undone, made = set[int](), present
         while made.undo is not None:
             if made.undoes is not None:
                 undone.add(made.undoes)
             elif made.first_version not in undone and self._kept(made.first_version).by in (by, None):
-                if made is present:
+                if made is present and not self._register.shared_rows(self._settings, made):
                     return made
                 rows = self._register.rows(self._settings, present.pieces)
                 if self._taken_back(made, rows) != rows:
@@ -162,7 +172,8 @@ class Fixes(Generic[Row]):
     def _taken_back(self, change: KeptSet[Row], rows: list[Row]) -> list[Row]:
         assert change.undo is not None
         added, removed = self._register.difference(self._settings, self._kept(change.undo), change)
-        return without(rows, added) + without(removed, rows)
+        shared = self._register.shared_rows(self._settings, change)
+        return without(rows, without(added, shared)) + without(removed, rows)
 
     def _kept(self, version: int) -> KeptSet[Row]:
         if (kept := self._register.kept(self._settings, version)) is None:

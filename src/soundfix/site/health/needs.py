@@ -19,7 +19,7 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
-Lack = Literal["reports", "map", "places", "headings", "clocks", "confirmation", "joining", "ties"]
+Lack = Literal["reports", "contact", "map", "places", "headings", "clocks", "confirmation", "joining", "ties"]
 
 _WEIGHTS: dict[Lack, float] = {"places": 1.0, "headings": 1.0, "clocks": 0.5, "confirmation": 0.3}
 _HALF_RANGE_M = 700.0  # half the arrays hear a horn or a shot from this far
@@ -33,6 +33,7 @@ _MOST_ARRAYS = 2000  # only the neediest are looked at, which bounds the work on
 
 _ADVICE: dict[Lack, str] = {
     "reports": "No array has reported yet. Switch them on, and check the radio and its token.",
+    "contact": "Arrays that have stopped reporting: {}. Check their batteries, radios and gateways.",
     "map": "There is no map yet. Enter phone fixes for most of the {} arrays, or make 12 test sounds a km².",
     "places": "Arrays with no place: {}. Each needs a phone fix, or sounds from several spots round it.",
     "headings": "Arrays whose heading is unknown or vague: {}. Each needs to hear a sound or two.",
@@ -83,27 +84,45 @@ class Needs(msgspec.Struct, frozen=True):
 
 
 def find_needs(
-    epoch: Overview, roster: Roster, present: Mask, ties: Mapping[str, Tie], made: Sequence[KnownSound]
+    epoch: Overview,
+    roster: Roster,
+    present: Mask,
+    ties: Mapping[str, Tie],
+    made: Sequence[KnownSound],
+    stopped: Mask | np.bool_ = np.False_,
 ) -> Needs:
-    """`present` says by array whether it counts, `ties` has its newest, and `made` are the test sounds."""
-    arrays = epoch.padded(len(present))
+    """`present` says by array whether it counts, `ties` has its newest, and `made` are the test sounds.
+
+    No sound can help an array that has `stopped`, so it lacks only contact.
+    """
+    arrays, num_stopped = epoch.padded(len(present)), int((present & stopped).sum())
+    num_present, present = int(present.sum()), present & ~stopped
     lacking = {lack: mask & present for lack, mask in _lacking(arrays, epoch.frames).items()}
     counts = {lack: int(mask.sum()) for lack, mask in lacking.items() if mask.any()}
     if not len(placed := np.flatnonzero(arrays["frame"] != NO_ROW)):
-        counts = {"map": int(present.sum())} if present.any() else {"reports": 0}
+        counts = {"map": num_present} if num_present else {"reports": 0}
+    if num_stopped:
+        counts = {"contact": num_stopped, **counts}
     waiting_for = [Need(lack, count, _ADVICE[lack].format(f"{count:,}")) for lack, count in counts.items()]
     weights = np.max([weight * lacking[lack] for lack, weight in _WEIGHTS.items()], axis=0)
-    lat_lon = np.full((len(present), 2), np.nan)
-    lat_lon[placed] = epoch.lat_lon(placed)
-    for array in np.flatnonzero(np.isnan(lat_lon[:, 0])).tolist():
-        if tie := ties.get(roster.arrays.names[array]):
-            lat_lon[array] = tie.lat, tie.lon
+    lat_lon = places_of(epoch, roster, ties, len(present))
     if (known := ~np.isnan(lat_lon[:, 0])).any() and not counts.get("ties", 0) > known.sum():
         spots = _spots_on_earth(lat_lon[known], weights[known], lacking["places"][known], made)
     else:
         spots = _spots_in_frame(arrays[placed], epoch.frames, weights[placed])
     best = [f"A test sound would help most at {'; then at '.join(map(Spot.words, spots))}."] if spots else []
     return Needs(epoch.number, waiting_for, spots, [need.advice for need in waiting_for] + best)
+
+
+def places_of(epoch: Overview, roster: Roster, ties: Mapping[str, Tie], num_arrays: int) -> Floats:
+    """Return each array's latitude and longitude: by the epoch, or else by its tie, or else NaN."""
+    lat_lon = np.full((num_arrays, 2), np.nan)
+    placed = np.flatnonzero(epoch.arrays["frame"][:num_arrays] != NO_ROW)
+    lat_lon[placed] = epoch.lat_lon(placed)
+    for array in np.flatnonzero(np.isnan(lat_lon[:, 0])).tolist():
+        if tie := ties.get(roster.arrays.names[array]):
+            lat_lon[array] = tie.lat, tie.lon
+    return lat_lon
 
 
 def _lacking(arrays: Table, frames: Sequence[Frame]) -> dict[Lack, Mask]:

@@ -1,13 +1,12 @@
 // The operator's list of arrays: those in trouble, or those whose names match a search. One can be opened.
 
 import { BRIEF, get, save } from "./api.js";
-import { describeChange } from "./changes.js";
+import { describeChange, mayHaveMoved } from "./changes.js";
 import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say } from "./dom.js";
 
 const ROWS = 100;
 const MOST_FOUND = 1000; // The service gives no more in one page.
 const URGENCY = ["suspect", "silent", "calibrating", "unconfirmed"];
-const TO_VISIT = "suspect,silent";
 const WHY = {
   unlinked: "Has not shared enough sounds with its neighbours yet.",
   weak_geometry: "Has heard too few sounds, or all from one side.",
@@ -54,13 +53,14 @@ export class ArrayList {
     byId("array-export").onchange = ({ target }) => {
       const [format, which] = target.value.split(" ");
       target.value = "";
-      page.report(save("arrays", { format, search: searched(), state: which && TO_VISIT }));
+      page.report(save("arrays", { format, search: searched(), to_visit: which && true }));
     };
   }
 
   open(array) {
     [this.#open, this.#line] = [array.array, array];
     this.#page.render();
+    for (const id of ["array-facts", "array-name"]) byId(id).scrollIntoView({ block: "nearest" });
     this.#page.report(this.refresh());
   }
 
@@ -136,9 +136,11 @@ function factsOf(line) {
     "Last heard": line.last_heard && moment(line.last_heard),
     Gateway: line.gateway,
     Battery: [percent !== undefined && `${percent}%`, volts !== undefined && `${volts} V`].filter(Boolean).join(", "),
-    [line.at_tie ? "Its tie" : "Place"]: line.ellipse
-      ? `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}`
-      : "Not known",
+    [line.at_tie ? "Its tie" : "Place"]: !line.ellipse
+      ? "Not known"
+      : mayHaveMoved(line)
+        ? `Not known, as it may have been moved. It was last placed at ${coordinates(line)}`
+        : `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}`,
     Changes: changes.reverse().join(" "),
   };
 }

@@ -7,6 +7,9 @@ export const TOGETHER = new Set(["rebooted", "clock_stepped"]);
 const TOGETHER_S = 60;
 const SAME_STEP_S = 0.1;
 
+/** Whether an array's ellipse is of a place that it may have left, as in `formats/exports.py`. */
+export const mayHaveMoved = ({ reason }) => ["residuals", "moved", "misses_sounds"].includes(reason);
+
 /** Return {arrays, change} rows for some calibration lines, newest first. */
 export function groupChanges(lines) {
   const all = lines.flatMap((line) => (line.changes ?? []).map((change) => ({ arrays: [line.array], change })));

@@ -31,15 +31,16 @@ export function withoutLine(error) {
   throw error;
 }
 
-/** Runs edits one after another, and says in `errorNode` why one failed. */
+/** Runs edits one after another, and says in `errorNode` why one failed. `doneNode` tells of an earlier one. */
 export class Edits {
   #last = Promise.resolve();
   #errorNode;
+  #doneNode;
   #noun;
   #page;
 
-  constructor(page, errorNode, noun) {
-    [this.#page, this.#errorNode, this.#noun] = [page, errorNode, noun];
+  constructor(page, errorNode, noun, doneNode) {
+    [this.#page, this.#errorNode, this.#noun, this.#doneNode] = [page, errorNode, noun, doneNode];
   }
 
   queue(edit) {
@@ -58,6 +59,7 @@ export class Edits {
   }
 
   complain(text) {
+    if (this.#doneNode) say(this.#doneNode, "");
     say(this.#errorNode, text);
     this.#errorNode.scrollIntoView({ block: "nearest" });
   }

@@ -1,14 +1,20 @@
 // The operator's list of test sounds, and the form that a crew enters one by.
 
 import { get, nowS, post } from "./api.js";
-import { byId, coordinates, element, fill, item, moment } from "./dom.js";
+import { byId, coordinates, element, fill, item, moment, say } from "./dom.js";
 import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
 
 const MOST_LISTED = 100;
+// The causes change with the map too, and take a large site a moment to work out.
+const CAUSES_EVERY_S = 30;
+// The site allows a minute for a sound's time, so until then the time of a failed tap suits the next sound too.
+const TAP_TIME_KEPT_MS = 60000;
 
 export class KnownSounds {
   /** The newest first. */
   #sounds = [];
+  /** Why some sounds are of no use, by the text of each. */
+  #unused = { causes: new Map(), atS: -Infinity, listed: "[]" };
   #removals = new Removals();
   #edits;
   #page;
@@ -31,15 +37,27 @@ export class KnownSounds {
       } catch (error) {
         showTime(timeS);
         this.#edits.complain(error.message);
+        setTimeout(this.#dropTime.bind(this), TAP_TIME_KEPT_MS, timeS, byId("sound-time").value);
       }
       target.disabled = false;
     };
+  }
+
+  /** A time that no place has been typed for must not pass to a later sound. */
+  #dropTime(timeS, shown) {
+    if (byId("sound-time").value !== shown || byId("sound-lat").value || byId("sound-lon").value) return;
+    byId("sound-time").value = "";
+    say(byId("sound-error"), `The sound of ${moment(timeS)} was not saved. To enter it, type its place and that time.`);
   }
 
   async refresh() {
     const [before, answer] = [this.#sounds, await get("test-sounds")];
     // The answer may arrive after that of a later edit.
     if (this.#sounds === before) this.#take(answer);
+    const listed = JSON.stringify(this.#sounds);
+    if (listed === this.#unused.listed && nowS() < this.#unused.atS + CAUSES_EVERY_S) return;
+    const { unused } = await get("test-sounds/unused");
+    this.#unused = { causes: new Map(unused.map((each) => [JSON.stringify(each.test_sound), each.cause])), atS: nowS(), listed };
   }
 
   render() {
@@ -47,8 +65,10 @@ export class KnownSounds {
       const remove = element("button", "quiet", isGoing ? "Removed" : "Remove");
       remove.disabled = isGoing;
       remove.onclick = () => this.#remove(index, JSON.stringify(sound));
-      const text = `${coordinates(sound)} ±${sound.accuracy_m} m`;
-      return item({ tone: isGoing ? "silent" : "good", title: moment(sound.time), aside: remove, text });
+      const cause = this.#unused.causes.get(JSON.stringify(sound));
+      const text = `${coordinates(sound)} ±${sound.accuracy_m} m${cause ? ` · not used: ${cause}` : ""}`;
+      // None is green, since the page cannot tell that any array heard it.
+      return item({ tone: isGoing ? "silent" : cause ? "bad" : "other", title: moment(sound.time), aside: remove, text });
     });
     fill(byId("sounds"), rows);
   }

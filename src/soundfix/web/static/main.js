@@ -200,6 +200,8 @@ class Page {
     this.#map.setSections(sections);
     const own = sections.features.filter(({ properties }) => properties.own);
     this.#ranger.offerSections(own.map(({ properties }) => properties.name), own.length < sections.features.length);
+    // A summary that a reload has opened began before the section was known.
+    this.#summary.load();
     return sections;
   }
 
@@ -315,12 +317,15 @@ class Page {
     if (file) return `Saving ${file.name}: ${(file.bytes / 1e6).toFixed(1)} MB so far…`;
     const { calibrated, calibrating } = this.#status.arrays;
     if (calibrated + calibrating === 0 && this.#status.epoch === 0) return "No array has reported yet.";
+    if (["unreachable", "quiet"].includes(this.#regions.get("unplaced")?.reason))
+      return "Learning where the microphones are has stalled: most of those with no place yet have stopped reporting.";
     if (calibrating > calibrated)
       return `Still learning where the microphones are, so sounds may come late: ${calibrated} of ${calibrated + calibrating} so far.`;
     const untied = this.#map.space !== null && this.#map.space !== EARTH;
     const limited = [this.#ranger.ground.bbox && "sounds", !byId("operator").hidden && "arrays"].filter(Boolean).join(" and ");
     const notices = [
       this.#map.scene.focus && `Only the ${limited} inside the dashed square are shown. Move the map to look elsewhere.`,
+      this.#ranger.ground.bbox && "Only those ring the alarm.",
       untied && `Up is not north: map ${this.#map.space} has no GPS fixes yet.`,
     ];
     return notices.filter(Boolean).join(" ");

@@ -5,6 +5,7 @@
 // metres are laid out around latitude 0, longitude 0.
 
 import { nowS } from "./api.js";
+import { mayHaveMoved } from "./changes.js";
 import { element, toneOf } from "./dom.js";
 import { labelOf } from "./regions.js";
 
@@ -306,7 +307,7 @@ export class SiteMap {
     for (const array of this.#thinned(this.scene.arrays)) {
       const [x, y] = this.#pixel(latLonOf(array));
       if (spaceOf(array) !== this.space || !this.#onScreen(x, y, TAP_PX)) continue;
-      this.#paintEllipse(x, y, array.ellipse, array.state, 0.6);
+      if (!mayHaveMoved(array)) this.#paintEllipse(x, y, array.ellipse, array.state, 0.6);
       const side = array.state === "calibrated" ? sidePx : sidePx + 2;
       this.#begin(array.state, 0.9).fillRect(x - side / 2, y - side / 2, side, side);
       if (pxPerM > 1 / NAMES_M_PER_PX) this.#pen.fillText(array.array, x + 9, y - 7);

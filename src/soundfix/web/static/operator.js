@@ -101,7 +101,7 @@ export class Operator {
   /** Open an array that was tapped on the map, and start a tie for it. */
   choose(array) {
     this.#list.open(array);
-    byId("tie-array").value = array.array;
+    this.#ties.suggest(array.array);
   }
 
   render() {

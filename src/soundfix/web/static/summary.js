@@ -34,7 +34,7 @@ export class Summary {
       this.followHistory();
     };
     addEventListener("popstate", () => this.followHistory());
-    for (const id of [...DAYS, "filters", "section"]) byId(id).addEventListener("change", () => this.#load());
+    for (const id of [...DAYS, "filters", "section"]) byId(id).addEventListener("change", () => this.load());
   }
 
   /** The summary is a step in the browser's history, so that it outlasts a reload and Back returns to the list. */
@@ -42,10 +42,10 @@ export class Summary {
     const isOpen = Boolean(history.state?.summary);
     if (isOpen !== byId("summary").hidden) return;
     [byId("summary").hidden, byId("summary-open").textContent] = [!isOpen, isOpen ? "← Incidents" : "Summary"];
-    this.#load();
+    this.load();
   }
 
-  async #load() {
+  async load() {
     const load = ++this.#loads;
     this.#show(null, "Counting…");
     if (byId("summary").hidden) return;

@@ -19,6 +19,7 @@ export class Ties {
   #undoable = null;
   /** The form as it was last sent, until that has been stored. */
   #adding = null;
+  #suggested = null;
   #removals = new Removals();
   #edits;
   #sounds;
@@ -26,7 +27,7 @@ export class Ties {
 
   /** `page` has render(). */
   constructor(page) {
-    [this.#page, this.#edits] = [page, new Edits(page, byId("tie-error"), "ties")];
+    [this.#page, this.#edits] = [page, new Edits(page, byId("tie-error"), "ties", byId("tie-done"))];
     this.#sounds = new KnownSounds(page);
     byId("tie-form").onsubmit = (event) => {
       event.preventDefault();
@@ -46,6 +47,13 @@ export class Ties {
       );
     };
     byId("tie-undo").onclick = (event) => event.detail > 1 || this.#undo();
+  }
+
+  /** Start a tie for an array that was tapped, unless one for another is being typed. */
+  suggest(array) {
+    const name = byId("tie-array");
+    const isBegun = name.value !== this.#suggested || byId("tie-lat").value || byId("tie-lon").value;
+    if (!name.value || !isBegun) name.value = this.#suggested = array;
   }
 
   get version() {
@@ -141,20 +149,32 @@ export class Ties {
     this.#edits.queue(async () => {
       this.#set = await post("ties/undo", JSON.stringify({ version: last.version }), LISTED, { key: last.key });
       this.#undoable = this.#undoable.filter((each) => each !== last);
-      say(byId("tie-done"), `Undone: ${describe(last)}.`);
+      say(byId("tie-done"), describeUndo(last, this.#set));
     });
   }
 
   async #change(path, body, query = {}, options = {}) {
     this.#set = await post(path, body, { ...LISTED, ...query }, options);
-    const { change, changed } = this.#set;
+    const { change, changed, ignored_columns: ignored = [] } = this.#set;
     if (changed) (this.#undoable ??= []).push(change);
-    say(byId("tie-done"), changed ? `Saved: ${describe(change)}.` : "The ties were already so.");
+    const done = changed ? `Saved: ${describe(change)}.` : "The ties were already so.";
+    say(byId("tie-done"), done + (ignored.length ? ` These columns were ignored: ${ignored.join(", ")}.` : ""));
+    if (!ignored.length) return;
+    this.#page.render();
+    byId("tie-done").scrollIntoView({ block: "nearest" });
   }
 }
 
 function movedSince(tie, array) {
   return array.changes?.some(({ what, time }) => what === "moved" && time > (tie.time ?? -Infinity));
+}
+
+/** Say what the undoing of a change did, which is less than was asked if others have been at the same ties. */
+function describeUndo(asked, { changed, change }) {
+  const cause = "has since been replaced, or entered by another operator too";
+  if (!changed) return `Nothing was undone. Your change (${describe(asked)}) ${cause}.`;
+  const isWhole = change.num_removed === asked.num_added && change.num_added === asked.num_removed;
+  return isWhole ? `Undone: ${describe(asked)}.` : `Partly undone: this ${describe(change)}. The rest ${cause}.`;
 }
 
 /** Return a change in words, such as "added a1, a2". */
