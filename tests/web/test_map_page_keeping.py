@@ -110,7 +110,9 @@ def test_a_saw_with_a_mislabelled_sound_is_not_exported_or_counted_as_other(node
 
 
 def test_marks_that_wait_hide_no_other_warning(node, visit):
-    lines = node.publish(node.line(100), node.line(900), regions=[region(state="degraded")])
+    lines = node.publish(
+        *(node.line(x, tied=False) for x in (100, 900)), regions=[region(state="degraded", tied=False)]
+    )
     page = visit(node.url, **PHONE)
     hold_two_verdicts(node, page, lines)
     for banner in ("#degraded", "#notice"):

@@ -148,6 +148,12 @@ def test_dead_arrays_are_not_called_in_use_nor_sent_a_horn(node, visit):
     assert max(map(int, re.findall(r"heard by about (\d+)", advice))) <= 2
 
 
+def test_a_region_whose_ties_disagree_says_so_and_what_helps(node, visit):
+    node.publish(regions=[msgspec.structs.replace(region(state="unconfirmed"), reason="ties")])
+    advice = re.compile("ties disagree.*removes any wrong ties.*The arrays were moved")
+    expect(visit(node.url, **PHONE).locator("#degraded")).to_contain_text(advice)
+
+
 def test_a_start_whose_arrays_have_stopped_is_not_called_still_learning(node, visit):
     beat(node)
     unplaced = region("unplaced", "calibrating", frame=None, tied=False)

@@ -65,7 +65,8 @@ export class Marking {
       Object.assign(button, { disabled, ariaPressed: !disabled && button.value === ruling?.verdict });
     const decided = !disabled && ruling?.verdict !== "seen" && ruling?.verdict;
     say(byId("take-back"), decided && `Take back ${capital(decided)}`);
-    for (const id of ["verdicts", "take-back"]) settle(byId(id), `${this.#id} ${disabled} ${decided || ""}`);
+    for (const node of ["verdicts", "take-back"].map(byId))
+      settle(node, `${this.#id} ${disabled} ${decided || ""} ${node.offsetTop}`);
     const tagOf = (mark) =>
       mark.incident !== this.#id
         ? `made on ${mark.incident}`

@@ -8,7 +8,10 @@ const REASONS = {
   unusable: ["Most arrays have lost their clocks or their places in", "Sounds there may come late."],
   quiet: ["Most arrays have been silent for unusually long in", "They may have stopped, or the forest is quiet."],
   rebooted: ["Most arrays were switched off in", "No sound has shown yet that they still stand there."],
-  ties: ["Most arrays were rehung after their GPS fixes were taken in", "Ellipses are wide until new ones are."],
+  ties: [
+    "New ties disagree with the older ones, or most arrays were rehung after their ties were taken, in",
+    "Ellipses are wide until the operator removes any wrong ties, or sends new ones with “The arrays were moved” ticked.",
+  ],
   unserved: ["No server is locating sounds in", "Sounds there will be located once one is back."],
   deafened: ["Rain or other noise deafens the arrays in", "Faint sounds there are missed."],
   overloaded: ["There are more sounds than can be located at once in", "Some come late."],
