@@ -78,6 +78,20 @@ leader stalled the log for a median of 0.40 s against 0.39 s, and at worst for 1
 The stall of 1.3 s belongs to the promise check's simple client, which waits 0.6 s on each node in turn. The Python client asks a further node after 0.25 s.
 Against five stand-in servers, of which its first two fell silent, it resumed after 0.86 s.
 
+## Open: the first seconds of a slow disk
+
+When a disk turns slow as another node dies, it takes 4 to 6 s to measure that and restart the other member. Meanwhile the nodes turn not ready a few times.
+The guess was that long elections cut them off again and again. So they were given more patience for 10 s after being cut off. It gained nothing, and was taken out.
+
+| `test_a_site_runs_steadily_with_one_slow_disk_and_another_node_down`, at a load of 30 to 60 on 32 cores | Passed | Times not ready, mean |
+|---|---|---|
+| As it is | 12 of 12 | 2.8 |
+| 80 ticks and not 14 for an election (commit e91f5e0d) | 21 of 21 | 2.5 |
+| Four times the patience, also for silent members | 20 of 20 | 2.6 |
+
+The test's one failure in CI was not reproduced. It would fail if its four first reports got through before those seconds are over, so it is still allowed to.
+Measuring the disk sooner has not been tried.
+
 ## Open: a member returns more slowly
 
 `python -m bench.log faults --rounds 9 --rates 200` was run twice, each time beside commit 79c7df2d, on 32 cores. Each row has nine faults of each kind.

@@ -182,31 +182,28 @@ def test_a_node_waits_for_an_election_only_if_it_hears_a_majority(num_reachable,
     asyncio.run(test())
 
 
-def test_of_several_long_elections_in_a_row_only_the_first_cuts_a_node_off(monkeypatch):
-    async def read_origin(_):
-        await asyncio.sleep(election_s)
-        return b"origin", SimpleNamespace(raft_term=2, revision=12)
-
-    async def count_cuts():
-        nonlocal election_s
-        (member := Scripted(leading=True)).read_origin = read_origin
-        quorum, cuts = Quorum([member], b"origin", ELECTION_TIMEOUT_S), []
-        quorum.disconnect = lambda: cuts.append(Quorum.disconnect(quorum))
-        for _ in range(2):
-            for each_s in [0, 0, 10 * ELECTION_TIMEOUT_S] * 3:
-                election_s = each_s
-                await quorum.confirm()
-            await asyncio.sleep(20)
-        return len(cuts)
-
-    now_s, election_s, loop = 0.0, 0, Loop()
+def in_virtual_time(work, monkeypatch):
+    now_s, loop = 0.0, Loop()
     monkeypatch.setattr(time, "monotonic", lambda: now_s)
-    counting = loop.create_task(count_cuts())
-    while not counting.done():
+    task = loop.create_task(work)
+    while not task.done():
         loop.step()
         now_s += 0.005
     loop.close()
-    assert counting.result() == 2
+    return task.result()
+
+
+def test_waits_are_short_again_soon_after_a_stutter(monkeypatch):
+    async def time_recovery():
+        quorum = await make_quorum()
+        await quorum.confirm()
+        for _ in range(3):
+            quorum._note_read(2.0)
+        while quorum.tick_s > ELECTION_TIMEOUT_S:
+            await quorum.confirm()
+        return time.monotonic()
+
+    assert in_virtual_time(time_recovery(), monkeypatch) < 1
 
 
 @pytest.mark.parametrize("num_others", [1, 2])

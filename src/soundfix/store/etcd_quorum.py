@@ -11,7 +11,6 @@ slow, it is etcd's leader, so that no follower's failure or slow disk holds this
 
 import asyncio
 import contextlib
-import math
 import statistics
 import time
 from collections import deque
@@ -49,10 +48,6 @@ _TICKS_TO_HEDGE = 2
 # Members that are electing still say how they are, so a node that hears no majority of them need not wait.
 _TICKS_TO_ALONE = 7
 _TICKS_TO_CUT_OFF = 14
-# A disk that has turned slow causes many long elections, until it has been measured. So for a while
-# after being cut off, a node that hears a majority of the members waits longer.
-_TICKS_TO_CUT_OFF_AGAIN = 80
-_UNSETTLED_S = 10.0
 # A second read of a member would only queue behind the first, so that is not given up early.
 _READ_TIMEOUT_S = 10.0
 # The event loop rounds a shorter wait down to none.
@@ -175,7 +170,6 @@ class Quorum:
         self._leader_term: int | None = None
         self._home = home
         self._choose_at_s = self._lively_s = 0.0
-        self._rejoined_s = -math.inf
 
     @property
     def tick_s(self) -> float:
@@ -241,7 +235,8 @@ class Quorum:
         return min(self._lively_s + _TICKS_BETWEEN_READS * self.tick_s, self._choose_at_s)
 
     async def _choose(self) -> Member:
-        self._choose_at_s = time.monotonic() + _TICKS_BETWEEN_CHOICES * self.tick_s
+        # Slow reads do not put this off, since only further reads can show that the log is quick again.
+        self._choose_at_s = time.monotonic() + _TICKS_BETWEEN_CHOICES * _TICK * self.election_timeout_s()
         if self._leader_term != self._term:
             self.leader = await self._find_leader()
             self._leader_term = self._term if self.leader else None
@@ -262,15 +257,11 @@ class Quorum:
         # Waits are counted and not timed, so that a stall of this process is not taken for a partition.
         asking = [asyncio.create_task(self._keep_asking(first))]
         greeting: list[asyncio.Task[None]] = []
-        ticks, lively_s, was_connected = 0, self._lively_s, self.connected
-        is_unsettled = time.monotonic() < self._rejoined_s + _UNSETTLED_S
-        most_ticks = _TICKS_TO_CUT_OFF_AGAIN if is_unsettled else _TICKS_TO_CUT_OFF
+        ticks, lively_s = 0, self._lively_s
         try:
             while True:
                 done, _ = await asyncio.wait(asking, timeout=self.tick_s, return_when=asyncio.FIRST_COMPLETED)
                 if done:
-                    if was_connected and not self.connected:
-                        self._rejoined_s = time.monotonic()
                     return next(task for task in asking if task in done).result()
                 ticks += 1
                 if greeting and self._lively_s > lively_s:
@@ -283,7 +274,7 @@ class Quorum:
                     greeting = [asyncio.create_task(self._until_heard(member)) for member in self._members]
                 lively_s = self._lively_s
                 alone = 2 * sum(task.done() for task in greeting) <= len(self._members)
-                if ticks == most_ticks or (ticks == _TICKS_TO_ALONE and alone):
+                if ticks == _TICKS_TO_CUT_OFF or (ticks == _TICKS_TO_ALONE and alone):
                     self.disconnect()
         finally:
             for task in (*asking, *greeting):
