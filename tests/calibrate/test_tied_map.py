@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.tied.headings import heading_rad, wrapped
 from soundfix.model.calibration import State, clock_sigma_s, has_heading
 from soundfix.model.known_sound import KnownSound
+from soundfix.model.location import SIGMAS_95
 from tests.calibrate.plain import START_S
 from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
 
@@ -87,7 +89,12 @@ def test_the_first_shot_after_every_battery_was_changed_is_located(turned):
     woods.put(ALL, list(woods.places.values()), headings)
     woods.wait(2 * HOUR_S)
     assert_located(woods.fire(0j), 100)
-    assert_located(woods.volley(4), 30)
+    lines = woods.volley(4)
+    if turned:
+        # They may all have been rehung one way. Without that doubt the lines must be as sharp, and hold.
+        assert woods.last.frames[0].unconfirmed
+        lines[:, 1] = np.sqrt(lines[:, 1] ** 2 - (SIGMAS_95 * SHARED_MOVE_SIGMA_M) ** 2)
+    assert_located(lines, 30)
     assert np.median(heading_errors_rad(woods)) < 0.08
     num_new = len(woods.last.placements) - NUM_ARRAYS
     assert num_new > NUM_ARRAYS / 2 if turned else num_new < 4

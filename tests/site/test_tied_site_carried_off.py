@@ -1,7 +1,5 @@
 """A site whose map is from ties is switched off for hours, and may be laid out again elsewhere."""
 
-import numpy as np
-
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.model.tie import Tie
@@ -44,4 +42,8 @@ def test_a_tied_site_that_was_hung_back_facing_any_way_locates_every_shot():
     forest = TiedForest(22)
     stage = forest.play(PLACES, None, 8)
     assert [forest.shot_of(line) for line in since_back(stage.standing())] == list(range(8))
-    assert (state_at(stage, BACK_S + 390), state_at(stage, np.inf)) == ("unconfirmed", "healthy")
+    assert state_at(stage, BACK_S + 390) == "unconfirmed"
+    # This reason is given only where nothing else is amiss. No sound can rule out a move that all share.
+    assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
+        ("unconfirmed", "ties")
+    ]

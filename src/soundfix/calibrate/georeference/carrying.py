@@ -15,9 +15,9 @@ from soundfix.model.tie import Tie
 
 _FAR_MEDIANS = 4.0  # an array that has moved further has little say in the solve, and counts as this far
 _LEAST_SCATTER_M2 = 1e-4
-_LEAST_MOVES = 3
+LEAST_MOVES = 3
 # No sound shows a move that all arrays share. A 95% region at this sigma holds one of 50 m, a few trees away.
-_SHARED_MOVE_SIGMA_M = 22.0
+SHARED_MOVE_SIGMA_M = 22.0
 
 
 def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) -> Floats:
@@ -31,7 +31,7 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
             np.median(placements["position_sigma_m"][new]) ** 2
         )  # moves that have yet to be measured
         link = _information(places_m[new], np.full(len(new), 1 / max(scatter_m2, _LEAST_SCATTER_M2)))
-        link[0] = 1 / (1 / link[0] + _SHARED_MOVE_SIGMA_M**2 / MARGIN)
+        link[0] = 1 / (1 / link[0] + SHARED_MOVE_SIGMA_M**2 / MARGIN)
         before = placements["until_s"] <= placements["until_s"][old].max()
         early = before[rows] | (taken_s(ties) <= time_s)
         one, other = (_information(places_m[rows], weights * side) for side in (early, ~early))
@@ -69,12 +69,12 @@ def rehangings(placements: Table, gaps: Table) -> Iterator[tuple[float, Ints, In
     found = np.searchsorted(gaps["array"] + 1j * gaps["from_s"].clip(0), keys) - 1
     known = np.append(gaps["array"], -1)[found] == placements["array"][new]
     old, new, gaps = old[known], new[known], gaps[found[known]]
-    while len(gaps) >= _LEAST_MOVES:
+    while len(gaps) >= LEAST_MOVES:
         since_s = np.sort(gaps["from_s"])
         num_open = np.arange(len(gaps)) - np.searchsorted(np.sort(gaps["until_s"]), since_s)
         time_s = float(since_s[num_open.argmax()])
         inside = (gaps["from_s"] <= time_s) & (time_s <= gaps["until_s"])
-        if inside.sum() < _LEAST_MOVES:
+        if inside.sum() < LEAST_MOVES:
             return
         standing = (placements["from_s"] <= time_s) & (time_s < placements["until_s"])
         if 2 * inside.sum() > len(np.union1d(placements["array"][standing], gaps["array"][inside])):

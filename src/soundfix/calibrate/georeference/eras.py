@@ -24,7 +24,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.tie import Tie
 
 _LEAST_TIES = 2  # of an era
-_LATER_TIES = 4  # in use in any but the first; fewer may share a blunder, and must not outvote the rest
+LATER_TIES = 4  # in use in any but the first; fewer may share a blunder, and must not outvote the rest
 _SAMPLE_TIES = 200  # of more, the distances of the newest so many are compared, and of as many others
 _MOST_MISFIT = 16.0  # of the distance between two ties, in squared sigmas, so that a blunder has little say
 _DOUBT_SHARE, _DOUBT_MISFIT = 0.25, 0.1  # this share of honest distances fit better than this
@@ -213,7 +213,7 @@ def _between(
 
 def _apart(early: Era, late: Era, ties: Sequence[Tie], tied: Table, rehung: bool) -> float:
     """Return over 1 if two eras surely differ by a shift. Ties that agree by chance also turn the map."""
-    if len(late.used) < _LATER_TIES:
+    if len(late.used) < LATER_TIES:
         return 0.0
     turn = np.angle(np.exp(1j * (late.fit.heading_rad - early.fit.heading_rad)))
     variance = sum(era.fit.heading_variance + era.fit.bent_variance for era in (early, late))

@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.errors import reweigh
 from soundfix.calibrate.tied.evidence import TIME, Evidence, Spreads
+from soundfix.calibrate.tied.fit_jointly import fit_jointly, patches
 from soundfix.calibrate.tied.fit_sounds import fit_sounds
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.headings import choose_headings
@@ -17,6 +18,10 @@ from soundfix.model.noise import Noise
 
 _SWEEPS = 3  # Later sounds and every epoch go on from here, so the fit need not converge at once.
 _NEW_SOUND_STEPS = 4
+_JOINT_STEPS = 4
+# One sound's hearers fit in so many patches. A busy site takes the others in turn, and more after a restart.
+_MOST_PATCHES, _MOST_FIRST_PATCHES = 2, 16
+_SETTLED_M = 20.0  # Over a shorter step the errors are nearly linear, so another would add little.
 _LEAST_LAG_SIGMA_S = 0.005
 _FIRST_LAGS = 0.5  # The first guess of the lags' sigma counts as so many arrays.
 _AIR_SOUNDS = 60  # The air is that of so many of the newest sounds.
@@ -51,8 +56,24 @@ def adjust(
         if not receipts.true_clocks:
             _learn_lags(evidence, receipts)
         effort.spend(Task.SOLVE_OBSERVATION, 4 * len(rows))
+    most = _MOST_FIRST_PATCHES if len(new) == len(evidence.sounds) else _MOST_PATCHES
+    for patch in patches(evidence.stations, np.intersect1d(stations, seen["station"]), most):
+        _fit_patch(evidence, receipts, patch, effort)
     _learn_air(evidence)
     _learn_timing(evidence)
+
+
+def _fit_patch(evidence: Evidence, receipts: Receipts, patch: Ints, effort: Effort) -> None:
+    """Take joint steps until they are short, and judge the sightings again after each."""
+    # The learned spread of the lags includes the field's, so it only bounds what is each station's own.
+    lag_sigma_s = min(evidence.spreads.lag_sigma_s, receipts.first_lag_sigma_s)
+    for _ in range(_JOINT_STEPS):
+        moved_m = fit_jointly(evidence, patch, lag_sigma_s)
+        rows = fit_stations(evidence, receipts, patch)
+        reweigh(evidence.seen, fit_sounds(evidence, np.unique(evidence.seen["sound"][rows])))
+        effort.spend(Task.SOLVE_OBSERVATION, 8 * len(rows) + len(patch) ** 2)
+        if moved_m < _SETTLED_M:
+            break
 
 
 def _learn_lags(evidence: Evidence, receipts: Receipts) -> None:

@@ -21,6 +21,7 @@ MOST_SIGHTINGS = 32
 """A station keeps so many. By then its errors are far below those of one report."""
 SPOT_M = 40.0
 """Each path has errors of its own, which repeat. Sounds within this distance of each other share theirs."""
+_REPEATED_SHARE = 0.5  # of a report's variance, which repeats with every sound from one spot
 
 STATION = extended(
     PLACEMENT,
@@ -28,6 +29,10 @@ STATION = extended(
     ("fix_sigma_m", "f8"),
     ("altitude_sigma_m", "f8"),  # inf if its tie has no altitude
     ("compass_rad", "f8"),  # the bearing of its +x axis by its tie, as far as sounds bear that out; or NaN
+    ("taken_s", "f8"),  # when its tie was taken; or -inf
+    ("tied_from_s", "f8"),  # when its array came to this place, by the ties alone
+    ("retied_m", "f8", 2),  # from `Stay.earlier` to its tie; or zeros
+    ("retied_sigma_m", "f8"),
     ("anchored", "?"),  # it is taken to stand at its tie
     ("placed", "?"),  # it has a position, by its tie or by sounds
     ("num_direct", "i8"),
@@ -38,6 +43,10 @@ STATION = extended(
     ),  # the error, on each axis, that it has taken over from its sounds
     ("lag_s", "f8"),  # how much longer than the site's usual ones its reports take over the radio
     ("lag_variance_s2", "f8"),
+    ("has_fields", "?"),  # a joint fit has given it the next three
+    ("ground_m", "f8"),  # the height and the lag that the site's smooth fields have here
+    ("usual_lag_s", "f8"),
+    ("fields_m2", "f8", (2, 2)),  # the error that a fix beside it has from what is unknown of those
     ("lag_prior_s2", "f8"),  # what that variance would be without its sightings
     ("offsets_s", "f8", 2),  # its present run's lead and that lag, at the run's reference and `AHEAD_S` later
     ("offset_covariance_s2", "f8", (2, 2)),
@@ -137,6 +146,10 @@ class Evidence:
         spots, filled = np.full(grid.shape, np.nan, complex), grid != NO_ROW
         spots[filled] = self.sounds["position_m"][self.seen["sound"][grid[filled]], :2] @ [1, 1j]
         return np.asarray((np.abs(spots[:, :, None] - spots[:, None]) < SPOT_M).sum(axis=2) - filled)
+
+    def repeat_factors(self, grid: Ints) -> Floats:
+        """Return the factor on the variance of each sighting in a `grid`, for the errors that repeat."""
+        return np.asarray(1 + _REPEATED_SHARE * self.repeats(grid))
 
     def _drop_repeats(self) -> None:
         """Have each station that has too many sightings drop the older of the two from the nearest spots."""

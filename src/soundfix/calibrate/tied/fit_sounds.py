@@ -26,7 +26,7 @@ def fit_sounds(evidence: Evidence, sounds: Ints) -> Ints:
     errors += seen["station_shift"][rows]
     precisions = seen["weight"][rows] / (seen["noise"][rows] + seen["station_variance"][rows])
     table = evidence.sounds[sounds]
-    misfits, sigmas = _priors(evidence, table, stations[seen["station"][rows]], sound)
+    misfits, sigmas, _ = sound_priors(evidence, table, stations[seen["station"][rows]], sound)
     weighted = slopes * precisions[:, :, None]
     information = np.add.reduceat(weighted.mT @ slopes, starts) + np.eye(SOUND_TERMS) / sigmas[:, None] ** 2
     covariances = np.linalg.inv(information)
@@ -53,8 +53,13 @@ def fit_sounds(evidence: Evidence, sounds: Ints) -> Ints:
     return rows
 
 
-def _priors(evidence: Evidence, sounds: Table, hearers: Table, sound: Ints) -> tuple[Floats, Floats]:
-    """Return (sounds, SOUND_TERMS): how far each unknown is from its prior, and that prior's sigma."""
+def sound_priors(
+    evidence: Evidence, sounds: Table, hearers: Table, sound: Ints
+) -> tuple[Floats, Floats, Floats]:
+    """Return (sounds, SOUND_TERMS): how far each unknown is from its prior, and that prior's sigma.
+
+    Last comes each hearer's share in the height of the ground under its sound.
+    """
     misfits, sigmas = np.zeros((2, len(sounds), SOUND_TERMS))
     known, spreads = sounds["fix_sigma_m"] > 0, evidence.spreads
     misfits[known, :2] = sounds["position_m"][known, :2] - sounds["fix_m"][known]
@@ -67,4 +72,4 @@ def _priors(evidence: Evidence, sounds: Table, hearers: Table, sound: Ints) -> t
     sigmas[:, 2] = np.sqrt(HEIGHT_SIGMA_M**2 + np.bincount(sound, weights * doubts_m2))
     misfits[:, 4:], sigmas[:, 4:] = sounds["air_mps"] - spreads.air_mps, spreads.air_sigma_mps
     misfits[:, 4] -= sounds["told_speed_mps"]
-    return misfits, sigmas
+    return misfits, sigmas, weights

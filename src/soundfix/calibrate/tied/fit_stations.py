@@ -21,11 +21,9 @@ _FREE_M = 300.0  # This keeps the fit of a station with no tie solvable.
 _FIX_DOF = 6.0  # A fix's error has heavy tails, since a phone's claim of accuracy is only a guess.
 _HEIGHT_SIGMA_M = 25.0  # With no altitude, an array may be this far above or below its neighbours.
 _NEIGHBOURS = 4
-_LEVELLING = 0.9  # The neighbours' height counts by this share, or nothing would hold the whole map's.
 _LEAD_MEMORY_S = 6 * 3600.0  # The error of a lead from receipts is renewed in about this time.
 _LEAST_CORRECTION_S = 0.25
 _CORRECTION_SIGMAS = 6.0
-_REPEATED_SHARE = 0.5  # of a report's variance, which repeats with every sound from one spot
 _LONGEST_STEP_M = 60.0
 _LONGEST_TURN_RAD = 0.4
 _MOST_LEVERAGE = 1 - 1e-6
@@ -48,9 +46,10 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     found = compare(evidence, rows)
     errors, slopes = np.zeros((*grid.shape, 3)), np.zeros((*grid.shape, 3, _POSE_TERMS))
     errors[filled] = found.errors + seen["sound_shift"][rows]
+    errors[:, :, TIME] += filled * (usual_s := table["usual_lag_s"][:, None])
     slopes[filled] = np.concatenate([-found.by_sound[:, :, :3], found.by_turn], axis=2)
     variances = np.full(errors.shape, ABSENT)
-    repeats = 1 + _REPEATED_SHARE * evidence.repeats(grid)[filled, None]
+    repeats = evidence.repeat_factors(grid)[filled, None]
     variances[filled] = repeats * (seen["noise"][rows] + seen["sound_variance"][rows]) / seen["weight"][rows]
 
     # The times' errors are correlated through the clock, and the angles' are independent.
@@ -58,7 +57,7 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     time_precision = np.linalg.inv(clock_s2[:, :width, :width] + variances[:, :, TIME, None] * np.eye(width))
     time_pull = time_precision @ by_time
     angle_pull = by_angles / variances[:, :, AZIMUTH:].reshape(len(grid), -1, 1)
-    misfits, sigmas = _priors(table, ground_m)
+    misfits, sigmas = station_priors(table, ground_m)
     covariances = np.linalg.inv(
         by_time.mT @ time_pull + by_angles.mT @ angle_pull + np.eye(_POSE_TERMS) / sigmas[:, None] ** 2
     )
@@ -78,10 +77,11 @@ def _fit(evidence: Evidence, receipts: Receipts, stations: Ints, grid: Ints, gro
     surprises[:, :, TIME] = pulls / own_precision
     spreads[:, :, TIME] = (1 / own_precision - variances[:, :, TIME]).clip(0)
     seen["surprise"][rows], seen["station_variance"][rows] = surprises[filled], spreads[filled]
+    errors[:, :, TIME] -= usual_s
     seen["station_shift"][rows] = (surprises - errors)[filled]
 
     shared_s2 = clock_s2[:, width:, :width]
-    errors_s = -np.matvec(shared_s2, pulls)
+    errors_s = usual_s - np.matvec(shared_s2, pulls)
     errors_s2 = clock_s2[:, width:, width:] - shared_s2 @ time_precision @ shared_s2.mT
     table["offsets_s"], table["offset_covariance_s2"] = leads_s + errors_s[:, :2], errors_s2[:, :2, :2]
     table["lag_s"], table["lag_variance_s2"] = errors_s[:, 2], errors_s2[:, 2, 2].clip(0)
@@ -147,7 +147,8 @@ def _clock_prior(
     sigmas_s[filled & ~read] = seen["lead_sigma_s"][grid[filled & ~read]]
     fading = np.exp(-np.abs(times_s[:, :, None] - times_s[:, None]) / _LEAD_MEMORY_S)
     fading *= boots[:, :, None] == boots[:, None]
-    stations["lag_prior_s2"] = evidence.spreads.lag_sigma_s**2 + stations["lag_s"] ** 2 / LAG_DOF
+    unusual_s = stations["lag_s"] - stations["usual_lag_s"]
+    stations["lag_prior_s2"] = evidence.spreads.lag_sigma_s**2 + unusual_s**2 / LAG_DOF
     clock_s2 = stations["lag_prior_s2"][:, None, None] * np.ones((width + 3, width + 3))
     clock_s2[:, :-1, :-1] += exact_s2 * (exact[:, :, None] & exact[:, None])
     clock_s2[:, :width, :width] += np.minimum(sigmas_s[:, :, None], sigmas_s[:, None]) ** 2 * fading
@@ -155,15 +156,15 @@ def _clock_prior(
 
 
 def _ground_m(everyone: Table, stations: Ints) -> Floats:
-    """Return the height that each station's neighbours suggest for it."""
-    places_m, surveyed = everyone["position_m"][everyone["placed"]], everyone["altitude_sigma_m"] < np.inf
+    """Return the height of the fitted ground at each station, or else the one that its neighbours suggest."""
+    places_m = everyone["position_m"][everyone["placed"]]
     count = min(_NEIGHBOURS + 1, len(places_m))
     nearest = KDTree(places_m[:, :2]).query(everyone["position_m"][stations, :2], range(1, count + 1))[1]
     heights_m = places_m[nearest[:, min(1, count - 1) :], 2].mean(axis=1)
-    return np.asarray(heights_m if surveyed.any() else _LEVELLING * heights_m)
+    return np.where(everyone["has_fields"][stations], everyone["ground_m"][stations], heights_m)
 
 
-def _priors(stations: Table, ground_m: Floats) -> tuple[Floats, Floats]:
+def station_priors(stations: Table, ground_m: Floats) -> tuple[Floats, Floats]:
     """Return (n, 6): how far each unknown is from its prior, and that prior's sigma."""
     misfits, sigmas = np.zeros((2, len(stations), _POSE_TERMS))
     anchored, tops = stations["anchored"], stations["frame_from_array"][:, :, 2]

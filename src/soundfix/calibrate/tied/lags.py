@@ -27,11 +27,12 @@ def choose_lags(evidence: Evidence, stations: Ints) -> None:
         rows
     ] ** 2
     variances_s2 += (table["position_sigma_m"][:, None] / evidence.sounds["air_mps"][:, 0].mean()) ** 2
-    tried_s = np.column_stack([table["lag_s"], 0 * table["lag_s"], claims_s])
+    tried_s = np.column_stack([table["lag_s"], table["usual_lag_s"], claims_s])
     direct, indirect = time_densities(tried_s[:, :, None] - claims_s[:, None], variances_s2[:, None])
     # Sounds from one spot repeat their echoes, so together they count as one.
     logs = (np.log(direct + indirect) * (filled / (1 + evidence.repeats(grid)))[:, None]).sum(axis=2)
-    logs -= (LAG_DOF + 1) / 2 * np.log1p((tried_s / evidence.spreads.lag_sigma_s) ** 2 / LAG_DOF)
+    unusual_s = tried_s - table["usual_lag_s"][:, None]
+    logs -= (LAG_DOF + 1) / 2 * np.log1p((unusual_s / evidence.spreads.lag_sigma_s) ** 2 / LAG_DOF)
     best = np.arange(len(grid)), logs.argmax(axis=1)
     other = (tried_s[best] - table["lag_s"]) ** 2 > _ANOTHER_SIGMAS**2 * variances_s2.min(axis=1)
     evidence.stations["lag_s"][stations[other]] = tried_s[best][other]

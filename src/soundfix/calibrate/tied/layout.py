@@ -40,6 +40,8 @@ class Stay(NamedTuple):
     tie: Tie
     from_s: float
     until_s: float = math.inf
+    earlier: Tie | None = None
+    """The array's tie from an earlier survey, unless the operator has said that it was moved since."""
 
 
 def read_survey(ties: Sequence[Tie]) -> tuple[list[Stay], dict[Tie, str]]:
@@ -52,12 +54,16 @@ def read_survey(ties: Sequence[Tie]) -> tuple[list[Stay], dict[Tie, str]]:
     for tie in sorted((tie for tie in ties if tie not in causes), key=_time_s):
         if not (own := stays[tie.array]):
             own.append(Stay(tie, -math.inf))
-        elif agree(tie, own[-1].tie):
-            own[-1] = own[-1]._replace(tie=tie)
-        elif _time_s(tie) == _time_s(own[-1].tie):
-            causes[own[-1].tie], own[-1] = _REPLACED, own[-1]._replace(tie=tie)
+        elif _time_s(tie) == _time_s((last := own[-1]).tie):
+            own[-1] = last._replace(tie=tie)
+            if not agree(tie, last.tie):
+                causes[last.tie] = _REPLACED
+        elif agree(tie, last.tie):
+            own[-1] = last._replace(tie=tie, earlier=last.earlier or last.tie)
         else:
-            own[-1:] = own[-1]._replace(until_s=_time_s(tie)), Stay(tie, _time_s(tie))
+            own[-1:] = last._replace(until_s=_time_s(tie)), Stay(tie, _time_s(tie), earlier=last.tie)
+        if tie.moved:
+            own[-1] = own[-1]._replace(earlier=None)
     return [stay for own in stays.values() for stay in own], causes
 
 

@@ -72,7 +72,7 @@ class Loans:
         rows = [
             (self._index[tie.array], is_place, tie.lat, tie.lon, tie.accuracy_m, tie.heading_deg, *span_s)
             for is_place, stays in ((True, self._stays), (False, ground))
-            for tie, *span_s in stays
+            for tie, *span_s, _ in stays
         ]
         return np.array(rows, LAPSED_LOAN)
 

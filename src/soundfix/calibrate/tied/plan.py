@@ -8,6 +8,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied import stations
 from soundfix.calibrate.tied.errors import forget_misdated
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, STATION, Evidence, Spreads
+from soundfix.calibrate.tied.following import move_sounds
 from soundfix.calibrate.tied.layout import origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
 from soundfix.model.arrays import Floats, Table
@@ -100,7 +101,7 @@ class Plan:
         self._listed, old = stations.of_arrays(self.tied, self._heard, self._changes), evidence.stations
         if resuming := not len(old):
             old = self._resume(evidence)
-        evidence.stations, moved_m = stations.carried_over(old, self._listed)
+        evidence.stations, moved_m, moves_m = stations.carried_over(old, self._listed)
         has_moved = (moved_m > stations.SAME_PLACE_M).sum() > len(moved_m) / 2
         if has_moved or not self.frames or self._origin != self.frames[0].origin_lat_lon:
             self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
@@ -114,9 +115,10 @@ class Plan:
             )
             evidence.keep(np.zeros(len(evidence.seen), bool))
         evidence.find_stations()
+        move_sounds(evidence, moves_m)
         if resuming:
             forget_misdated(evidence)
-        return resuming or bool(moved_m.any())
+        return resuming or bool(moved_m.any() or np.nan_to_num(moves_m).any())
 
     def verdicts(self, table: Table) -> tuple[Table, tuple[tuple[int, str], ...]]:
         """Return a calibration's `ties` and `rejected_ties`, given the stations."""

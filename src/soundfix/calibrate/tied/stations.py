@@ -5,7 +5,10 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
+from soundfix.calibrate.georeference.carrying import taken_s
+from soundfix.calibrate.georeference.georeference import project, sigmas_m
 from soundfix.calibrate.tied.evidence import STATION
+from soundfix.calibrate.tied.following import follow_ties
 from soundfix.calibrate.tied.headings import heading_rad
 from soundfix.calibrate.tied.layout import Stay, lay_out
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -17,7 +20,18 @@ SAME_PLACE_M = 50.0
 """A tie that is put farther than this from where it was is of another place, and nothing learned holds."""
 
 _HEIGHT_PER_HORIZONTAL = 2.0  # Satellites are only ever overhead, so a fix is worse in height.
-_GIVEN = ("region", "until_s", "fix_m", "fix_sigma_m", "altitude_sigma_m")
+_OTHER_SIGMAS = 2.0  # Stations that are mostly this far from their altitudes were not fitted to them.
+_GIVEN = (
+    "region",
+    "until_s",
+    "fix_m",
+    "fix_sigma_m",
+    "altitude_sigma_m",
+    "taken_s",
+    "tied_from_s",
+    "retied_m",
+    "retied_sigma_m",
+)
 
 LISTED = extended(STATION, ("given_rad", "f8"))
 """A station as its tie gives it, with that tie's own heading or NaN."""
@@ -31,6 +45,11 @@ def listed(stays: Sequence[Stay], origin: tuple[float, float]) -> Table:
     rows["altitude_sigma_m"] = np.where(surveyed, _HEIGHT_PER_HORIZONTAL * rows["fix_sigma_m"], np.inf)
     rows["given_rad"] = rows["compass_rad"] = np.where(has_heading(rows), heading_rad(rows), np.nan)
     rows["anchored"] = rows["placed"] = True
+    rows["taken_s"], rows["tied_from_s"] = taken_s(ties), rows["from_s"]
+    earlier = [stay.earlier or stay.tie for stay in stays]
+    retied_m = project(origin, ties) - project(origin, earlier)
+    rows["retied_m"] = np.column_stack([retied_m.real, retied_m.imag])
+    rows["retied_sigma_m"] = np.hypot(sigmas_m(ties), sigmas_m(earlier))
     return rows
 
 
@@ -56,9 +75,10 @@ def of_arrays(tied: Table, arrays: Ints, changes: Mapping[int, Iterable[float]])
     return np.asarray(rows)
 
 
-def carried_over(old: Table, new: Table) -> tuple[Table, Floats]:
+def carried_over(old: Table, new: Table) -> tuple[Table, Floats, Floats]:
     """Return `new` as stations with what `old` has learned, and how far the ties of those that it has moved.
 
+    Last come the moves for `following.move_sounds`.
     A station that follows one which was not at its tie is not taken to be there either.
     """
     stations, (before, after) = recast(new, STATION), matched(old, new)
@@ -73,14 +93,13 @@ def carried_over(old: Table, new: Table) -> tuple[Table, Floats]:
     stations[after[same]] = old[before[same]]
     for name in _GIVEN:
         stations[name] = new[name]
-    stations["position_m"][after[same], :2] += _anchored_shift_m(old[before[same]], new[after[same]])
     for row in np.setdiff1d(np.arange(1, len(new)), after).tolist():
         follows = (
             new["array"][row] == new["array"][row - 1] and (new["fix_m"][row] == new["fix_m"][row - 1]).all()
         )
         if follows and not stations["anchored"][row - 1]:
             stations["anchored"][row] = stations["placed"][row] = False
-    return stations, moved_m[~np.isnan(moved_m)]
+    return stations, moved_m[~np.isnan(moved_m)], follow_ties(stations, after[same], old[before[same]])
 
 
 def resumed(placements: Table, new: Table, refuted: Mask) -> Table:
@@ -98,7 +117,9 @@ def resumed(placements: Table, new: Table, refuted: Mask) -> Table:
     for name in placements.dtype.names or ():
         stations[name][after[kept]] = placements[name][before[kept]]
     stations["placed"][after], stations["anchored"][after[~kept]] = True, True
-    return stations
+    _recall_ties(stations, after[kept & stations["anchored"][after]])
+    # One that the epoch did not have is as new as one that has just reported, unless it is set aside.
+    return np.asarray(stations[np.isin(np.arange(len(new)), after[kept]) | ~stations["placed"]])
 
 
 def changes_of(placements: Table) -> dict[int, set[float]]:
@@ -127,8 +148,20 @@ def _keys(placements: Table, end: str) -> Floats:
     return np.asarray(placements["array"] + 1j * placements[end].clip(-1e18, 1e18))
 
 
-def _anchored_shift_m(old: Table, new: Table) -> Floats:
-    return np.asarray(np.nan_to_num(new["fix_m"][:, :2] - old["fix_m"][:, :2]) * old["anchored"][:, None])
+def _recall_ties(stations: Table, rows: Ints) -> None:
+    """Give some resumed stations the ties that they were fitted to, if theirs have all changed since.
+
+    An epoch does not keep those. But a fit leaves its stations round their ties, and never all to one side.
+    """
+    tied = stations[rows]
+    off_m, surveyed = tied["position_m"] - tied["fix_m"], tied["altitude_sigma_m"] < np.inf
+    if len(rows) and np.hypot(*(aside_m := np.median(off_m[:, :2], axis=0))) > np.median(tied["fix_sigma_m"]):
+        stations["fix_m"][rows, :2] += aside_m
+    if (
+        surveyed.any()
+        and np.median((np.abs(off_m[:, 2]) / tied["altitude_sigma_m"])[surveyed]) > _OTHER_SIGMAS
+    ):
+        stations["altitude_sigma_m"][rows] = np.inf
 
 
 def _unoriented(rows: Table) -> Table:

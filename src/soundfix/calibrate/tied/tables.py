@@ -37,7 +37,8 @@ def placements_of(stations: Table, checks: Checks) -> Table:
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
         shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
         shared_m2 += (_UNTIED_BEND * (apart_m - _HELD_M).clip(0)) ** 2
-        placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2)
+        placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2) + placed["fields_m2"]
+        placements["bending_covariance_m2"] = placed["fields_m2"]
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     placements["provisional"] |= checks.provisional[stations["placed"]]
     return placements

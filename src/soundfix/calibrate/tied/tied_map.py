@@ -7,6 +7,7 @@ clocks are only tighter priors. The evidence is kept in the epochs, and has no a
 
 import math
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -30,6 +31,7 @@ from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.retrials import Maps, Retrials
 from soundfix.calibrate.tied.review import unproven_boots
+from soundfix.calibrate.tied.tie_doubts import doubt_ties
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, last_numbers
 from soundfix.model.known_sound import KnownSound
@@ -246,11 +248,13 @@ class TiedMap:
         arrays = tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks)
         placements = tables.placements_of(evidence.stations, checks)
         doubted = doubted_headings(evidence, arrays["boot"], now_s) | contradicted_headings(evidence)
+        doubts = doubt_ties(evidence.stations, doubted, now_s)
+        placements["shared_covariance_m2"] += doubts.covariance_m2[evidence.stations["placed"]]
         doubted = doubted[evidence.stations["placed"]]
         self._absences.mark(placements)
         placements["heading_sigma_rad"][doubted & ~placements["unproven"]] = UNKNOWN_HEADING_RAD
         return Calibration(
-            plan.frames,
+            tuple(replace(frame, unconfirmed=doubts.unconfirmed) for frame in plan.frames),
             tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
             arrays,
             placements,

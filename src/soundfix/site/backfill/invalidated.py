@@ -20,6 +20,7 @@ _LOOK_BACK_REPORTS = 600  # An array sends so many in twelve minutes at peak, wh
 _LEAST_LOOK_BACK_REPORTS = 1_000_000  # This is half an hour of Fernmoor's peak, and weeks of a usual forest.
 _FAULT_LOOK_BACK_REPORTS = 200  # an array; the calibrator finds the faintest faults within half as many
 _ENDLESS_S = 1e300
+_BENT_M = 8.0, 25.0  # Sounds are located again whenever the error from shared lags falls below one of these.
 _SHIFT_LOOK_BACK_S = 86_400.0  # site time is checked against receipts far more often
 
 
@@ -53,6 +54,8 @@ def spoiled_since(
     recent_id = max(0, stop_id - round(num_recent / share))
     if len(arrays := np.union1d(joined_seams(earlier, epoch), mended_seams(earlier, epoch))):
         spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
+    if len(arrays := _straightened(earlier, epoch)):
+        spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.
     discredited = epoch.discredited_since(earlier)
     since_id = max(0, stop_id - round(_FAULT_LOOK_BACK_REPORTS * len(epoch.calibration.arrays) / share))
@@ -65,6 +68,19 @@ def spoiled_since(
         first_id = history.first_id_since(head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id, np.inf))
     return spoiled + _unchecked(earlier, epoch, recent_id, stop_id) + _taken_over(earlier, epoch, history)
+
+
+def _straightened(earlier: Epoch, epoch: Epoch) -> Ints:
+    """Return the arrays of a map from ties whose shared lags have just become much better known."""
+    if not any(frame.by_receipts for frame in epoch.calibration.frames):
+        return np.zeros(0, np.int64)
+    grades = np.zeros((2, max(len(each.calibration.arrays) for each in (earlier, epoch))), np.int64)
+    for grade, placements in zip(
+        grades, (each.calibration.placements for each in (earlier, epoch)), strict=True
+    ):
+        bent_m = np.sqrt(np.trace(placements["bending_covariance_m2"], axis1=1, axis2=2))
+        grade[placements["array"]] = np.searchsorted(_BENT_M, bent_m)
+    return np.flatnonzero(grades[1] < grades[0])
 
 
 def _unchecked(earlier: Epoch, epoch: Epoch, since_id: int, stop_id: int) -> list[Invalidated]:

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from soundfix.model import earth
 from soundfix.model.arrays import Floats, Ints, Mask
-from soundfix.model.calibration import NO_ROW, Calibration, Frame
+from soundfix.model.calibration import NO_ROW, Calibration, Frame, frames_of_regions
 from soundfix.model.location import SIGMAS_95, Ellipse, Location, Position
 from soundfix.site.epochs.epoch import geolocate
 
@@ -55,7 +55,7 @@ class EpochPlacements:
         self.until_s: Floats = placements["until_s"][order]
         self.xy_m: Points = position_m[:, 0] + 1j * position_m[:, 1]
         self.z_m: Floats = position_m[:, 2].astype(np.float32)
-        self.shared_m2: Floats = placements["shared_covariance_m2"][order]
+        self.shared_m2: Floats = _exchanged_m2(calibration)[order]
         self.frame: Ints = regions["frame"][region]
         self.region: Ints = regions["number"][region]
 
@@ -131,6 +131,25 @@ class EpochPlacements:
         frame = self.frames[self.frame[row]]
         stretch_m = frame.stretch_sigma * (xy_m - complex(*frame.middle_m))
         return xx + stretch_m.real**2, xy + stretch_m.real * stretch_m.imag, yy + stretch_m.imag**2
+
+
+def _exchanged_m2(calibration: Calibration) -> Floats:
+    """Return the part of each placement's shared error that a fix sheds by moving with its arrays.
+
+    The bending of a map from ties lies in its clocks and heights. Mending those moves no array across the
+    ground, so a fix keeps that error until it is located again.
+    """
+    placements = calibration.placements
+    by_receipts = np.array([frame.by_receipts for frame in frames_of_regions(calibration)], bool)
+    shared_m2, rows = (
+        placements["shared_covariance_m2"].copy(),
+        np.flatnonzero(by_receipts[placements["region"]]),
+    )
+    rest_m2 = shared_m2[rows] - placements["bending_covariance_m2"][rows]
+    # A stitch of districts may have taken only a share of the bending in.
+    is_whole = np.linalg.eigvalsh(rest_m2)[:, 0] > 0
+    shared_m2[rows[is_whole]] = rest_m2[is_whole]
+    return np.asarray(shared_m2)
 
 
 @dataclass(frozen=True, slots=True)

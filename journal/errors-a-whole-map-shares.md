@@ -1,0 +1,41 @@
+# Errors that a whole map from ties shares
+
+Stations and sounds were fitted in turn, each with the other held. That hardly moves what they all share, and takes every
+station's error to be its own. Independent tests showed the result on slopes, with uneven radios, and after changes of ties.
+
+## The design
+
+Each lesson ends with up to four joint Gauss-Newton steps over a patch of 90 stations (`tied/fit_jointly.py`). Heights and lags
+have smooth fields as their priors' means (`tied/fields.py`). The sounds and then the stations are eliminated, which leaves a small
+system for the fields' weights. It is solved for 24 combinations of strengths, and the results are mixed by their evidence.
+The mixture's covariance is carried to a typical fix beside each station, and published as shared error.
+
+The fits in turn stay, since they judge each sighting by the others. The fields are not stored: a restart fits them again.
+
+These figures are from the worlds and the scorer of `bench.quiet_conditions`, on seeds 101 to 106, which were not used for tuning. Each world has
+three days from its first shot. Misses count every published line, and the semi-major is the median of the last lines.
+
+| Condition | Located: 0.6.0 | now | Missed: 0.6.0 | now | Semi-major: 0.6.0 | now |
+|---|---|---|---|---|---|---|
+| `fair` | 169 of 169 | 169 | 0.8% | 0.7% | 20.1 m | 20.0 m |
+| `slope` | 186 of 186 | 186 | 27.6% | 0 | 21.6 m | 23.5 m |
+| `mountains` | 198 of 204 | 202 | 20.2% | 0.9% | 22.9 m | 25.2 m |
+| `far-rim` | 163 of 169 | 168 | 25.6% | 3.9% | 27.4 m | 21.6 m |
+
+The later figures include the changes of [learning from chance](learning-from-chance.md).
+
+## What failed
+
+- **The lags' doubt as plain shared error.** Restating exchanges an old line's shared error for today's, and moves the line with its
+  arrays. But learning a lag moves no array, so an ellipse would shrink round a wrong place. That part is now marked as bending, a line
+  keeps it, and the backfill locates the sound again when it falls below 25 m and 8 m.
+- **Wider priors for the lags.** `far-rim` first missed 30%, and a stronger field changed nothing. The guess was wrong: the stations'
+  messages to the sounds left the field's lag out, so each fit in turn undid the joint step.
+
+## What was not built
+
+- **Covering the very first shot.** A gradient of 1 s a kilometre shifts a fix by about 150 m, and leaves no misfit. To hold it, every
+  site's first ellipses would have to reach 250 m, where 30 to 150 m is promised. Subtracting each uplink's airtime would remove most
+  of that gradient on LoRaWAN.
+- **One joint fit of a large site.** Its cost grows with the cube of the stations. A lesson fits two patches and a restart sixteen, so
+  a site of over about 700 arrays gets some of its fields back only with the next sounds there.

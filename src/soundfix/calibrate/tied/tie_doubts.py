@@ -1,0 +1,86 @@
+"""Shifts of the whole map that no sound can show: surveys that disagree, and arrays rehung since their ties.
+
+The rules are those of the map from sounds, in `georeference/eras.py` and `georeference/carrying.py`.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.georeference.carrying import LEAST_MOVES, SHARED_MOVE_SIGMA_M
+from soundfix.calibrate.georeference.eras import LATER_TIES
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
+
+_NEIGHBOURS = 12  # A new tie has shifted with its survey if most of so many new ones round it moved alike.
+_ALIKE_SIGMAS, _SHIFTED_SIGMAS = 3.0, 4.0
+_EARSHOT_M = 700.0  # Fixes within this distance of a shifted station may rest on it.
+_COVERED_SIGMAS = 1.5  # The other survey's place lies this far out, which leaves room for a fix's own error.
+_ACROSS_SHARE = 0.1  # Where both surveys are in use they bend the map, by this share of the shift.
+_ONE_ROUND_S = 14 * 86_400.0  # Arrays that changed within this time were rehung together.
+
+
+class TieDoubts(NamedTuple):
+    covariance_m2: Floats
+    """(stations, 2, 2), to add to their shared errors."""
+    unconfirmed: bool
+    """Only the operator, or a new tie, can settle where the map lies."""
+
+
+def doubt_ties(stations: Table, maybe_turned: Mask, now_s: float) -> TieDoubts:
+    """Return the doubts. No sound has yet shown whether the stations that are `maybe_turned` were rehung."""
+    # A replay is given all its ties at the start.
+    in_use = stations["anchored"] & (stations["from_s"] <= now_s)
+    is_taken = in_use & (stations["taken_s"] <= now_s)
+    shifts_m = _survey_shifts_m(stations, is_taken) / _COVERED_SIGMAS
+    rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
+    round_m2 = rehung_m2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+    covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
+    return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any()))
+
+
+def _survey_shifts_m(stations: Table, is_taken: Mask) -> Floats:
+    """Return (n, 2): the shift that the new ties round each station share, where no one has explained it."""
+    shifts_m, retied = np.zeros((len(stations), 2)), stations[is_taken & stations["retied_m"].any(axis=1)]
+    if len(retied) < LATER_TIES:
+        return shifts_m
+    places_m, count = retied["fix_m"][:, :2], min(_NEIGHBOURS, len(retied))
+    near = KDTree(places_m).query(places_m, count)[1]
+    moves_m, sigmas_m = retied["retied_m"][near], retied["retied_sigma_m"][near]
+    common_m, sigma_m = np.median(moves_m, axis=1), np.median(sigmas_m, axis=1)
+    alike = (np.linalg.norm(moves_m - common_m[:, None], axis=2) < _ALIKE_SIGMAS * sigmas_m).sum(axis=1)
+    # A median has π/2 times the variance of a mean, and each survey has the bias of its own day.
+    chance_m2 = np.pi / 2 * sigma_m**2 / count + 2 * bias_sigma_m(SIGMAS_68 * sigma_m) ** 2
+    shifted = (alike >= max(LATER_TIES, count / 2)) & (
+        np.vecdot(common_m, common_m) > _SHIFTED_SIGMAS**2 * chance_m2
+    )
+    if shifted.any():
+        both_m = np.vstack([places_m[shifted], (places_m - common_m)[shifted]])
+        apart_m, nearest = KDTree(both_m).query(stations["position_m"][:, :2])
+        shifts_m = common_m[shifted][nearest % shifted.sum()] * (apart_m < _EARSHOT_M)[:, None]
+    return shifts_m
+
+
+def _rehanging_m2(
+    stations: Table, in_use: Mask, is_taken: Mask, maybe_turned: Mask, now_s: float
+) -> tuple[Floats, bool]:
+    """Return each station's variance from the last rehanging of most, and whether no tie followed it."""
+    from_s, present = stations["from_s"], in_use & (stations["until_s"] > now_s)
+    # These began with a change that sounds showed, and not with a tie of their own.
+    changed = in_use & (from_s > stations["tied_from_s"])
+    for end_s in np.unique(from_s[changed])[::-1].tolist():
+        rehung = changed & (from_s <= end_s) & (from_s > end_s - _ONE_ROUND_S)
+        suspected = present & maybe_turned & (now_s < end_s + _ONE_ROUND_S)
+        num_arrays = len(np.unique(stations["array"][rehung | suspected]))
+        if rehung.sum() >= LEAST_MOVES and 2 * num_arrays > present.sum():
+            break
+    else:
+        return np.zeros(len(stations)), False
+    begun_s = from_s[rehung].min()
+    fresh = stations[present & is_taken & (stations["taken_s"] >= begun_s)]
+    weights = fresh["fix_sigma_m"] ** -2.0
+    precision = SHARED_MOVE_SIGMA_M**-2 + weights.sum()
+    # The old ties outvote a few new ones in the fit, so the shift that the new ones show remains an error.
+    shown_m = weights @ (fresh["fix_m"] - fresh["position_m"])[:, :2] / precision
+    return (present | (from_s >= begun_s)) * (1 / precision + shown_m @ shown_m / 2), not len(fresh)
