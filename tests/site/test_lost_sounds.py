@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from soundfix.model.report import CHAINSAW_KIND
 from tests.locate.forest import START_S, hear
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
@@ -139,3 +140,21 @@ def test_a_shot_just_after_all_clocks_have_stepped_gets_a_line(step_s):
     stage.until(500)
     (line,) = stage.standing("delayed")
     assert line.time_earliest <= START_S + 305 <= line.time_latest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/shots-with-no-position.md")
+def test_a_motorbike_that_detectors_call_a_saw_gets_no_line_of_a_saw():
+    passing = np.concatenate(
+        [hear(GROVE, -500.0 + 12 * each, 0.0, 60.0 + each, 9) for each in range(0, 60, 3)]
+    )
+    passing["kind"] = CHAINSAW_KIND
+    stage = stage_of(passing, origin=ORIGIN)
+    stage.until(150)
+    assert not stage.standing("delayed")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/shots-with-no-position.md")
+def test_a_shot_that_cannot_be_located_gets_a_line_in_rain():
+    stage = stage_of(strays(6.0, 0, 200), shots(150.0))
+    stage.until(200, step_s=1.0)
+    assert stage.standing("delayed")

@@ -6,6 +6,7 @@ report comes before the line that takes it.
 
 import math
 
+from soundfix.locate.associate.coincidences import may_be_coincidence
 from soundfix.locate.associate.crowds import crowding, may_be_mixture
 from soundfix.locate.associate.events import (
     count_listed,
@@ -32,6 +33,7 @@ from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
 from soundfix.locate.fit.mirror import allow_for_mirror
 from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.sources.images import is_image
 from soundfix.locate.sources.mimics import find_cracks_event, may_be_mimic
 from soundfix.locate.sources.onsets import allow_for_run, is_in_beams
 from soundfix.locate.sources.readings import allow_for_cracks, weigh_readings
@@ -116,7 +118,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     """Propose a track that has just been judged, if that is news. A new report may have `prompted` it."""
     if not memory.scratch["streaming"]:
         # Nothing has been said of it yet, so its last judgement is the one that counts.
-        if may_be_sky(scene, memory, track) or may_be_displaced(scene, memory, track):
+        if may_be_sky(scene, memory, track) or _is_unproven(scene, memory, track):
             track["number"] = NOBODY
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
@@ -128,7 +130,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     named = track["number"] != NOBODY
     if not (deserves_revision(scene, memory, track, prompted) if named else _is_ready(scene, memory, track)):
         return
-    if not named and may_be_displaced(scene, memory, track):
+    if not named and _is_unproven(scene, memory, track):
         return
     patient = not named and memory.scratch["now_s"] < track["born_s"] + scene.options["patience_s"]
     # The mimics come first, since seeking a front may show that there is thunder.
@@ -152,6 +154,17 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         cracks_event = find_cracks_event(scene, memory, track)
         if cracks_event != NOBODY:
             retract(memory, cracks_event, track["number"])
+
+
+@kernel
+def _is_unproven(scene: Scene, memory: Memory, track: Record) -> bool:
+    return may_be_displaced(scene, memory, track) or may_be_no_bang(scene, memory, track)
+
+
+@kernel
+def may_be_no_bang(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a quiet site's track, however well it fits, may be made of a noise or of an echo."""
+    return may_be_coincidence(scene, memory, track) or is_image(scene, memory, track)
 
 
 @kernel

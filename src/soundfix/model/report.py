@@ -195,6 +195,7 @@ _pack_row = struct.Struct("16x2q3d7f4x").pack  # `REPORT` from `boot` through `d
 HEARTBEAT_KIND = 0
 OTHER_KIND = 1
 GUNSHOT_KIND = 2
+CHAINSAW_KIND = 3
 
 
 class Names:

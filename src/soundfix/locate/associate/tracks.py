@@ -37,6 +37,7 @@ from soundfix.locate.publish import (
     PAIR_WAIT_S,
     can_be_located,
     deserves_revision,
+    may_be_no_bang,
     publish,
     would_list,
 )
@@ -197,8 +198,8 @@ def _survives(scene: Scene, memory: Memory, track: Record, least_odds: float) ->
     """Dissolve a track that has just been judged, unless it has the reports and the odds to go on."""
     published = track["number"] != NOBODY
     if memory.scratch["now_s"] >= _close_s(memory, track):
-        displaced = published and is_displaced(scene, memory, track)
-        least_odds = math.inf if displaced else max(least_odds, scene.options["closing_odds"])
+        refuted = published and (is_displaced(scene, memory, track) or may_be_no_bang(scene, memory, track))
+        least_odds = math.inf if refuted else max(least_odds, scene.options["closing_odds"])
     if track["count"] >= 3:
         viable = not published or can_be_located(memory, track)
     elif published:

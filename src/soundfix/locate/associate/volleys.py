@@ -44,7 +44,7 @@ def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
     listener, time_s, heard["gap_s"] = memory.listeners[heard["array"]], heard["time_s"], math.inf
     for place in _around(listener, heard):
         other = at(memory.heard, listener["heard"][place % RECENT])
-        if _may_be_two_shots(heard, other):
+        if may_be_two_shots(heard, other):
             gap_s = time_s - other["time_s"]
             later = heard if gap_s > 0 else other
             later["gap_s"] = min(later["gap_s"], abs(gap_s))
@@ -56,7 +56,7 @@ def _around(listener: Record, heard: Record) -> range:
 
 
 @kernel
-def _may_be_two_shots(heard: Record, other: Record) -> bool:
+def may_be_two_shots(heard: Record, other: Record) -> bool:
     """Return whether two reports of one array come from one direction, and are not of one shot."""
     cosine = heard["east"] * other["east"] + heard["north"] * other["north"]
     return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and cosine > _SAME_WAY)
@@ -93,6 +93,12 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
 
 
 @kernel
+def is_in_step(memory: Memory, track: Record) -> bool:
+    """Return whether most of a track's members lie at one time from another shot, earlier or later."""
+    return bool(2 * _count_by_gaps(memory, track)[0] > track["count"])
+
+
+@kernel
 def may_mix_shots(memory: Memory, track: Record) -> bool:
     """Return whether a track is of a volley, and its gaps do not show it to be one shot.
 
@@ -126,7 +132,7 @@ def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
         listener, num_shots = memory.listeners[heard["array"]], 0
         for place in _around(listener, heard):
             other = at(memory.heard, listener["heard"][place % RECENT])
-            if _may_be_two_shots(heard, other):
+            if may_be_two_shots(heard, other):
                 most = max(most, _count_in_step(memory, track, other["time_s"] - heard["time_s"]))
                 num_shots += 1
         if num_shots > most_shots:
@@ -144,7 +150,7 @@ def _has_slipped(memory: Memory, heard: Record, model: Record, slack_s: float) -
     listener, num_shared = memory.listeners[heard["array"]], _count_shared(memory, heard, model, slack_s)
     for place in _around(listener, heard):
         other = at(memory.heard, listener["heard"][place % RECENT])
-        if _may_be_two_shots(heard, other) and _count_shared(memory, other, model, slack_s) > num_shared:
+        if may_be_two_shots(heard, other) and _count_shared(memory, other, model, slack_s) > num_shared:
             return True
     return False
 
@@ -155,7 +161,7 @@ def _count_shared(memory: Memory, heard: Record, model: Record, slack_s: float) 
     listener, count = memory.listeners[model["array"]], 0
     for place in _around(listener, model):
         other = at(memory.heard, listener["heard"][place % RECENT])
-        if _may_be_two_shots(model, other):
+        if may_be_two_shots(model, other):
             count += _has_shot(memory, heard, other["time_s"] - model["time_s"], slack_s)
     return count
 
@@ -174,7 +180,7 @@ def _has_shot(memory: Memory, heard: Record, later_s: float, slack_s: float) -> 
     """Return whether a report's array reported another shot this much later."""
     listener, due_s = memory.listeners[heard["array"]], heard["time_s"] + later_s
     for place in heard_between(listener, due_s - slack_s, due_s + slack_s):
-        if _may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
+        if may_be_two_shots(heard, at(memory.heard, listener["heard"][place % RECENT])):
             return True
     return False
 

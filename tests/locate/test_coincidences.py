@@ -1,0 +1,66 @@
+"""On a quiet site's first vague clocks, only a lone bang on the ground is located."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from soundfix.locate.batch import associate
+from soundfix.model.calibration import UNKNOWN_HEADING_RAD
+from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
+from tests.locate.forest import hear, numbered
+from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
+from tests.site.test_unplaced import thunder
+
+QUIET = replace(
+    GROVE,
+    frames=tuple(replace(frame, by_receipts=True) for frame in GROVE.frames),
+    noise=replace(GROVE.noise, sounds_hz_per_km2=2e-4, forerunner_hz=3e-5, clutter_hz=2e-3),
+    placements=GROVE.placements.copy(),
+)
+QUIET.placements["clutter_hz"] = 2e-3
+NEW = replace(QUIET, placements=QUIET.placements.copy(), clocks=GROVE.clocks.copy())
+NEW.placements["heading_sigma_rad"], NEW.clocks["offset_sigma_s"] = UNKNOWN_HEADING_RAD, 0.1
+
+
+def located(calibration, *reports):
+    """Return how many bangs stand on the feed, and how many a batch finds."""
+    stage = Stage(heartbeats([0.0, 30.0, 60.0, 90.0]), *reports, calibration=calibration)
+    stage.until(110)
+    found = associate(numbered(*reports), calibration, np.ones(49, bool))
+    return sum(line.sort is None for line in stage.standing()), len(found.sounds)
+
+
+@pytest.mark.parametrize("times_s", [[60.0], [60.0, 61.3, 63.1]], ids=["one", "a volley"])
+def test_shots_are_located_on_times_alone(times_s):
+    assert located(NEW, *(hear(GROVE, *SPOTS_M[0], each, 20) for each in times_s)) == (len(times_s),) * 2
+
+
+def test_the_timers_by_which_arrays_report_a_saw_make_no_bang():
+    reports = np.concatenate([hear(GROVE, *SPOTS_M[0], 60.0 + 2 * each, 16) for each in range(10)])
+    phases_s = np.random.default_rng(1).uniform(0, 2, 49)[reports["array"]]
+    reports["kind"] = CHAINSAW_KIND
+    for column in ("array_time_s", "received_s"):
+        reports[column] += phases_s
+    assert located(NEW, reports) == (0, 0)
+
+
+@pytest.mark.parametrize("is_flat", [False, True])
+def test_thunder_is_not_put_on_the_ground(is_flat):
+    reports = thunder(60.0, (2500.0, 1500.0, 2500.0))
+    reports["kind"][::2] = OTHER_KIND
+    if is_flat:
+        reports["doa"][:, 2] = 0
+        reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
+    assert located(NEW, reports) == (0, 0)
+
+
+def test_the_echo_from_a_rock_face_is_no_second_shot():
+    face_m = GROVE.placements["position_m"][:, 0].max() + 60
+    assert located(
+        QUIET, hear(GROVE, face_m - 200, 50.0, 60.0, 16), hear(GROVE, face_m + 200, 50.0, 60.0, 9)
+    ) == (1, 1)
+
+
+def test_a_second_gun_among_the_arrays_is_located_though_it_fires_at_the_same_moment():
+    assert located(QUIET, hear(GROVE, -150.0, 50.0, 60.0, 16), hear(GROVE, 300.0, 90.0, 60.0, 14)) == (2, 2)

@@ -1,0 +1,25 @@
+"""A seeded sample of `bench.quiet_conditions`: each trouble comes before a new site's first shot."""
+
+import pytest
+
+from bench.quiet_conditions.trial import Tally, run_trial
+
+SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
+
+
+@pytest.fixture(scope="module")
+def tallies(tmp_path_factory):
+    return {
+        name: run_trial(tmp_path_factory.mktemp(name), name, seed, 0, 0.4) for name, seed in SAMPLE.items()
+    }
+
+
+@pytest.mark.parametrize("name", SAMPLE)
+def test_every_shot_gets_a_line_and_nothing_else_brings_an_alert(tallies, name):
+    counts = tallies[name].counts
+    assert counts["shots"] >= 3
+    assert (counts["no_line"], counts["ghosts"], counts["false_alerts"], counts["warned"]) == (0, 0, 0, 0)
+
+
+def test_the_sample_as_a_whole_keeps_every_limit(tallies):
+    assert sum(tallies.values(), Tally()).failures == []
