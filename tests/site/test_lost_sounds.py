@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND
 from tests.locate.forest import START_S, hear
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
@@ -55,6 +56,26 @@ def test_a_second_lost_shot_degrades_the_region_through_a_restart_and_until_the_
     last = stage.standing()[-1]
     assert last.ellipse.semi_major_m < 30
     assert not last.unconfirmed
+
+
+@pytest.mark.parametrize("calibration", [GROVE, wrong_map()], ids=["located", "delayed"])
+def test_a_shot_keeps_a_line_when_a_survey_sets_its_arrays_aside(calibration):
+    tied = replace(calibration, frames=tuple(replace(frame, name="s1") for frame in calibration.frames))
+    stage, arrays = beating(reports := shot(60.0), calibration=tied), tied.arrays.copy()
+    stage.until(200)
+    arrays[["state", "reason", "placement", "clock"]][reports["array"]] = (
+        State.SUSPECT,
+        Reason.RESIDUALS,
+        NO_ROW,
+        NO_ROW,
+    )
+    kept = arrays["clock"] != NO_ROW
+    arrays["clock"][kept] = np.arange(kept.sum())
+    stage.adopt(replace(tied, arrays=arrays, clocks=tied.clocks[kept]))
+    stage.until(400)
+    assert not stage.standing()
+    (line,) = stage.standing("delayed")
+    assert line.time_earliest <= START_S + 60 <= line.time_latest
 
 
 def test_a_volley_is_one_lost_sound():

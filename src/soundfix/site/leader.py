@@ -239,6 +239,8 @@ class Leader:
     def tell_unplaced(self, bursts: Bursts, places: Places, now_s: float) -> None:
         """Write a line for each new shot that has none. Call it about once a second."""
         self._feed_writer.advance(now_s)
+        while self._misreadings.unlocated:
+            bursts.backlog.put_back(self._misreadings.unlocated.pop())
         self._unplaced.tell(bursts, places, self._epoch, is_swept=self.backfill.settled)
 
     def do_chores(

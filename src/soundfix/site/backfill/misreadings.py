@@ -23,6 +23,7 @@ from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.feed.arbiter import Refit, sort_of
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
+from soundfix.site.health.regions import UNPLACED
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
@@ -55,6 +56,8 @@ class Misreadings:
         self._gross_waiting = self._gross_checking = False
         self.num_gross = 0
         """Rises whenever what a sweep has found so far may be grossly misdated."""
+        self.unlocated: list[Table] = []
+        """The reports of events that were retracted as their arrays lost their places. Callers take them."""
 
     @property
     def suspects(self) -> BackfillQueue:
@@ -126,6 +129,10 @@ class Misreadings:
         if not (event := (yield from self._corrections.standing(line))):
             return
         reports, epoch = read_reports(event.report_ids, self._history), self._jobs.epoch
+        is_prompt = abs(reports["received_s"][0] - (event.location.time or 0.0)) < _LONGEST_WAY_S
+        if is_prompt and event.location.region == UNPLACED:
+            # Its time and its area rest on no clock, and the arbiter finds it by its receipts.
+            return
         misfits = partial(_misfits, event, reports, self._history, epoch.calibration, epoch.clock_index)
         if not (wrong := in_spans(reports, spans) & misfits()).any():
             return
@@ -141,6 +148,8 @@ class Misreadings:
         if (now := (yield from self._corrections.standing(event))) and (time_s := now.location.time):
             # At its right time it may be a copy of an event that the other arrays made.
             self._copies.note(time_s, time_s, set(now.report_ids))
+        elif is_prompt and epoch.has_set_aside(reports["array"]):
+            self.unlocated.append(reports)
 
 
 def find_misread(

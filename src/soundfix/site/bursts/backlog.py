@@ -58,6 +58,12 @@ class Backlog:
             self._reports = joined(self._reports, reports)[-_MOST_KEPT:]
             self._made_s = np.append(self._made_s, made_s)[-_MOST_KEPT:]
 
+    def put_back(self, reports: Table) -> None:
+        """Take the `REPORT` rows of a sound that has lost its position. They came promptly, some time ago."""
+        again = reports.copy()
+        again["received_s"] = self._reports["received_s"].max(initial=self._now_s)
+        self.add(again, reports["received_s"])
+
     def date(self, reports: Table, are_prompt: Mask) -> None:
         """Date the detections of the arrays that have since sent a prompt one of these reports."""
         if len(rows := np.flatnonzero(np.isnan(self._made_s))) and len(

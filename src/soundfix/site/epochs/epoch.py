@@ -71,6 +71,11 @@ class Epoch:
             doubted |= found.placements["provisional"][found.arrays["placement"][arrays]]
         return bool(2 * doubted.sum() > len(arrays))
 
+    def has_set_aside(self, arrays: Ints) -> bool:
+        """Return whether a map from ties has taken any of these arrays out of use, as being elsewhere."""
+        is_surveyed = any(frame.is_surveyed for frame in self.calibration.frames)
+        return is_surveyed and bool(np.isin(arrays, self._discredited()).any())
+
     def keeps(self, earlier: "Epoch", region: int) -> bool:
         """Return whether positions in this region of an earlier epoch are still good."""
         return earlier.region_frames[region].name in self.frame_names
