@@ -179,3 +179,15 @@ def test_a_shot_that_cannot_be_located_gets_a_line_in_rain():
     stage = stage_of(strays(6.0, 0, 200), shots(150.0))
     stage.until(200, step_s=1.0)
     assert stage.standing("delayed")
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/wrong-map-loses-shots-in-silence.md"
+)
+def test_an_ellipse_holds_its_shot_though_each_hearer_has_moved_on_by_one_spot():
+    reports, placements = shot(60.0), GROVE.placements.copy()
+    placements["position_m"][reports["array"], 1] += 270
+    stage = beating(reports, calibration=replace(GROVE, placements=placements))
+    stage.until(80)
+    for line in stage.standing():
+        assert abs(line.y - SPOTS_M[0][1]) < line.ellipse.semi_major_m

@@ -23,3 +23,9 @@ def test_every_shot_gets_a_line_and_nothing_else_brings_an_alert(tallies, name):
 
 def test_the_sample_as_a_whole_keeps_every_limit(tallies):
     assert sum(tallies.values(), Tally()).failures == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
+@pytest.mark.parametrize(("name", "seed"), [("drifting-storm", 1002), ("thin-chorus", 1001), ("fair", 1001)])
+def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed):
+    assert run_trial(tmp_path, name, seed, 0, 1).failures == []
