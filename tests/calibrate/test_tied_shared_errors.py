@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from bench.quiet_conditions.trial import run_trial
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from tests.calibrate.plain import GUNSHOT, SPEED_MPS, START_S
@@ -34,9 +35,9 @@ def num_missed(lines):
 
 
 def with_far_radios(seed):
-    """The gateway is in the west, and every 330 m from it doubles the time that a report takes."""
+    """The gateway is in the west, and each kilometre from it adds a second to a report's delay."""
     woods = Woods(seed)
-    woods.lags_s = np.array([0.2 + 0.05 * 2 ** (abs(place + 750) // 330) for place in woods.places.values()])
+    woods.lags_s = np.array([1.0 + place.real / 1000 for place in woods.places.values()])
     return woods.wait(6 * HOUR_S)
 
 
@@ -77,11 +78,16 @@ def test_lags_that_grow_across_the_site_are_learned_and_outlast_a_restart():
     assert not num_missed(lines) and np.median(lines[:, 0]) < 8
 
 
+@pytest.mark.parametrize(("condition", "seed"), [("far-rim", 101), ("mountains", 103)])
+def test_first_lines_and_their_revisions_hold_in_a_replay(tmp_path, condition, seed):
+    tally = run_trial(tmp_path, condition, seed, 0, 3)
+    assert tally.counts["ellipses"] > 30 and tally.share("missed") <= 0.05 and tally.share("unlocated") <= 0.1
+    assert np.median(tally.majors_m) < 25
+
+
 @pytest.mark.xfail(strict=True, reason="One sound cannot tell a lag that grows steadily from another place.")
 def test_the_very_first_shot_holds_where_lags_grow_across_the_site():
-    woods = Woods(1)
-    woods.lags_s = np.array([1.0 + place.real / 1000 for place in woods.places.values()])
-    lines = woods.wait(6 * HOUR_S).fire(0j)
+    lines = with_far_radios(1).fire(0j)
     assert len(lines) and not num_missed(lines)
 
 
