@@ -8,6 +8,9 @@
   from a prior of one in twenty and 40 m. The ellipse covers the other fit in proportion to those odds, and in full from one in five.
 - **Second fix.** With fewer than four ties, the ellipse holds whichever one is 60 m out. Of 200 fresh sites with such a tie, those that miss went from 152 to 0 with
   two ties, and from 19 to 3 with three. Honest sites pay 104 m for 28 m, and 43 m for 22 m. [trusting-ties.md](../trusting-ties.md) has the table, and what is done for islands.
+- **Third fix.** Four or five poor ties can agree by luck, so their misfit now widens the fit as Student's law has it. With four phones twice as bad as they claim,
+  the sites of 400 that miss over 5% went from 32 to 16, and honest sites pay 19.3 m for 16.5 m. Covering a blunder among them instead left 12, but cost 25.4 m.
+  `test_ellipses_hold_on_19_sites_of_20` shows it.
 - **Tests.** `test_ellipses_cover_a_wrong_tie_that_is_not_set_aside` and `test_three_ties_cover_a_scale_that_is_three_per_cent_out`, in `tests/calibrate/test_georeference.py`.
 
 The rest of this file is of the first fix. Cells are the sites of 200 fresh ones (seeds from 26000) that miss over 5%, and the median semi-major of the ties' part. Phones claim 8 m.

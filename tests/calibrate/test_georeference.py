@@ -60,7 +60,7 @@ def test_the_scale_is_blended_with_its_prior():
     assert 0.9992 < site.fit(np.zeros(8), scale_sigma=5e-4).scale < 0.9998
 
 
-@pytest.mark.parametrize(("count", "phone_factor"), [(2, 1), (8, 1), (8, 2)])
+@pytest.mark.parametrize(("count", "phone_factor"), [(2, 1), (4, 2), (5, 2), (8, 1), (8, 2)])
 def test_ellipses_hold_on_19_sites_of_20(count, phone_factor):
     failed, majors_m = 0, []
     for seed in range(200):

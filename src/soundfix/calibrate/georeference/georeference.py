@@ -380,18 +380,22 @@ class _Fits:
         """Widen the fit by how much worse the ties agree than they claim, with those narrowly set aside."""
         fit = self.fit(used)
         near_misses = self.surprises(fit)[~used & (self.surprises(fit) < _GROSS)]
-        freedom = 2 * (used.sum() + len(near_misses)) - 3
-        excess = max(1.0, (self.misfit(used) + near_misses.sum()) / freedom)
+        count, misfit = used.sum() + len(near_misses), self.misfit(used) + near_misses.sum()
+        freedom = 2 * count - 3
+        excess = max(1.0, misfit / freedom)
+        # A few poor ties may agree by luck, so their errors follow Student's law, which has this variance.
+        # With fewer the cover of a blunder is wider still, and with more `MARGIN` has room for it.
+        widening = max(1.0, misfit / (freedom - 2)) if CHECKED_TIES <= count < _CHECKING_TIES else excess
         if excess * fit.heading_variance > _MAX_HEADING_SIGMA_RAD**2:
             return None
         misses_m = self.misses_m(fit)
         arm_m = np.linalg.norm((self.positions_m - fit.centre_m)[:, :2], axis=1) * used
         return replace(
             fit,
-            shift_variance_m2=excess * fit.shift_variance_m2,
-            scale_variance=excess * fit.scale_variance,
-            heading_variance=excess * fit.heading_variance,
-            tilt_variance=min(excess * fit.tilt_variance, self.tilt_sigma_rad**2),
+            shift_variance_m2=widening * fit.shift_variance_m2,
+            scale_variance=widening * fit.scale_variance,
+            heading_variance=widening * fit.heading_variance,
+            tilt_variance=min(widening * fit.tilt_variance, self.tilt_sigma_rad**2),
             reach_m=float(arm_m.max()),
             bent_variance=float(fit.heading_variance * (self.weights * arm_m) @ self.map_sigma_m) ** 2,
             other_slope=self._other_slope(fit, used, excess),
