@@ -138,8 +138,9 @@ class Receipts:
             rebooted = self._begin(reports[sorted(firsts.values())])
         arrivals = np.zeros(len(reports), RECEIPT)
         arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
-        arrivals["received_s"] = reports["received_s"]
-        arrivals["lead_s"] = reports["array_time_s"] - reports["received_s"]
+        arrivals["received_s"] = reports["received_s"] - reports["age_s"]
+        arrivals["lead_s"] = reports["array_time_s"] - arrivals["received_s"]
+        arrivals["held"] = reports["age_s"] > _BUNCHED_S
         beats, whole = reports["kind"] == HEARTBEAT_KIND, reports["array_time_s"] % 1 == 0
         arrivals["beat"], arrivals["coarse"] = beats & ~whole, beats & whole
         self._arrivals.append(arrivals)
@@ -215,6 +216,10 @@ class Receipts:
 
     def _take(self, arrivals: Table, now_s: float) -> None:
         arrivals = arrivals[arrivals["id"] >= self.runs["first_id"][arrivals["run"]]]
+        # Steps are sought in order of id, so a run that has been heard since does without its held receipts.
+        heard_s, live = self.runs["heard_s"].copy(), arrivals[~arrivals["held"]]
+        np.maximum.at(heard_s, live["run"], live["received_s"])
+        arrivals = arrivals[~arrivals["held"] | (arrivals["received_s"] > heard_s[arrivals["run"]])]
         arrivals["received_s"] -= (links_s := self.runs["link_s"][arrivals["run"]])
         arrivals["lead_s"] += links_s
         own = self.runs[arrivals["run"]]
@@ -262,7 +267,7 @@ class Receipts:
         runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
         runs["first_s"] = runs["last_s"] = runs["reference_array_time_s"] = reports["array_time_s"]
         if not self.true_clocks:
-            runs["offset_s"] = reports["array_time_s"] - reports["received_s"]
+            runs["offset_s"] = reports["array_time_s"] - reports["received_s"] + reports["age_s"]
         self._add(runs)
         return list(runs["array"].tolist())
 

@@ -32,6 +32,7 @@ RECEIPT = np.dtype(
         ("fitted_s", "f8"),  # the run's lead at that time, by the last fit
         ("pooled", "f8"),  # the precision of a row that stands for many receipts, or 0 for a single one
         ("beat", "?"),  # it is a heartbeat's, whose time has a fraction
+        ("held", "?"),  # by its stated age, it was heard well before a report that was stored earlier
         ("coarse", "?"),  # it is a heartbeat's, whose time may have been cut to a whole second
     ]
 )

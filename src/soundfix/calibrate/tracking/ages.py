@@ -34,12 +34,14 @@ class Ages:
         """Return `REPORT` rows, in order of id, as if they had not waited.
 
         An age is passed over if by it the report came before its sound, or if its array's ages make their
-        leads less steady, as when they are in milliseconds.
+        leads less steady, as when they are in milliseconds. Each `age_s` is left as what is believed of it
+        and could not be taken off.
         """
         if (count := int(reports["array"].max(initial=-1)) + 1) > len(self._records):
             self._records = widened(self._records, count)
         tolerance_s = self._working_map.radio.tolerance_s
-        if (believed := _judge(reports, self._records, tolerance_s)).any():
+        believed = _judge(reports, self._records, tolerance_s)
+        if reports["age_s"].any():
             reports, clocks = reports.copy(), self._working_map.clocks[~self._working_map.clocks["rough"]]
             heard_s = reports["received_s"] - believed * reports["age_s"]
             rows, made_s = ClockIndex(recast(clocks, CLOCK)).read(reports)
@@ -48,6 +50,7 @@ class Ages:
             faulty = read[heard_s[read] < made_s[read] - error_s - tolerance_s]
             heard_s[faulty] = reports["received_s"][faulty]
             reports["received_s"] = np.maximum.accumulate(heard_s.clip(self._received_s))
+            reports["age_s"] = reports["received_s"] - heard_s
         self._received_s = reports["received_s"][-1:].max(initial=self._received_s)
         return reports
 
