@@ -16,6 +16,7 @@ class Unsteady(Weathered):
 
     def __init__(self, seed):
         self.steps_s, self.links_s, self._made_s = np.zeros(NUM_ARRAYS), np.zeros(NUM_ARRAYS), {}
+        self.reboots = np.zeros(NUM_ARRAYS, int)
         super().__init__(seed)
         self.east = np.array([place.real > 0 for place in self.places.values()])
 
@@ -47,6 +48,7 @@ class Unsteady(Weathered):
     def _report(self, array, time_s, doa, kind):
         super()._report(array, time_s, doa, kind)
         self._parts[-1]["array_time_s"] += self.steps_s[array]
+        self._parts[-1]["boot"] += self.reboots[array]
         self._parts[-1]["received_s"] += self.links_s[array]
         self._made_s[array, self._parts[-1]["received_s"].item()] = START_S + time_s
 
@@ -121,6 +123,15 @@ def test_a_link_that_has_been_slow_before_needs_no_sound():
     for link_s in (0.0, 0.6, 0.0):
         woods.wait(6 * HOUR_S).links_s[woods.east] = link_s
         assert woods.wait(2 * HOUR_S).crack_s() < 0.08
+
+
+@pytest.mark.parametrize("link_s", [0.0, 0.6])
+def test_a_slow_link_may_last_through_a_reboot_or_end_unseen_in_it(link_s):
+    woods = settled()
+    woods.links_s[woods.east] = 0.6
+    woods.wait(2 * HOUR_S).shoot_between_halves()
+    woods.links_s[woods.east], woods.reboots[woods.east] = link_s, 1
+    assert woods.wait(2 * HOUR_S).shoot_between_halves().crack_s() < 0.08
 
 
 @pytest.mark.xfail(strict=True, reason="So slight a change is followed as if the clocks had wandered.")

@@ -49,7 +49,7 @@ def misread_steps(
     rows = present[present != NO_ROW]
     rows = rows[runs["step_s"][rows] != 0]
     since_s = burst.time_s - _stepped_s(runs[rows])
-    rows = rows[(since_s > 0) & (since_s < _OPEN_S)]
+    rows = rows[((since_s > 0) & (since_s < _OPEN_S)) | (runs["from_array_time_s"][rows] == -np.inf)]
     for _ in range(_MOST_TRIALS):
         stepped = runs[rows]
         if not len(hearers := stepped[np.isin(stepped["array"], burst.reports["array"])]):
@@ -80,7 +80,7 @@ def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: 
 
 
 def _stepped_s(runs: Table) -> Floats:
-    """Return when runs began, or their rows' times if an epoch has not kept that."""
+    """Return when runs stepped. One that has its step from an earlier boot gives its row's time."""
     starts_s = runs["from_array_time_s"]
     return np.asarray(
         np.where(starts_s > -np.inf, starts_s, runs["reference_array_time_s"]) - runs["offset_s"]

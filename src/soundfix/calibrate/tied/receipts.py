@@ -263,7 +263,10 @@ class Receipts:
         runs["first_id"] = reports["id"] * np.isin(reports["array"], self.runs["array"])
         self.heard.update(reports["array"].tolist())
         before = self.present(max(self.heard) + 1)[reports["array"]]
-        runs["link_s"] = runs["former_link_s"] = np.append(self.runs["link_s"], 0.0)[before]
+        # A change of the link outlasts a reboot, unless it ended unseen, so sounds go on testing it.
+        for name in ("step_s", "link_s", "former_link_s"):
+            runs[name] = np.append(self.runs[name], 0.0)[before]
+        runs["step_s"] *= runs["link_s"] != runs["former_link_s"]
         runs["from_array_time_s"], runs["until_array_time_s"] = -np.inf, np.inf
         runs["first_s"] = runs["last_s"] = runs["reference_array_time_s"] = reports["array_time_s"]
         if not self.true_clocks:
