@@ -31,6 +31,11 @@ The later figures include the changes of [learning from chance](learning-from-ch
   keeps it, and the backfill locates the sound again when it falls below 25 m and 8 m.
 - **Wider priors for the lags.** `far-rim` first missed 30%, and a stronger field changed nothing. The guess was wrong: the stations'
   messages to the sounds left the field's lag out, so each fit in turn undid the joint step.
+- **Learning no field from a lone volley.** In one of eleven `flat` worlds (seed 202), a first volley passed for a strong field of lag,
+  probably because its shots were mixed up. Five lines missed, by 300 to 800 m, and the median semi-major was 100 m, against two lines
+  and 32 m in 0.6.0. The map started again after two days. Skipping the joint step for a lone volley left three misses and 47 m there,
+  but `far-rim` went from 16 misses to 18, and a mountain world lost a shot and widened. It was left out, so that world is still wrong.
+  Over all eleven worlds, 8 of 624 lines miss, against 13 of 638.
 
 ## What was not built
 
