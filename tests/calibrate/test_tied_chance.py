@@ -33,6 +33,13 @@ def test_noise_before_the_first_shot_teaches_nothing(spell, seed):
     assert_located(shots(woods), 1.3 * np.median(shots(Weathered(seed).wait(4 * HOUR_S))[:, 1]))
 
 
+def test_a_faint_clap_that_a_few_arrays_hear_from_above_teaches_nothing():
+    woods = Weathered(3).wait(3 * HOUR_S)
+    for array in sorted(ALL, key=lambda each: abs(woods.places[each]))[:8]:
+        woods._hear(array, 1.0, [1500 - woods.places[array].real, -woods.places[array].imag, 900.0], OTHER)
+    assert not len(woods.wait(30, 5).last.kept_sounds)
+
+
 def test_a_shot_that_is_louder_than_any_before_is_not_taken_for_thunder():
     woods = Weathered(3).wait(3 * HOUR_S)
     woods.sound(woods.now_s + 1, 500 + 400j, half_range_m=1500.0)

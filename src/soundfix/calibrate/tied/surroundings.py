@@ -14,6 +14,7 @@ from scipy.special import bdtrc
 from soundfix.calibrate.state.association import Association
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.measurement import Sensing
 from soundfix.model.report import GUNSHOT_KIND
 from soundfix.model.tables import joined
 
@@ -40,6 +41,8 @@ _LOUD_SHOT = 1.25  # Guns differ, so one that they agree on may well carry this 
 _STORM_S = 1800.0  # A storm is taken to last so long after a flash.
 _WHOLE_SHARE = 0.8
 _TIMELY_S = 0.4  # Vague clocks and a vague place put a far array's report out by up to this much.
+_RISING = 0.3  # Nor is the mean of those sines over a sound's hearers often so great.
+_MIXED_SHARE = 0.6
 _SPEED_MPS = 340.0
 _STEEP = 0.64  # This is the sine of 40°, which no tilt of an array and slope of the ground often add up to.
 
@@ -114,10 +117,19 @@ class Surroundings:
         )
         steep = (np.abs(reports["doa"][:, 2]) > _STEEP) & (reports["reliability"] > 0)
         aloft = (heard.mean(1.0 * steep) > 1 / 2) | (reaches == _Reach.FROM_AFAR)
+        # The arrays' tilts cancel in the mean. One that cannot tell up from down always points upward.
+        sensing = calibration.placements["sensing"][calibration.clocks["placement"][heard.matches["clock"]]]
+        tells = (sensing == Sensing.FULL) & (reports["reliability"] > 0)
+        # A few reports of thunder may all be called shots, but not most of those of its time.
+        near = np.abs(around["time_s"] - sounds["time_s"][:, None]) < _RUMBLE_S
+        is_mixed = (near & around["is_shot"]).sum(axis=1) < _MIXED_SHARE * near.sum(axis=1)
+        aloft |= is_mixed & (heard.mean(np.where(tells, reports["doa"][:, 2], 0.0)) > _RISING)
         aloft |= np.isin(reaches, (_Reach.FROM_OUTSIDE, _Reach.PARTIAL)) & ~are_shots
         self._thunder_s = sounds["time_s"][aloft].max(initial=self._thunder_s)
         is_far_heard = np.isin(reaches, (_Reach.LOUD, _Reach.FROM_OUTSIDE))
-        return np.asarray(aloft | (is_far_heard & (np.abs(sounds["time_s"] - self._thunder_s) < _STORM_S)))
+        since_s = np.abs(sounds["time_s"] - self._thunder_s)
+        # The later claps of a flash wake no array, since the first has done that.
+        return np.asarray(aloft | (is_far_heard & (since_s < _STORM_S)) | (is_mixed & (since_s < _AROUND_S)))
 
 
 def _rows(heard: Association, explained: Mask) -> Table:
