@@ -55,6 +55,12 @@ def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_aga
         woods.fire(woods.rng.uniform([-700, -700], [300, 700]) @ [1, 1j])
     errors_m = [woods.error_m(array) for array in west if woods.last.arrays["placement"][array] != NO_ROW]
     assert len(errors_m) > 0.7 * len(west) and max(errors_m) < 50
+    # The farthest were placed one from another, so their fixes must allow for a bent map.
+    west_m2, east_m2 = (
+        woods.placement(pick(ALL, key=lambda array: woods.places[array].real))["shared_covariance_m2"][0, 0]
+        for pick in (min, max)
+    )
+    assert west_m2 > east_m2 + 25
 
 
 def test_an_array_that_was_carried_out_of_earshot_is_set_aside():

@@ -21,7 +21,8 @@ _HEARERS = 12
 _HEARERS_MARGIN = 4.0
 # Stations that sounds have placed, one from another, bend away by this share of their distance from the ties.
 _UNTIED_BEND = 0.02
-_HELD_M = 300.0  # A tied neighbour within this distance holds a station in place.
+_HOLDING = 3  # So many tied neighbours within the next distance hold a station in place.
+_HELD_M = 300.0
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
@@ -31,17 +32,26 @@ def placements_of(stations: Table, checks: Checks) -> Table:
     placed = stations[stations["placed"]]
     placements, tied = recast(placed, PLACEMENT), placed[placed["anchored"]]
     if len(tied):
-        apart_m, nearest = KDTree(tied["position_m"][:, :2]).query(placed["position_m"][:, :2])
+        nearest = KDTree(tied["position_m"][:, :2]).query(placed["position_m"][:, :2])[1]
         placements["region"], fixes_m2 = tied["region"][nearest], np.median(tied["fix_sigma_m"]) ** 2
         learned_m2 = (fixes_m2 - placed["position_sigma_m"] ** 2).clip(0) / _TIES_SHARED
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
         shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
-        shared_m2 += (_UNTIED_BEND * (apart_m - _HELD_M).clip(0)) ** 2
+        shared_m2 += _bent_m2(placed)
         placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2) + placed["fields_m2"]
         placements["bending_covariance_m2"] = placed["fields_m2"]
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     placements["provisional"] |= checks.provisional[stations["placed"]]
     return placements
+
+
+def _bent_m2(placed: Table) -> Floats:
+    """Return the variance that each station owes to its distance from the arrays that still stand at ties."""
+    holding_m = placed["position_m"][placed["anchored"] & (placed["until_s"] == np.inf), :2]
+    if not len(holding_m):
+        return np.zeros(len(placed))
+    apart_m = KDTree(holding_m).query(placed["position_m"][:, :2], [min(_HOLDING, len(holding_m))])[0][:, 0]
+    return np.asarray((_UNTIED_BEND * (apart_m - _HELD_M).clip(0) * ~placed["anchored"]) ** 2)
 
 
 def _taught_m2(placed: Table) -> Floats:
