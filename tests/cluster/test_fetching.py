@@ -159,6 +159,21 @@ def test_a_chain_of_backups_restores_all_of_history_and_names_a_missing_link(tmp
         assert everything(new) == everything(old)
 
 
+def test_a_sound_copy_of_a_chain_is_restored_though_the_original_is_damaged(tmp_path):
+    site, original, copy = tmp_path / "site", tmp_path / "backups", tmp_path / "far" / "away"
+    add_sealed_days(site / "n1", range(3))
+    soundfix("backup", first := original / "monday", "--dir", site)
+    path = add_sealed_days(site / "n1", [3])
+    soundfix("backup", original / "tuesday", "--dir", site, "--since", first)
+    shutil.copytree(original, copy)
+    first.write_bytes((sound := first.read_bytes())[:-9000] + b"spoiled" + sound[-8993:])
+    soundfix(*RESTORE_REAL, copy / "tuesday", "--dir", tmp_path / "new")
+    with fresh(path) as old, fresh(tmp_path / "new" / "n1" / ARCHIVE_FILE) as new:
+        assert everything(new) == everything(old)
+    (copy / "monday").unlink()
+    assert str(first) in refusal(*RESTORE_REAL, copy / "tuesday", "--dir", tmp_path / "none")
+
+
 @pytest.mark.parametrize("fate", ["kept", "deleted", "damaged", "overwritten"])
 def test_a_backup_can_be_restored_whatever_had_become_of_the_first_of_its_chain(tmp_path, fate):
     names = ("week1/monday", "week1/sunday", "week2/monday" if fate in ("kept", "overwritten") else "week2/x")

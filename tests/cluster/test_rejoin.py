@@ -177,3 +177,10 @@ def test_an_old_disk_that_counts_three_voters_of_five_never_resumes():
 def test_a_waiting_replica_names_a_command_that_is_not_refused(count, num_left, options):
     holdings = {f"n{number + 1}": kept(ENDS[0]) if number < num_left else None for number in range(count)}
     assert f"`soundfix recover {options}`" in decide("n1", holdings).reason
+
+
+@pytest.mark.parametrize("returning", [EMPTY, replace(kept(ENDS[0]), members=list("12345"))])
+def test_the_word_on_a_lost_replica_holds_when_another_that_was_given_up_returns(returning):
+    told = replace(kept(ENDS[2]), members=list("234"), given_up=["1", "5"])
+    holdings = {"1": returning, **dict.fromkeys("234", told), "5": None}
+    assert proved_outside(holdings, {name: name for name in holdings}) == {"5"}

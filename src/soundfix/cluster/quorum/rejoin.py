@@ -165,17 +165,22 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
 
     That takes a list of members on which all of its members' disks agree. A later change would have been
     stored by a majority of them, which must be more disks than can be old. Otherwise it takes the
-    operator's word on each disk, and none that is a copy.
+    operator's word on each member's disk, and none that is a copy.
     """
     answers = {name: each for name, each in holdings.items() if each is not None}
-    members = next((each.members for each in answers.values() if each.members), [])
-    agreeing = sorted(urls[name] for name, each in answers.items() if each.members == members)
+    members = _newest(answers.values()).members or []
+    agreeing = {urls[name]: each for name, each in answers.items() if each.members == members}
     may_be_old = len(holdings) // 2
     sites = {each.site for each in answers.values() if each.site}
     one_history = len({each.origin for each in answers.values()}) == 1 and len(sites) <= 1
     silent = holdings.keys() - answers.keys()
-    has_word = all(silent <= set(each.given_up) and not each.copied for each in answers.values())
-    if members and agreeing == members and (majority(len(members)) > may_be_old or has_word) and one_history:
+    has_word = all(silent <= set(each.given_up) and not each.copied for each in agreeing.values())
+    if (
+        members
+        and sorted(agreeing) == members
+        and (majority(len(members)) > may_be_old or has_word)
+        and one_history
+    ):
         return silent
     return set()
 

@@ -10,7 +10,7 @@ import glob
 import os
 import sqlite3
 import zipfile
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
@@ -24,7 +24,8 @@ class Carriers:
     def __init__(self, backup: Path, bases: list[str]) -> None:
         self._backups = self._chain(backup, bases)
         self.found: dict[str, Path] = {}
-        """By segment, the first backup that carries it, of those that have been opened."""
+        """By segment, the backup that it is read from, of those that have been opened."""
+        self._untried = defaultdict[str, deque[Path]](deque)
         # A chain may have more files than a process can keep open.
         self._open: tuple[Path, zipfile.ZipFile] | None = None
         self.advice = _advice(backup, bases[0]) if bases else ""
@@ -36,12 +37,27 @@ class Carriers:
             self._open[1].close()
             self._open = None
 
-    def _carrier_of(self, name: str) -> Path | None:
-        while name not in self.found and (backup := next(self._backups, None)):
+    def _list_next(self) -> bool:
+        """Note what one more backup carries, and return whether there was one."""
+        if backup := next(self._backups, None):
             with contextlib.suppress(zipfile.BadZipFile), zipfile.ZipFile(backup) as carrier:
                 for each in carrier.namelist():
-                    self.found.setdefault(each, backup)
+                    if self.found.setdefault(each, backup) != backup:
+                        self._untried[each].append(backup)
+        return backup is not None
+
+    def _carrier_of(self, name: str) -> Path | None:
+        while name not in self.found and self._list_next():
+            pass
         return self.found.get(name)
+
+    def try_another(self, name: str) -> bool:
+        """Read a damaged segment from another backup from now on. Return whether any carries it."""
+        while not self._untried[name]:
+            if not self._list_next():
+                return False
+        self.found[name] = self._untried[name].popleft()
+        return True
 
     def open(self, name: str) -> IO[bytes]:
         """Return a segment's file, or raise `FileNotFoundError`."""

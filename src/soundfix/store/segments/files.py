@@ -196,7 +196,11 @@ class SegmentFiles:
         """Return what `work` makes of a segment's file. Raises `OldBlockDamaged` or `SegmentAwaited`."""
         try:
             return self._use(name, work)
-        except OldBlockDamaged:
+        except OldBlockDamaged as error:
+            if (carriers := self.carriers) and name in carriers.found:
+                if carriers.try_another(name):
+                    return self.use(name, work)
+                raise OldBlockDamaged(f"{error}, in {carriers.found[name]}") from error
             if not (self._patience_s and self._ask_for(name)):
                 raise
         return self._use(name, work)
