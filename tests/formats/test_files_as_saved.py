@@ -33,6 +33,17 @@ def test_a_column_of_hemispheres_under_an_unknown_heading_is_refused(rows):
         parse_ties(f"array,lado,lat,lon,sentido\n{rows}\n".encode())
 
 
+@pytest.mark.parametrize("note", ["7", "85", "oak", "e5"])
+def test_a_column_with_no_heading_is_no_part_of_the_angle_before_it(note):
+    (tie,) = parse_ties(f"array,lat,,lon,\na1,12.5,{note},70.1,{note}\n".encode())
+    assert (tie.lat, tie.lon) == (12.5, 70.1)
+
+
+def test_a_column_of_hemispheres_that_holds_something_else_is_refused():
+    with pytest.raises(InputError, match="line 2: `lon_ref` is '7'"):
+        parse_ties(b"array,lat,lon,lon_ref\na1,12.5,70.1,7\n")
+
+
 def test_a_column_of_compass_points_beside_signed_angles_is_no_hemisphere():
     assert len(parse_ties(b"array,lat,lon,side\na1,12.5,-70.1,W\na2,12.6,-70.1,S\n")) == 2
 

@@ -7,6 +7,7 @@ import pytest
 
 from soundfix.cluster.files.settings import SiteSettings
 from soundfix.web import feed
+from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Node, degrees, region, wait_for
 from tests.web.test_summary import feature
 
@@ -80,6 +81,23 @@ def test_it_still_sees_and_marks_its_own_retracted_incidents(node):
     for path in (f"/v1/events/{line.event}", f"/v1/incidents/{line.incident}"):
         assert node.ask("GET", path, token=node.south).json["status"] == "retracted"
     assert len(node.ask("GET", "/v1/marks", token=node.south).json["marks"]) == 1
+
+
+def test_a_retracted_incident_stays_in_the_section_to_which_new_ties_moved_it(node):
+    wrong, right = Axes("f1", shift_m=1600j), Axes("f2")
+    beat(node)
+    adopt(node, wrong)
+    (line,) = node.publish(shot(node, wrong))
+    adopt(node, right)
+    wish = json.dumps({"role": "viewer", "label": "north post", "sections": ["North"]})
+    tokens = node.south, node.ask("POST", "/v1/tokens", wish).json["token"]
+
+    def answers():
+        return [node.ask("GET", f"/v1/incidents/{line.incident}", token=each).status for each in tokens]
+
+    assert answers() == [200, 404]
+    node.publish(node.line(revises=line, status="retracted"))
+    assert answers() == [200, 404]
 
 
 def test_a_feed_that_was_catching_up_hears_of_the_marks_that_it_missed(node, monkeypatch):

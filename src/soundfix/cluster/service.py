@@ -358,7 +358,11 @@ class Service(SendersDesk):
         """Return an event's newest revision, by the epoch in force. So is all the history below."""
         await self.barrier()
         line = await self._feed.newest(event) if is_id(event, "e") else None
-        if line is None or line.location.solved_epoch in (None, self.epoch):
+        return None if line is None else await self.restated(line)
+
+    async def restated(self, line: Line) -> Line:
+        """Return a line of the feed by the epoch in force."""
+        if line.location.solved_epoch in (None, self.epoch):
             return line
         await self._archiver.flush()
         return await self._archiver.read(restate, line)

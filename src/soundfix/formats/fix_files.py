@@ -225,9 +225,8 @@ def _columns(headings: list[str]) -> list[str]:
         if name not in columns and (alike := [each for each in columns if re.fullmatch(pattern, each)]):
             columns[columns.index(alike[0])] = name
     for place, heading in enumerate(headings):
-        before = f"{columns[place - 1]}_ref"
-        if not heading and place and before in _STAND_INS and before not in columns:
-            columns[place] = before
+        if not heading and place and columns[place - 1] in _HEMISPHERES:
+            columns[place] = f"after {columns[place - 1]}"
     return [name or f"column {number}" for number, name in enumerate(columns, 1)]
 
 
@@ -239,7 +238,7 @@ def _check_hemispheres(rows: list[dict[str, str]], kind: Columns) -> None:
             and f"{name}_ref" not in rows[0]
             and not any(re.search("[-+\N{MINUS SIGN}NSEW]", row[name].upper()) for row in rows)
         ):
-            for column in sorted(rows[0].keys() - {*kind.required, *kind.optional}):
+            for column in sorted(rows[0].keys() - {*kind.required, *kind.optional, f"after {name}"}):
                 words = {row.get(column, "").upper() for row in rows} - positive - {""}
                 if words and words <= negative:
                     raise InputError(
@@ -259,9 +258,7 @@ def _fix(cells: dict[str, str]) -> Fix:
     for name in ("accuracy_m", "alt_m"):
         if grouping in (cell := cells.get(name, "")) and re.fullmatch(r"\D*[1-9]\d?[.,]\d{3}\D*", cell):
             raise InputError(f"`{name}` is {cell!r}: write it without a mark between the thousands")
-    lat, lon = parse_place(
-        *(cells[name] + _letter(name, cells.get(f"{name}_ref", "")) for name in _HEMISPHERES)
-    )
+    lat, lon = parse_place(*(cells[name] + _letter(name, cells) for name in _HEMISPHERES))
     stated = cells.get("accuracy_m", "").removeprefix("±").removesuffix("m")
     accuracy_m = _number("accuracy_m", stated) if stated else USUAL_ACCURACY_M
     if not 0 < accuracy_m <= _MAX_ACCURACY_M:
@@ -272,8 +269,14 @@ def _fix(cells: dict[str, str]) -> Fix:
     return Fix(lat, lon, accuracy_m, time_s, optional_number(cells, "alt_m", "m", _ALTITUDES_M))
 
 
-def _letter(name: str, hemisphere: str) -> str:
-    return hemisphere[0] if hemisphere.upper() in set.union(*_HEMISPHERES[name]) else hemisphere
+def _letter(name: str, cells: dict[str, str]) -> str:
+    """A column with no heading may hold anything, so it counts only where it names a hemisphere."""
+    stated = cells.get(f"{name}_ref", "")
+    if (word := (stated or cells.get(f"after {name}", "")).upper()) in set.union(*_HEMISPHERES[name]):
+        return word[0]
+    if stated:
+        raise InputError(f"`{name}_ref` is {stated[:40]!r}, which is no hemisphere of `{name}`")
+    return ""
 
 
 def _number(name: str, text: str) -> float:

@@ -12,6 +12,7 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.queries import Line
 from soundfix.web.calls import SERVICE, TOKEN, Calls
 
 _BARE_FIELDS = "event", "revision", "epoch", "kind", "incident", "published", "cursor"
@@ -42,13 +43,14 @@ def wanted_sections(request: web.Request) -> tuple[Section, ...]:
 async def is_shown(request: web.Request, sound: Location | Incident) -> bool:
     """Return whether a token may see an event or an incident, and so its marks.
 
-    A retracted one has no place, so it is judged by where the feed last had it.
+    A retracted one has no place, so it is judged by where the feed last had it, on today's map.
     """
     if not (own := own_sections(request)) or sound.status != "retracted":
         return is_in_any(own, sound)
     ending = await request.app[SERVICE].lines_after(int(sound.cursor) - 1, 1)
-    for line in reversed(ending.revisions.locations()):
-        if line.status != "retracted" and line.incident == sound.incident:
+    for published in reversed(ending.revisions.locations()):
+        if published.status != "retracted" and published.incident == sound.incident:
+            line = (await request.app[SERVICE].restated(Line.of(int(sound.cursor), published))).location
             # Ties may since have shown that a position in metres alone was in another section.
             return is_in_any(own, line) and (line.lat is not None or line.x is None)
     return False
