@@ -24,12 +24,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Cheap requests](cheap-requests.md)
+- [Checking indexes in compiled code](checking-indexes.md)
 - [Churn: noticing a change, and relearning](churn.md)
 - [Clocks that step together](clock-steps.md)
 - [When every clock is lost: what a receipt is worth](clocks-by-receipt.md)
 - [A cold start among birds, saws and strangers](cold-start-in-clutter.md)
 - [The cold start](cold-start.md)
 - [The core of one part](cores-of-parts.md)
+- [What the fixes of 0.7.0 cost](cost-of-the-fixes.md)
 - [What the fixes of 0.5.0 cost](costs-of-0.5.0.md)
 - [The calibration's uncertainty, without a dense inverse](covariance.md)
 - [Finding a crack in the map](cracks.md)
@@ -40,6 +42,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [How long to wait after the third report](deciding-sooner.md)
 - [Delivering alerts, and holding uplinks](delivery.md)
 - [From audio to reports](detector.md)
+- [Noticing that replicas differ](digests-of-verdicts.md)
 - [Running districts on the nodes](districts-on-nodes.md)
 - [Calibrating by district, and stitching maps and time](districts.md)
 - [Figures of earlier releases](earlier-figures.md)
@@ -47,6 +50,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Ended placements, and the ties that belong to them](ended-placements.md)
 - [Storing and reading calibration by district](epochs-by-district.md)
 - [Where an untied fix's error and area come from](error-account.md)
+- [Errors that a whole map from ties shares](errors-a-whole-map-shares.md)
 - [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
 - [Evidence that can be checked without the site](evidence.md)
@@ -62,8 +66,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The ladder of sizes](ladder.md)
 - [Running saws and engines](lasting-sources.md)
 - [Writes that land late](late-writes.md)
+- [What a map from ties may learn, and how it takes that back](learning-from-chance.md)
+- [A slower link, or a step of the clocks?](link-or-clock.md)
 - [The screen, as products of signatures](link-screen.md)
-- [Linking a district once](linking-once.md)
 - [The locator's speed](locator-speed.md)
 - [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
@@ -75,6 +80,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [MQTT on a large site](mqtt-at-scale.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
 - [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
+- [What one disk cannot promise](one-disk.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
@@ -95,7 +101,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Making quiet time cheap](quiet-time.md)
 - [Two real data sets](real-recordings.md)
 - [Rejoining: a member never votes from a disk that may be old](rejoining.md)
-- [Replacing replicas with no operator](replacing-replicas.md)
 - [What is owed a second look, and how the past is solved](reports-owed.md)
 - [Making every resend progress](resends.md)
 - [Making and scoring the reserve in parts](reserve.md)
@@ -111,11 +116,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Real forests in the second generator](second-generator.md)
 - [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
-- [A part that cannot keep up sheds its busiest ground](shedding.md)
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
-- [The slowest commands](slow-commands.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [Whether a site's memory levels off](soak.md)
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
@@ -133,7 +136,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
 - [The log on twenty nodes](the-log-on-twenty-nodes.md)
-- [What a node's own process costs](the-nodes-loop.md)
 - [The real Earth](the-real-earth.md)
 - [The service's share of the wait](the-wait.md)
 - [Thunder: a front that a bang must beat](thunder.md)
@@ -149,10 +151,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Lags that leave no trace](unseen-lags.md)
 - [The scale that sound cannot check](unseen-scale.md)
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
-- [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Odds that follow the weather](weather.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [Recording what each tool was told](what-a-tool-was-told.md)
+- [What reaches a phone](what-reaches-a-phone.md)
 - [A history is copied or replaced whole](whole-histories.md)
 - [Ellipses where sounds crowd](worst-area.md)
 - [The write path on small machines](write-path.md)
@@ -164,16 +166,24 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One feed from many cells](not-shipped/cuts.md)
 - [History across cells](not-shipped/history-across-cells.md)
 - [Homes: where a report is stored, and how cells are made](not-shipped/homes.md)
+- [Linking a district once](not-shipped/linking-once.md)
 - [The locator's speed on a large site](not-shipped/locator-speed.md)
 - [One writer, one commit](not-shipped/one-writer.md)
+- [Replacing replicas with no operator](not-shipped/replacing-replicas.md)
+- [Replicas that had forgotten their replacement served an old history](not-shipped/replicas-that-forgot-their-replacement.md)
 - [Making and scoring the reserve in parts](not-shipped/reserve.md)
+- [A part that cannot keep up sheds its busiest ground](not-shipped/shedding.md)
+- [The slowest commands](not-shipped/slow-commands.md)
 - [One map from cells that calibrate apart](not-shipped/stitching-cells.md)
+- [What a node's own process costs](not-shipped/the-nodes-loop.md)
+- [Warm standbys, and where a part's time goes](not-shipped/warm-standbys.md)
 
 ## Bugs
 
 - [On five replicas, a disk from a moment with three voters could be elected by one other](bugs/a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
 - [After a kind was added to a table, new ties sent that kind's history](bugs/added-kind-sends-history.md)
+- [Ages were lost on reports that were stored after a live one](bugs/ages-behind-a-live-report.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)
 - [A report that a token altered and brought first displaced the true one](bugs/altered-report-displaces-true-one.md)
 - [Each replica of an idle site wrote 24 to 33 GB a day](bugs/an-idle-site-wore-its-disks.md)
@@ -200,32 +210,40 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A bent first map swung its neighbour by a kilometre (rarer now, but open)](bugs/bent-map-swings-its-neighbour.md)
 - [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
 - [Arrays that count each wake as a boot never calibrated](bugs/boot-rises-at-every-wake.md)
+- [A KMZ's linked layers were dropped, and valid XML was refused](bugs/boundaries-that-google-earth-opens.md)
 - [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
 - [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
 - [After a busy spell, a shot that could not be located got no line at all](bugs/busy-spell-hides-bursts.md)
 - [A quick tap missed a button of the operator's panel](bugs/button-moves-as-panel-fills.md)
 - [Cached code named a class that had been renamed](bugs/cache-names-a-renamed-class.md)
+- [A takeover or a withdrawal stopped calibration for up to a minute](bugs/calibrator-takeover-stalls-repairs.md)
 - [Cancelling a withdrawal of old reports brought back only some shots](bugs/cancel-loses-old-sounds.md)
 - [Cancelling a withdrawal did not bring back the places that it took](bugs/cancelled-withdrawal-loses-map.md)
 - [A cancelled withdrawal made the next one retract good shots](bugs/cancelled-withdrawal-still-bites.md)
 - [Arrays that were carried off and rebooted put shots at their old site](bugs/carried-off-and-rebooted.md)
+- [A feed that was catching up was never told of a new mark](bugs/catching-up-feed-misses-marks.md)
+- [A chain of backups in which a name recurred could not be restored](bugs/chain-of-backups-cannot-be-restored.md)
+- [On a new site, saws, thunder, rain and birds were published as bangs](bugs/chance-bangs-on-vague-clocks.md)
 - [On busy ground, chance pairs of reports were learned as retriggers](bugs/chance-chains-taken-for-retriggers.md)
 - [One report each of three shots makes a line (partly open)](bugs/chance-triples.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
+- [A reader of a growing chunk got some lines twice](bugs/chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](bugs/claims-from-a-stale-reading.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
 - [After a silent night the air was taken to be as well known as the evening before](bugs/cold-night-ellipses-miss.md)
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
-- [A core died of SIGSEGV, and the cause is not known](bugs/core-segfault.md)
+- [A core died of SIGSEGV, and so did its standby](bugs/core-segfault.md)
 - [A server clock that was put forward left shots dated early for days](bugs/corrected-server-clock-not-followed.md)
+- [A map stayed where wrong ties had put it](bugs/corrected-ties-do-not-move-the-map.md)
 - [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
 - [A correction made again the events that rangers had deleted, and replaced their titles](bugs/correction-undoes-rangers-work.md)
 - [While a tool's queue was full, corrected ties reached none of its incidents](bugs/corrections-wait-behind-backlog.md)
 - [Corrections and retractions waited for a lull](bugs/corrections-wait-for-a-lull.md)
+- [The evidence page, `verify` and GPX left out a position's warning](bugs/court-file-omits-unconfirmed.md)
 - [A crag's echoes were published as a running saw](bugs/crag-published-as-a-saw.md)
 - [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
 - [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
@@ -236,6 +254,8 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Damage to an index hid an event from searches until the daily check](bugs/damaged-index-hides-event.md)
 - [Many dated ties that were worse than they claimed stalled the calibrator](bugs/dated-rough-ties-stall-calibrator.md)
 - [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
+- [With a dead microphone, wrong directions had a high reliability](bugs/dead-microphone-gives-sure-wrong-bearings.md)
+- [One tool's name that could not be looked up stopped the alerts to all](bugs/dead-name-server-stops-other-tools.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
 - [A `delayed` line stood for ever while any array was late](bugs/delayed-line-never-settled.md)
@@ -248,6 +268,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A double tap marked a real gunshot false](bugs/double-tap-marks-false.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
+- [A plan's walk crossed between two blocks on every lane](bugs/drops-zigzag-between-blocks.md)
 - [After a power cut that cost one machine, a slow clock beat the right one](bugs/early-clock-wins-after-power-cut.md)
 - [A proxy's 404 passed for a finished retraction](bugs/earthranger-404-drops-retraction.md)
 - [EarthRanger kept a time that had been corrected](bugs/earthranger-keeps-wrong-time.md)
@@ -270,6 +291,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A False on a withdrawn incident hid the shot that revived it](bugs/false-on-withdrawn-hides-new-shot.md)
 - [A restarted calibrator listed reboots that never happened](bugs/false-reboots-after-restart.md)
 - [A new array was recorded as turned, though nobody had touched it](bugs/false-turn-of-a-new-array.md)
+- [A lag that grew across the site shifted its shots (fixed but for the first)](bugs/far-radios-shift-first-shots.md)
 - [One tie at 0,0 crashed a surveyed site's calibrator for good](bugs/far-tie-crashes-survey.md)
 - [A withdrawal until the year 9999 crashed `withdraw` for good](bugs/far-until-breaks-withdraw.md)
 - [A backup from a machine with a fast clock could not be restored](bugs/fast-clock-backup-never-restores.md)
@@ -277,15 +299,18 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Corrected ties that moved four arrays or fewer were not sent to rangers' tools](bugs/few-corrected-ties-not-sent.md)
 - [Two or three new ties that shared a blunder outvoted eight right ones](bugs/few-new-ties-outvote-many.md)
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
+- [A filtered feed could hold up its node for 3 s](bugs/filtered-feed-waits-for-a-segment.md)
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [A district's first map was shown while it was still bent](bugs/first-map-shown-while-bent.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
 - [Five of 240 worlds break a target that release 0.4.0 met (open)](bugs/five-worlds-worse-than-0.4.0.md)
 - [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
+- [The message about a flood never ended](bugs/flood-notices-never-end.md)
 - [Voters that the settings no longer listed went unnoticed](bugs/forgotten-voter-hides-lost-redundancy.md)
 - [Restoring a later backup over a served restore of an earlier one dropped its ties and limits](bugs/forked-histories-drop-ties-and-limits.md)
 - [Former replicas' logs made a stopped site's backup pass for whole](bugs/former-replicas-vouch-for-backup.md)
 - [After a restart, a new frame got the name of a former one](bugs/frame-name-reused-after-restart.md)
+- [Clocks that were sought in a newly linked frame were not numbers](bugs/fresh-frame-gives-nan-clocks.md)
 - [A failed sync stopped a single node, which asked for a restore](bugs/full-disk-at-sync-taken-for-damage.md)
 - [A stopped node on a full or read-only disk could not be backed up](bugs/full-disk-blocks-backup.md)
 - [A full disk gave a traceback and left part of a file](bugs/full-disk-in-backup-or-restore.md)
@@ -296,14 +321,21 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a restart, a tool for gunshots alone was sent a retraction of a live saw](bugs/gunshot-table-retracts-live-saw.md)
 - [A survey with half its names slipped a row put sounds hundreds of metres out](bugs/half-slipped-survey-guesses.md)
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
+- [An uplink that had been answered 202 was dropped if it proved to be past its quota](bugs/held-uplink-past-its-quota.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
+- [Uplinks that waited through a node's restart lost their ages](bugs/held-uplinks-lose-their-ages.md)
+- [Hemisphere letters in columns of their own were dropped](bugs/hemisphere-column-is-ignored.md)
+- [On a hillside, most ellipses of a map from ties missed](bugs/hillside-ellipses-miss.md)
 - [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
+- [After most replicas were lost, the hint named a command that refused](bugs/hint-names-a-refused-command.md)
 - [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (explained, and open)](bugs/horn-walk-falls-short.md)
+- [Over HTTPS, a slow client's download was cut short](bugs/https-cuts-slow-answers.md)
 - [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
 - [The page kept a sound that had left its incident](bugs/incident-cursor-falls.md)
 - [An incident stayed a chainsaw when its only chainsaw was retracted](bugs/incident-keeps-kind-of-retracted-sound.md)
 - [An incident vanished with its marks when its event changed kind](bugs/incident-vanishes-on-change-of-kind.md)
 - [Paging dropped the one incident that was active](bugs/incidents-newest-skips.md)
+- [An incomplete backup silenced the warning about backups](bugs/incomplete-backup-resets-warning.md)
 - [A later `init` dropped the alerts that a restore had added](bugs/init-drops-restored-settings.md)
 - [`init` left out the files that the settings name](bugs/init-leaves-out-https-files.md)
 - [An interrupted restore left neither history](bugs/interrupted-restore-empties-site.md)
@@ -312,11 +344,15 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Keeping a trial as the real site undid the real site's withdrawals](bugs/kept-trial-undoes-real-withdrawals.md)
 - [A flipped bit in `epochs.key_frame` gave a wrong calibration](bugs/key-frame-bit-unseen.md)
 - [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
+- [A recovery that was killed said, when run again, that there is no archive](bugs/killed-recover-finds-no-archive.md)
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
 - [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
 - [Late copies of a log's first records made a sound member seem damaged](bugs/late-copies-hide-a-sound-member.md)
+- [Ties with heights, added to ties without, tore the map](bugs/late-heights-tear-the-map.md)
+- [A restore undid what only an absent node knew of](bugs/late-node-knows-a-revocation.md)
 - [A late old node copied an archive, served, and lost the reports' tokens](bugs/late-old-node-copies-archive-and-forgets-tokens.md)
 - [A node that was off during an upgrade lost reports' tokens](bugs/late-old-node-forgets-tokens.md)
+- [An SMS alert that landed after its retraction stood for good](bugs/late-sms-outlives-its-retraction.md)
 - [A survey was ignored if sounds had already made a small map](bugs/late-survey-ignored.md)
 - [A later clock moved good events to after their reports' receipt](bugs/later-clock-postdates-reports.md)
 - [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
@@ -328,12 +364,15 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Live reports of a clock that was set back waited behind backlogs](bugs/live-reports-wait-for-backlog.md)
 - [One old frame made a radio server's live uplinks wait](bugs/live-uplinks-wait-for-backlog.md)
 - [Detectors that are deaf for long hide the second of two close shots](bugs/long-dead-time-hides-a-shot.md)
+- [Machines that a recovery had replaced came back as a second site, or took a vote back](bugs/lost-centre-resumes-as-second-site.md)
 - [A reserve that was lost to damage did not count when it was sent again](bugs/lost-reserve-cannot-be-resent.md)
 - [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
 - [A very loud shot was published twice](bugs/loud-shot-published-twice.md)
 - [Debts were dropped when boot counters went lower](bugs/lower-boot-drops-debts.md)
 - [After a boot number went lower, the first shots were never located](bugs/lower-boot-first-shots-lost.md)
+- [Made-up receipts set the clocks of a map from ties](bugs/made-up-receipts-set-tied-clocks.md)
 - [With over 1,000 feed clients, a restarted core or calibrator crashed for ever](bugs/many-clients-crash-new-workers.md)
+- [A map from ties that located nothing could never mend](bugs/map-from-ties-never-mends.md)
 - [A mark stayed on a retracted incident whose sound lived on](bugs/mark-left-on-retracted-incident.md)
 - [Marks followed only an incident's first sound](bugs/marks-follow-only-founder.md)
 - [After three crashes of the core, a quiet forest was marked `degraded`](bugs/masked-reports-pass-for-heartbeats.md)
@@ -346,6 +385,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A moved array could be looked up only by its old tie, and silent ones were not listed](bugs/moved-array-shown-at-its-tie.md)
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
+- [A map from ties followed a moved array, and told nobody](bugs/moves-unlisted-on-a-map-from-ties.md)
 - [Narrowing a table's `kinds` retracted a real saw](bugs/narrowed-kinds-retract-real-saw.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
 - [After a step back, an array's new clock began hours late (fixed)](bugs/new-clock-begins-hours-late.md)
@@ -363,11 +403,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A drill's withdrawals, limits and revocations entered a real restore](bugs/old-drill-overrules-newer-backup.md)
 - [An old incident was never retracted in the tools](bugs/old-incident-never-retracted.md)
 - [Marks made through a node of 0.3.0 replaced one another during an upgrade](bugs/old-node-replaces-marks-and-ties.md)
+- [An old recording rang rangers as a live shot](bugs/old-recordings-are-dated-now.md)
 - [A site that 0.3.0 or 0.4.0 had restored was taken for a trial](bugs/old-release-history-taken-for-trial.md)
 - [Old shots were read across a slight step when they were solved again](bugs/old-shots-read-across-a-slight-step.md)
 - [Ellipses of a rehung site left out how far its arrays had been carried](bugs/old-ties-hold-rehung-site-too-tightly.md)
 - [A trial's revocation cut a real gateway off, one restore later](bugs/old-trial-cuts-gateway-off.md)
 - [A trial restore vouched for a revoked token](bugs/old-trial-vouches-for-revoked-token.md)
+- [New ties sent an SMS for each old volley](bugs/old-volleys-ring-phones.md)
 - [Withdrawing one array retracted every shot of a month before](bugs/old-withdrawal-retracts-good-shots.md)
 - [The past was read with a line from the other side of a step](bugs/older-line-from-across-a-step.md)
 - [One array's chance window of retriggers was applied to a whole site](bugs/one-array-s-retriggers-for-all.md)
@@ -382,37 +424,49 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A second tab stayed signed in, and a note passed to the next ranger](bugs/other-tab-stays-signed-in.md)
 - [An older etcd could not join and did not say why, and a newer one filled the log](bugs/other-versions-of-etcd.md)
 - [Three nodes that ran out of file descriptors all set their archives aside](bugs/out-of-files-discards-archives.md)
+- [After an outage, old alerts were sent and a new gunshot never was](bugs/outage-drops-the-newest-shot.md)
 - [A core that had fallen behind marked an outage late](bugs/outage-marked-late-after-catching-up.md)
 - [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
 - [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
 - [Overlapping sweeps could starve an older debt](bugs/overlapping-sweeps-starve-a-debt.md)
 - [A ranger's own Seen let his late False overrule a Confirmed that he had not been shown](bugs/own-seen-lets-late-false-overrule.md)
 - [A False that waited overruled a later Confirmed, if the ranger had first tapped Confirmed](bugs/own-verdict-hides-rival.md)
+- [The page said "Alarm on" and did not ring](bugs/page-alarm-silent.md)
 - [From after Until showed and exported the old span](bugs/page-backward-span.md)
 - [A page that was behind the feed said Live](bugs/page-behind-says-live.md)
+- [Exports differed from what the page was set to](bugs/page-export-differs.md)
+- [The page hid warnings, and cut off or replaced what was typed](bugs/page-hides-and-cuts.md)
 - [The page did not say that the site had no majority](bugs/page-hides-no-majority.md)
 - [A live page showed retracted shots for over a minute](bugs/page-keeps-retracted-shots.md)
 - [The page kept a replaced revision, and counted one shot as two](bugs/page-keeps-superseded-revision.md)
 - [The operator's list lacked new arrays, and kept retired ones](bugs/page-lists-wrong-arrays.md)
 - [The page lost marks that it seemed to have saved](bugs/page-loses-marks.md)
+- [The operator was given wrong places and advice](bugs/page-misleads-operator.md)
 - [A page hid as false the shot that its ranger had confirmed](bugs/page-orders-marks-wrongly.md)
+- [Signing out and reloading kept the wrong things](bugs/page-sign-out-and-reload.md)
+- [A tap acted on what the ranger had not seen](bugs/page-taps-act-unseen.md)
 - [The tie form misreported, doubled and wiped ties](bugs/page-tie-form.md)
 - [A pasted token lost the feed, and an old link wiped a good token](bugs/page-token-slips.md)
+- [The page's verdict differed from the service's](bugs/page-verdict-differs.md)
 - [A paused calibrator kept its seat](bugs/paused-calibrator-not-replaced.md)
 - [A paused search process hung every search, and the alerts behind one](bugs/paused-historian-hangs-searches.md)
 - [A leader that woke from a pause changed an EarthRanger event's state](bugs/paused-leader-changes-event-state.md)
 - [A former leader overwrote a newer position](bugs/paused-leader-overwrites-earthranger.md)
+- [A member that had been sent SIGSTOP still acknowledged writes](bugs/paused-member-runs-on.md)
 - [A standby that had been paused published a `delayed` line in a healthy region](bugs/paused-standby-publishes-pairs.md)
+- [A phone never heard that its position had become doubtful](bugs/phones-miss-a-wider-ellipse.md)
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
 - [In a province's cold start one array was 176 m out, and one area's ellipses seemed to miss](bugs/province-cold-start-misses-locally.md)
+- [Uplinks at QoS 0 were lost unseen](bugs/qos-0-losses-were-unseen.md)
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
 - [Each reconnection in an outage held the same uplinks again](bugs/qos1-redeliveries-fill-the-hold.md)
 - [A False that waited in a phone overruled a later Confirmed](bugs/queued-false-overrides-confirmed.md)
 - [A False that waited hid a confirmed shot if somebody had since tapped Seen](bugs/queued-false-passes-seen.md)
 - [A queued shot from rebooted arrays was dated by its receipt](bugs/queued-shot-after-a-reboot.md)
 - [A shot that waited in a gateway's queue was dated by its receipt](bugs/queued-shot-dated-by-its-receipt.md)
+- [A queue that drained gave a map from ties clocks that were hours out](bugs/queues-set-tied-clocks.md)
 - [A withdrawal that was cancelled within a second left shots retracted](bugs/quick-cancel-loses-copied-shots.md)
 - [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
 - [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
@@ -447,7 +501,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A place that was learned from withdrawn reports stayed, unasked](bugs/r48-place-from-withdrawn-reports.md)
 - [An old copy can vote after a snapshot (open), or after `recover --without` (refused)](bugs/r5-r6-an-old-copy-that-votes.md)
 - [Tokens travelled in clear unasked; nodes' keys never lapse, and viewers see where arrays are dense](bugs/r50-r51-exposure.md)
-- [After a power cut, two sound replicas of three wait for the dead one (open for its first ten minutes)](bugs/r52-one-dead-replica.md)
+- [After a power cut, two sound replicas of three wait for the dead one (open for the first restart)](bugs/r52-one-dead-replica.md)
 - [A client that was behind a busy feed never caught up](bugs/r53-feed-outruns-a-client.md)
 - [Slowness on sites far larger than Fernmoor (open)](bugs/r53-r60-sites-past-their-size.md)
 - [A leader that reached neither node of a crew waited 20 s](bugs/r54-crew-cut-off-from-the-leader.md)
@@ -461,6 +515,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Damage to old history in a large archive was found late, or never](bugs/r7-old-damage-found-late.md)
 - [Alerts were given up, or counted as sent, and old ones were never corrected](bugs/r8-alerts-that-never-arrive.md)
 - [One tied site misses 16% (no fault: an unlucky draw of honest ties)](bugs/r9-one-draw-of-ties.md)
+- [A step back of the radio server's clock spoiled every array that rebooted afterwards](bugs/radio-servers-clock-step-loses-shots.md)
 - [Single shots that end wrong in rare worlds (open)](bugs/rare-faults-in-any-order.md)
 - [A history that a slow clock began was taken for a trial](bugs/real-history-taken-for-trial.md)
 - [A reboot in a radio outage published shots that never happened](bugs/reboot-in-outage-invents-shots.md)
@@ -471,26 +526,34 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Arrays that were all redeployed were never placed again](bugs/redeployed-arrays-never-placed.md)
 - [Arrays that were redeployed on a like layout were never placed again](bugs/redeployed-in-same-order-never-placed.md)
 - [After a redeployment, history moved the earlier sounds to the new site](bugs/redeployment-rewrites-history.md)
+- [A node that copied another's archive could do so again and again](bugs/refill-wastes-copies.md)
+- [A refused `up` took `cluster.json` from a running site](bugs/refused-up-hides-cluster-file.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [A region's state went back in time](bugs/region-goes-back-in-time.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
 - [A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)](bugs/rehung-on-nearby-trees.md)
+- [A map from ties kept narrow ellipses when all its arrays were rehung](bugs/rehung-site-keeps-narrow-ellipses.md)
 - [Far shots from one side calibrated a rehung site at wrong places](bugs/rehung-site-misplaced-by-far-shots.md)
 - [After all arrays were rehung, the map turned away from its ties](bugs/rehung-site-turns-off-its-ties.md)
 - [A replica that rejoined waited for a silent peer, though a majority answered](bugs/rejoin-waits-for-silent-peer.md)
+- [A documented move to new machines left history on one disk](bugs/remove-takes-historys-last-copies.md)
+- [Removed nodes kept their share of a broker's uplinks](bugs/removed-nodes-swallow-uplinks.md)
 - [After a restore, a removed replica took its vote back](bugs/removed-replica-returns-after-restore.md)
 - [A replica that the operator had removed voted again](bugs/removed-replica-takes-its-vote-back.md)
 - [A renamed table neither corrected nor retracted what it had sent](bugs/renamed-table-amends-nothing.md)
 - [A renewed certificate was not used, and the old one expired](bugs/renewed-certificate-unused.md)
+- [An EarthRanger event that a ranger had reopened was resolved again and again](bugs/reopened-event-flaps.md)
 - [With clocks at 1970, recognising one repeat read the whole history](bugs/repeat-lookup-reads-all-history.md)
 - [A repeated retraction resolved an event that rangers had reopened](bugs/repeat-resolves-reopened-event.md)
 - [A webhook kept the position of ties that were undone](bugs/repeated-opening-hides-undo.md)
 - [`--kind gunshot --kind chainsaw` left out the gunshots](bugs/repeated-option-drops-gunshots.md)
+- [Details that a ranger saved during an update were replaced unseen](bugs/replaced-details-were-unseen.md)
 - [A replaced machine came back, and the two took the vote from each other](bugs/replaced-machine-returns-and-fights.md)
 - [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
-- [Replicas that had forgotten their replacement served an old history](bugs/replicas-that-forgot-their-replacement.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
+- [One resent report split the replicas](bugs/resend-splits-replicas.md)
+- [A restart after a step of the clocks retracted earlier shots](bugs/restart-after-a-step-redates-the-past.md)
 - [A calibrator that had restarted gave up places that it could not learn again (fixed)](bugs/restart-forgets-inherited-places.md)
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
 - [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
@@ -506,10 +569,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`restore` refused a backup that lay beside a folder named `origin`](bugs/restore-crashes-beside-origin-folder.md)
 - [A restore to one node overrode the others unasked](bugs/restore-ignores-other-nodes.md)
 - [A restore could leave no admin](bugs/restore-leaves-no-admin.md)
+- [After a restore, tools kept positions that the site no longer held](bugs/restore-leaves-tools-wrong.md)
 - [A restore lifted the limit of a first token that was newer than the backup](bugs/restore-lifts-limit-of-first-token.md)
 - [One backup restored on every machine at once gave three feeds](bugs/restore-on-each-machine-splits-site.md)
 - [A restore overlooked some histories](bugs/restore-overlooks-histories.md)
+- [A restore refused a sound copy of a chain, because the original was damaged](bugs/restore-prefers-damaged-original.md)
 - [After a restore, frames' names and ties' versions were given again](bugs/restore-reuses-frame-names.md)
+- [A restore brought back a limit that had been lifted](bugs/restore-revives-retention-limit.md)
 - [`restore --revoke` refused a token that then came back from another machine](bugs/restore-revoke-refused-token-returns.md)
 - [A restore under a clock that was ahead moved the service's clock for good](bugs/restore-takes-wrong-clock.md)
 - [`init` after a restore left the history behind](bugs/restore-then-init-starts-empty.md)
@@ -520,7 +586,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
 - [A surveyed site that was moved and surveyed again ignored the survey](bugs/resurvey-ignored.md)
 - [Taking one tie again unplaced every array that had none (fixed)](bugs/retaken-tie-unplaces-the-rest.md)
+- [Just after an upgrade, retention deleted days that it should have kept](bugs/retention-ignores-unconverted-days.md)
+- [Retention refused live reports](bugs/retention-refuses-live-reports.md)
+- [Retention could delete a short-lived state of a large map](bugs/retention-skips-epochs.md)
 - [Retired arrays kept `SoundfixArraysOutOfUse` firing](bugs/retired-arrays-hold-alert.md)
+- [A retraction moved an incident back to the section of its old ties](bugs/retraction-after-new-ties-swaps-sections.md)
+- [A retraction named a time that its alert never had](bugs/retraction-names-another-time.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
 - [A detector that fired twice made most sounds two events](bugs/retrigger-doubles-shots.md)
 - [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
@@ -529,15 +600,20 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Retired names that returned to several nodes at once passed a token's quota](bugs/returning-names-pass-a-quota.md)
 - [A node that returned late after a lossy `recover --without` overwrote the only copy](bugs/returning-node-destroys-records.md)
 - [A node that came back after a lossy `recover --without` kept a history of its own](bugs/returning-node-diverges.md)
+- [A returning node waited for a segment that no node had](bugs/returning-node-waits-for-deleted-segment.md)
+- [A returning replica made a site of five wait again for one that was given up](bugs/returning-replica-undoes-without.md)
 - [One reused array kept a new district from calibrating](bugs/reused-array-blocks-new-district.md)
+- [A boot number that was used again retracted past shots on a map from ties](bugs/reused-boot-refits-an-ended-run.md)
 - [Revoking a token dropped the held uplinks that had been answered 202](bugs/revocation-drops-held-uplinks.md)
 - [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
 - [A revoked token's feed went on for a quarter of a second](bugs/revoked-stream-lingers.md)
+- [A revoked token brought retired arrays back, through a node that was starting](bugs/revoked-token-acts-through-lagging-node.md)
 - [An export outlived its token](bugs/revoked-token-keeps-exporting.md)
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
 - [An array on the rim was left behind when a bend was straightened](bugs/rim-array-left-behind-by-a-solve.md)
+- [A rock face's echo was published as a second gunshot](bugs/rock-face-invents-gunshots.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
 - [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
@@ -547,16 +623,22 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
 - [After a withdrawal that reached back to the installation, saws were not located](bugs/saw-unseen-after-withdrawal.md)
 - [Saws in a quiet forest took good arrays off the map](bugs/saws-in-a-quiet-forest-unplace-arrays.md)
+- [One table's saws used up another table's limit](bugs/saws-use-up-the-gunshots-limit.md)
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
+- [A section across longitude 180 got no alerts](bugs/section-across-180-is-inside-out.md)
+- [A token for one section got another's positions and notes](bugs/section-token-sees-other-sections.md)
 - [A ranger's mark overruled a verdict that he had not seen](bugs/seen-overrules-a-verdict.md)
 - [A segment that was put back was not noticed](bugs/segment-put-back-is-not-noticed.md)
 - [`Client.send` repeated a batch that could never arrive, and did not say so](bugs/send-never-ends-on-slow-link.md)
 - [`Client.send` never stored a backlog over a thin link](bugs/send-never-ends-on-thin-link.md)
 - [Send stored nothing, on a mark whose first try had landed](bugs/send-stores-nothing.md)
+- [With a `$share` topic, every uplink was acknowledged and dropped](bugs/shared-topic-drops-every-uplink.md)
+- [A map from ties believed a second survey that shifted it](bugs/shifted-resurvey-is-believed.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
 - [After one long slow spell, each short one passed for a step](bugs/short-spells-followed-after-one-long.md)
+- [One shot soon after a step of the clocks moved arrays by hundreds of metres](bugs/shot-after-a-step-moves-arrays.md)
 - [A shot between a reboot and a long step stood twice](bugs/shot-doubled-across-a-long-step.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
 - [A cancelled withdrawal did not bring back a shot at the edge](bugs/shot-taken-for-an-aircraft.md)
@@ -565,15 +647,19 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
 - [A slip in one district of a survey set the silent districts aside too](bugs/slip-sets-quiet-rows-aside.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
+- [One slow call held up a tool's new gunshots](bugs/slow-call-holds-up-a-gunshot.md)
 - [A client that was behind never heard that a region was degraded](bugs/slow-client-misses-region-changes.md)
 - [A backlog that came while the service's clock was slow was never located](bugs/slow-clock-drops-backlog.md)
 - [A slow create landed after the retraction](bugs/slow-earthranger-keeps-ghost.md)
 - [A gateway that had turned slow, and then a power cut, doubled half the shots](bugs/slow-gateway-and-reboot-doubles-shots.md)
+- [A gateway that answered after 4 s rang the phone again and again](bugs/slow-gateway-rings-for-ever.md)
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
+- [A site on slow links never resumed after a power cut](bugs/slow-links-never-resume.md)
 - [A node that restarted beside a slow log stamped reports early (fixed)](bugs/slow-log-sets-clock-early.md)
 - [The slowest arrays take over 20 s to return after a reboot (open)](bugs/slow-return-after-a-reboot.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
+- [A slower link passed for a step of the clocks, for good](bugs/slower-link-passes-for-a-step.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
 - [A withdrawal that reached far back made a node end its core again and again](bugs/spared-bitmap-kills-core.md)
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
@@ -581,6 +667,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
 - [After a restart, `status` did not list a dead node](bugs/status-forgets-dead-replica.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
+- [`status` showed a wiped replica as ready](bugs/status-vouches-for-a-wiped-replica.md)
 - [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
 - [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
 - [A step back that passed for drift left a shot outside its bounds (fixed)](bugs/step-back-passes-for-drift.md)
@@ -590,7 +677,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
+- [Strays kept a tied site from getting any map](bugs/strays-keep-ties-from-a-map.md)
 - [The backfill located strays as sounds on a quiet site](bugs/strays-located-on-a-quiet-site.md)
+- [A stutter of the log slowed the next failover](bugs/stutter-slows-the-next-failover.md)
 - [A summary on its way brought a retracted shot back to the page](bugs/summary-revives-retracted-shot.md)
 - [A survey was discarded once its first few arrays had calibrated themselves](bugs/survey-ends-before-all-arrays-are-out.md)
 - [A surveyed site kept a clock row for every boot](bugs/survey-keeps-every-boot.md)
@@ -617,6 +706,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Ties above the header were dropped without a word](bugs/ties-above-header-dropped.md)
 - [Many ties tilted a long site by kilometres](bugs/ties-tilt-a-long-site.md)
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
+- [A version of the ties could be given twice](bugs/ties-version-given-twice.md)
 - [Many ties put the ends of a wide site 14 m out](bugs/tilt-shortened-a-wide-site.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
 - [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
@@ -625,6 +715,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A request that came as a node became ready was cut off, with a traceback](bugs/transport-closed-at-changeover.md)
 - [A trial whose nodes were written by hand got its tools back](bugs/trial-gets-its-tools-back.md)
 - [A trial kept the broker that an earlier restore had left waiting](bugs/trial-keeps-waiting-broker.md)
+- [A trial that was made real by its settings stayed a trial](bugs/trial-made-real-by-its-settings.md)
 - [A trial could not be kept from the real broker](bugs/trial-steals-real-uplinks.md)
 - [A large map's rate of clutter was a fifth too low](bugs/turns-underrate-clutter.md)
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
@@ -635,8 +726,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An undo of ties that a later set had replaced made an empty version](bugs/undo-makes-an-empty-version.md)
 - [An undo of ties was refused as if its version did not exist](bugs/undo-misses-its-set.md)
 - [Undoing a restore read only one replica's log](bugs/undo-reads-one-log.md)
+- [Undo took away another operator's fix](bugs/undo-takes-a-shared-fix.md)
 - [A copy of the feed kept positions from ties that had been undone](bugs/undone-ties-not-restated.md)
+- [A recording that was never closed read as a quiet one](bugs/unfinished-recording-reads-as-quiet.md)
+- [A column with no heading was joined to the angle before it](bugs/unheaded-column-joins-the-angle.md)
 - [A report could be in two live events if its clock changed unannounced](bugs/unlisted-clock-change-doubles-reports.md)
+- [A segment with a bad sector was never mended](bugs/unreadable-segment-never-mended.md)
 - [Another site's disk was not recognised if its archive was unreadable](bugs/unreadable-stranger-not-recognised.md)
 - [An untied site of 0.3.0 never sent EarthRanger or TAK its older shots](bugs/untied-030-site-never-sent.md)
 - [Every update wiped the details that rangers had filled in](bugs/update-wipes-rangers-details.md)
@@ -651,10 +746,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
+- [The way back to an earlier release ended in a traceback](bugs/way-back-needs-an-unstated-step.md)
+- [Rain, birds, saws and thunder taught a map from ties nonsense](bugs/weather-teaches-the-map-from-ties.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
 - [A well region is marked degraded among busy camps](bugs/well-region-degraded-in-camps.md)
+- [Heartbeats with whole seconds were taken for exact](bugs/whole-second-heartbeats-set-tied-clocks.md)
 - [Times in whole seconds crashed the calibrator](bugs/whole-second-times-crash-calibrator.md)
 - [A node that was behind refused reports by a token's former limit](bugs/widened-token-refused-on-lagging-node.md)
+- [Wider filters, and then new ties, opened old incidents](bugs/wider-filters-open-old-incidents.md)
 - [A withdrawal retracted sounds that new ties had moved](bugs/withdrawal-after-new-ties-loses-shots.md)
 - [A withdrawal retracted a shot that five other arrays had reported](bugs/withdrawal-ignores-unlisted-reports.md)
 - [A lost answer made two withdrawals, or two tokens](bugs/withdrawal-made-twice.md)
@@ -667,10 +766,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a restart, a withdrawal made deleted EarthRanger events again and replaced rangers' titles](bugs/withdrawal-undoes-rangers-work.md)
 - [Withdrawn reports ended a retirement that came before their `since`](bugs/withdrawn-reports-end-retirement.md)
 - [Withdrawn reports revived a retired array, and counted in a replay](bugs/withdrawn-reports-still-counted.md)
+- [Recalibrating retracted right events](bugs/withheld-arrays-retract-right-events.md)
+- [`recover --without` reported success beside a rejoining replica, and the site stayed down](bugs/without-hangs-beside-a-learner.md)
 - [The advice to go on from a worker lost reports that a replica had](bugs/worker-advice-loses-reports.md)
+- [One request made a worker fill its disk](bugs/worker-fills-its-own-disk.md)
 - [A write that reached EarthRanger or TAK over five minutes late stood](bugs/write-over-five-minutes-late.md)
 - [A wrong clock let a restore overrule later history, or put cursors back](bugs/wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)
 - [A wrong count in one etcd database spoiled that member's log after a power cut](bugs/wrong-count-in-etcd.md)
+- [A wrong map lost most shots in silence, while its region said `healthy`](bugs/wrong-map-loses-shots-in-silence.md)
 - [A slightly or smoothly wrong map is noticed late, or never (partly fixed)](bugs/wrong-map-noticed-late.md)
 - [A trial in a yard kept the forest from calibrating](bugs/yard-trial-blocks-calibration.md)

@@ -8,6 +8,6 @@ About 870 compiled functions ran with no bounds checks, and [one of them ended a
 | Check only in CI | It would find only what the tests reach, and CI would test other machine code than users run. It also needs a second compile. |
 | **Check always** | Every test and every site has the checks. |
 
-The guess was that this would cost the locator a fifth of its speed or more. In one pair of runs of `bench.locator` on 800 arrays, side by side on a busy machine, the two builds took 20.5 and 21.1 thousand reports a second, with the same answers. The first compile took 105 s for 91 s.
+The guess was that this would cost the locator a fifth of its speed or more. [Timed in turn](cost-of-the-fixes.md), it cost about 1% in the median run. The first compile took 105 s for 91 s.
 
 The checks let a negative index count from the end, as NumPy does. `NUMBA_BOUNDSCHECK` overrules them, so it is now part of the cache's digest. Before, it did nothing with a warm cache.
