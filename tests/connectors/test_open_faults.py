@@ -1,0 +1,83 @@
+"""What rangers are still told wrongly, or not told. In virtual time."""
+
+from dataclasses import replace
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from prometheus_client import CollectorRegistry
+
+from soundfix.cluster.files.settings import AppriseSettings
+from soundfix.connectors import problems
+from soundfix.connectors.courier import AlertMetrics, Courier
+from soundfix.connectors.locale import Locale
+from soundfix.connectors.sections import read_sections
+from soundfix.connectors.tables import Destination, Table
+from soundfix.districts.overview import Overview
+from soundfix.model.calibration import CHANGE, Reason
+from tests.connectors.test_outbox import DAY_S
+from tests.connectors.test_phones_end_right import REFUSED, Calls
+from tests.connectors.test_waking_the_right_ranger import geojson
+from tests.locate.forest import START_S
+from tests.open_bugs import open_bug, open_case
+from tests.site.stage import GROVE
+
+
+@pytest.mark.parametrize("refused_s", [0, open_case(5, reason="A refused opening is not filtered again")])
+def test_a_phone_first_hears_of_a_shot_only_while_it_is_in_its_section(refused_s):
+    run, locale = Calls(), Locale(read_sections(geojson().encode()))
+    settings = AppriseSettings(name="north", urls_file=Path(), sections=("North",))
+    table = Table(settings, SimpleNamespace(traits=run.traits, can_show=lambda _: True), locale)
+    courier = Courier(None, Destination([table]), "key", AlertMetrics(CollectorRegistry()), locale)
+    shot = run.publish(500, 1500)
+    run.play(refused_s, REFUSED)
+    run.publish(500, -4000, revises=shot)
+    run.now_s += 60
+    run.outbox.read(run.feed[run.outbox.place.cursor :], run.now_s)
+    due = map(run.incident, run.outbox.due(run.now_s, 8))
+    assert not any(courier._draft(run.outbox, run.flood, each, run.cursor, run.now_s) for each in due)
+
+
+@pytest.mark.parametrize("days", [0.9, open_case(1.1, reason="A phone is told nothing after a day")])
+def test_a_phone_hears_of_a_late_retraction(days):
+    run = Calls()
+    ghost = run.publish()
+    run.play(5)
+    run.now_s += days * DAY_S
+    run.publish(revises=ghost, status="retracted")
+    run.play(400)
+    assert [alert.news for alert in run.sent] == ["opened", "retracted"]
+
+
+@open_bug("The only record of what a tool was told goes back with the backup")
+def test_no_incident_stands_at_a_tool_that_a_restored_site_cannot_retract():
+    lost, restored = Calls(), Calls()
+    for run in (lost, restored):  # Their histories are the same until the backup.
+        run.publish()
+        run.play(5)
+    lost.publish()
+    lost.play(5)
+    restored.restart()
+    restored.outbox.correct(restored.epoch)
+    for line in list(restored.newest.values()):
+        restored.publish(revises=line, status="retracted")
+    restored.play(400)
+    last_news = {alert.incident.incident: alert.news for alert in lost.sent + restored.sent}
+    assert list(last_news.values()) == ["retracted", "retracted"]
+
+
+@pytest.mark.parametrize(
+    "days", [0.9, open_case(1.1, reason="The day counts from the move, not its finding")]
+)
+def test_a_move_is_a_problem_when_it_is_found_however_late(days):
+    service = SimpleNamespace(
+        now_s=lambda: START_S + days * DAY_S,
+        census=SimpleNamespace(absent=lambda: np.zeros(len(GROVE.arrays), bool)),
+        last_heard=lambda: (None, SimpleNamespace(unreachable=[])),
+        regions=[],
+    )
+    changes = np.zeros(1, CHANGE)
+    changes["what"], changes["time_s"] = Reason.MOVED, START_S
+    epochs = Overview.of(1, GROVE), Overview.of(2, replace(GROVE, changes=changes))
+    assert [[sign.key for sign in problems._of_arrays(service, each)] for each in epochs] == [[], ["moved"]]

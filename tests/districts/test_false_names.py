@@ -1,0 +1,22 @@
+"""Names that no sound links to any array should not change how a site is calibrated."""
+
+import pytest
+
+from soundfix.districts.cutting.planner import SitePlanner
+from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
+from tests.districts.large_sites import Park
+from tests.locate.forest import START_S, numbered
+from tests.open_bugs import open_case
+from tests.site.stage import GROVE, heartbeats, shots
+
+
+@pytest.mark.parametrize("num_false", [3900, open_case(4000, reason="Every name counts towards a cut")])
+def test_false_names_do_not_cut_a_small_site_into_districts(num_false):
+    arrays = range(len(GROVE.arrays) + num_false)
+    park = Park([f"a{n}" for n in arrays], None, None, numbered(heartbeats([1.0], arrays), shots(5, 25, 45)))
+    planner, plan = SitePlanner(park.roster(hints=False), park.run_searches), WHOLE_SITE
+    for time_s in range(2, 61, 2):
+        planner.observe(park.between(START_S + time_s - 2, START_S + time_s))
+        plan = planner.replan(START_S + time_s, plan, SiteMap.of(GROVE)).plan or plan
+    assert plan.default_home != NO_DISTRICT

@@ -1,0 +1,44 @@
+"""Sounds that are still missed, misplaced or taken for something else."""
+
+import numpy as np
+import pytest
+
+from soundfix.locate.locator import Locator
+from soundfix.model.location import SIGMAS_95
+from soundfix.model.report import OTHER_KIND
+from tests.locate.forest import drone, hear, numbered, play, sigmas2, standing
+from tests.locate.test_coincidences import QUIET, located
+from tests.locate.test_crowds import CAMP_M, SITE, camp, runs
+from tests.locate.test_volleys import TOWN, volley
+from tests.open_bugs import open_bug, open_case
+from tests.site.stage import GROVE, Stage
+
+
+@pytest.mark.parametrize("num_direct", [16, open_case(8, reason="An image must not outnumber its sound")])
+def test_a_rock_face_s_echo_is_no_second_shot_however_few_heard_the_shot(num_direct):
+    face_m = GROVE.placements["position_m"][:, 0].max() + 60
+    shot, echo = hear(GROVE, face_m - 200, 50.0, 60.0, num_direct), hear(GROVE, face_m + 200, 50.0, 60.0, 9)
+    assert located(QUIET, shot, echo) == (1, 1)
+
+
+@open_bug("The saw's reports pass for what the camp's bangs leave unexplained")
+def test_a_saw_that_runs_inside_a_busy_camp_is_located():
+    bangs = camp(60)
+    bangs["kind"] = OTHER_KIND
+    assert runs(standing(play(Locator(SITE), numbered(bangs, drone(SITE, CAMP_M, 15, 60)))))
+
+
+@open_bug("With no map of the ground, the place could be the top of a cliff")
+def test_a_hovering_helicopter_that_detectors_call_a_saw_is_not_published_as_one():
+    stage = Stage(drone(GROVE, np.array([100, 100, 250]), 0, 60, half_range_m=1700))
+    stage.until(90)
+    assert "chainsaw" not in {line.kind for line in stage.standing()}
+
+
+@open_bug("Near echoes and far true times fit a wrong place, and no earlier shot suggests the right one")
+@pytest.mark.parametrize("seed", [4, 113, 353])
+def test_echoes_do_not_draw_a_whole_first_volley_aside(seed):
+    rng = np.random.default_rng(seed)
+    spot_m = rng.uniform(-800, 800, 2)
+    lines = standing(play(Locator(TOWN), volley(rng, spot_m, 0.0)))
+    assert min(sigmas2(line, *spot_m) for line in lines) < SIGMAS_95**2

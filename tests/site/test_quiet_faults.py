@@ -1,0 +1,53 @@
+"""Troubles that still mislead a quiet tied site, if they come before its first shot."""
+
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from bench.quiet_conditions.trial import LIMITS, tally
+from bench.quiet_conditions.worlds import generate
+from bench.second_world.folder import write_world
+from soundfix.cli import replay
+from tests.open_bugs import open_bug, open_case
+
+
+@pytest.fixture
+def replayed(tmp_path, monkeypatch):
+    """Replays a condition's first hours in this process, and returns their tally."""
+    monkeypatch.setattr(replay, "compile_locator", lambda _: False)  # It would start processes.
+
+    def run(condition, seed):
+        write_world(generate(frozenset([condition]), seed, 0, 0.7), tmp_path)
+        words = tmp_path / "reports.jsonl", "--out", tmp_path / "result", "--ties", tmp_path / "ties.csv"
+        CliRunner().invoke(
+            replay.replay, [*map(str, words), "--workers=1"], catch_exceptions=False, standalone_mode=False
+        )
+        return tally(tmp_path, 0)
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("condition", "seed"),
+    [
+        ("fair", 2),
+        open_case("swapped", 2, reason="Nothing doubts the ties of arrays that change spots before any shot"),
+        open_case("dropped-blasts", 1, reason="Lines of rifles miss where detectors drop the blast"),
+    ],
+)
+def test_ellipses_hold(replayed, condition, seed):
+    assert replayed(condition, seed).share("missed") <= LIMITS["missed"][1]
+
+
+@open_bug("On a new map from ties, second reports make second events")
+def test_a_shot_is_one_event_though_detectors_fire_twice(replayed):
+    counts = replayed("retriggers", 2).counts
+    assert counts["events"] <= counts["shots"] + 1
+
+
+@open_bug("A map from ties does not look for shared names")
+def test_two_devices_under_one_name_are_noticed(replayed, tmp_path):
+    replayed("namesakes", 2)
+    lines = (tmp_path / "result" / "calibration.jsonl").read_text().splitlines()
+    assert "shared_name" in {json.loads(line).get("reason") for line in lines}
