@@ -1,0 +1,32 @@
+"""Shots from beyond a site's rim say nothing against its map."""
+
+import pytest
+
+from tests.locate.forest import hear
+from tests.locate.test_coincidences import QUIET
+from tests.open_bugs import open_case
+from tests.site.stage import GROVE
+from tests.site.test_lost_sounds import beating
+
+RIM_M = 800.0
+
+pytestmark = pytest.mark.parametrize(
+    "beyond_m", [300, open_case(1300, reason="Every burst that is not located counts against the map")]
+)
+
+
+@pytest.fixture
+def stage(beyond_m):
+    """Two shots outside the site, and then one inside."""
+    outside = (hear(GROVE, RIM_M + beyond_m, 100.0, time_s, 15) for time_s in (60.0, 300.0))
+    stage = beating(*outside, hear(GROVE, 500.0, 100.0, 500.0, 16), calibration=QUIET)
+    stage.until(530)
+    return stage
+
+
+def test_the_region_stays_healthy(stage):
+    assert {state for _, state in stage.states} == {"healthy"}
+
+
+def test_the_next_shot_inside_keeps_its_small_ellipse(stage):
+    assert stage.standing()[-1].ellipse.semi_major_m < 30
