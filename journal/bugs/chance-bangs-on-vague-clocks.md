@@ -10,4 +10,5 @@
 - **Cost:** Until its arrays have headings, a site does not locate a shot in rain or birdsong. Two shooters far apart within a few seconds may get only a `delayed` line.
 - **Open:** A helicopter can still get a line that misses it. Rifles' cracks can still join a fix on vague clocks.
   On a first day, a clap from 7 km still got two events that missed it, and a chorus made two ghosts in the backfill, all labelled `other`. In one fair world a volley's three fixes were 43 m out, with semi-majors of 27 m, which was not traced.
+  Flat arrays that read a ground sound over 19° high have their first shots taken for the sky's, and located only after about 23 s. Release 0.6.0 did not do that.
 - **Tests:** `tests/locate/test_coincidences.py` and `tests/site/test_quiet_conditions.py`.

@@ -100,6 +100,14 @@ def test_every_layer_of_a_kmz_is_read():
     assert [outline.bounds[0] for _, outline in read_polygons(data.getvalue())] == [1, 3]
 
 
+def test_a_link_to_a_file_of_the_same_name_outside_a_kmz_is_refused():
+    link = LINK.replace("layers/east%20block", "../north/doc")
+    with zipfile.ZipFile(data := io.BytesIO(), "w") as archive:
+        archive.writestr("doc.kml", kml(ring("outer", 1, 2), more=link))
+    with pytest.raises(InputError, match="north/doc"):
+        read_polygons(data.getvalue())
+
+
 def test_a_link_to_a_layer_that_is_not_there_is_refused():
     with pytest.raises(InputError, match="links to 'layers/east"):
         read_polygons(kml(ring("outer", 1, 2), more=LINK))

@@ -31,9 +31,19 @@ def located(calibration, *reports):
     return sum(line.sort is None for line in stage.standing()), len(found.sounds)
 
 
-@pytest.mark.parametrize("times_s", [[60.0], [60.0, 61.3, 63.1]], ids=["one", "a volley"])
+@pytest.mark.parametrize(
+    "times_s", [[60.0], [60.0, 61.3, 63.1], [60.0, 63.6, 68.5]], ids=["one", "a volley", "a bolt action"]
+)
 def test_shots_are_located_on_times_alone(times_s):
     assert located(NEW, *(hear(GROVE, *SPOTS_M[0], each, 20) for each in times_s)) == (len(times_s),) * 2
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
+def test_a_shot_is_located_though_flat_arrays_all_hear_it_above_the_horizon():
+    reports, rise_rad = hear(GROVE, *SPOTS_M[0], 60.0, 20), np.radians(22)
+    reports["doa"][:, :2] *= np.cos(rise_rad) / np.linalg.norm(reports["doa"][:, :2], axis=1, keepdims=True)
+    reports["doa"][:, 2] = np.sin(rise_rad)
+    assert located(NEW, reports) == (1, 1)
 
 
 def test_the_timers_by_which_arrays_report_a_saw_make_no_bang():

@@ -2,9 +2,10 @@
 
 import io
 import json
+import posixpath
 import re
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import PurePosixPath
 from typing import Any
 from urllib.parse import unquote
@@ -34,8 +35,8 @@ def read_polygons(data: bytes) -> list[tuple[str, shapely.Geometry]]:
             raise InputError(f"it is larger than {MAX_OUTLINE_BYTES >> 20} MiB: simplify its outlines")
         features = [
             feature
-            for each in documents.values()
-            for feature in (_kml_features(each, documents) if is_xml(each) else _geojson_features(each))
+            for path, each in documents.items()
+            for feature in (_kml_features(path, documents) if is_xml(each) else _geojson_features(each))
         ]
     except InputError:
         raise
@@ -98,10 +99,11 @@ def _geojson_features(data: bytes) -> Iterator[tuple[str, shapely.Geometry]]:
                 yield _name_in(feature.get("properties") or {}), shape(part)
 
 
-def _kml_features(data: bytes, beside: Iterable[str]) -> Iterator[tuple[str, shapely.Geometry]]:
-    root, known = parse_without_namespaces(decode_xml(data)), {PurePosixPath(name).name for name in beside}
+def _kml_features(path: str, documents: dict[str, bytes]) -> Iterator[tuple[str, shapely.Geometry]]:
+    root = parse_without_namespaces(decode_xml(documents[path]))
     for link in root.iterfind(".//NetworkLink//href"):
-        if PurePosixPath(unquote(address := (link.text or "").strip())).name not in known:
+        address = (link.text or "").strip()
+        if posixpath.normpath(PurePosixPath(path).parent / unquote(address)) not in documents:
             raise InputError(
                 f"it links to {address[:80]!r}, which is not in it: save all its layers in one file"
             )

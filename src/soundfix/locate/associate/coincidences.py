@@ -35,7 +35,7 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     if not _rests_on_vague_times(memory, track):
         return False
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
-    if track["kind"] == CHAINSAW_KIND or (_goes_on(memory, track) and not is_in_step(memory, track)):
+    if track["kind"] == CHAINSAW_KIND or _goes_on(memory, track):
         return True
     return _comes_from_above(memory, track) or _is_noisy_beyond_earshot(scene, memory, track)
 
@@ -52,16 +52,21 @@ def _rests_on_vague_times(memory: Memory, track: Record) -> bool:
 
 @kernel
 def _goes_on(memory: Memory, track: Record) -> bool:
-    """Return whether most members' arrays have heard more from the same direction, earlier or later."""
+    """Return whether most members' arrays have heard more from the same direction, earlier or later.
+
+    A volley does not count. Its other shots come after the same time at most of those arrays.
+    """
     count = 0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
-        listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+        listener, time_s, has_more = memory.listeners[heard["array"]], heard["time_s"], False
         for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
             other = at(memory.heard, listener["heard"][place % RECENT])
-            if may_be_two_shots(heard, other) and abs(other["time_s"] - time_s) > _TAIL_S:
-                count += 1
-                break
+            if may_be_two_shots(heard, other):
+                if is_in_step(memory, track, other["time_s"] - time_s):
+                    return False
+                has_more |= abs(other["time_s"] - time_s) > _TAIL_S
+        count += has_more
     return bool(2 * count > track["count"])
 
 

@@ -93,9 +93,9 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
 
 
 @kernel
-def is_in_step(memory: Memory, track: Record) -> bool:
-    """Return whether most of a track's members lie at one time from another shot, earlier or later."""
-    return bool(2 * _count_by_gaps(memory, track)[0] > track["count"])
+def is_in_step(memory: Memory, track: Record, later_s: float) -> bool:
+    """Return whether most of a track's members' arrays reported another shot this much later."""
+    return bool(2 * _count_in_step(memory, track, later_s) > track["count"])
 
 
 @kernel
