@@ -8,6 +8,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 
+from tests.open_bugs import open_bug
 from tests.web.maps import Axes, beat, calibration
 from tests.web.scripted import region
 from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
@@ -128,6 +129,20 @@ def test_a_false_that_was_tapped_by_mistake_can_be_taken_back(node, visit):
     assert incident(node, line)["verdict"] == "seen"
     page.tap("#back")
     expect(rows(page)).to_have_count(1)
+
+
+@open_bug("journal/bugs/take-back-ends-another-verdict.md")
+def test_taking_back_a_false_does_not_end_a_confirmed_that_is_waiting(node, visit):
+    line, page = opened(node, visit)
+    mark(node, line, "false", token="admin")
+    expect(page.locator("#take-back")).to_have_text("Take back False")
+    page.route(MARK, lambda route: route.abort())
+    page.tap("#verdicts [value=confirmed]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    page.dispatch_event("#take-back", "click")
+    page.unroute(MARK)
+    until(page, lambda: not page.evaluate("Object.keys(localStorage).some((key) => key.includes('-mark/'))"))
+    assert incident(node, line)["verdict"] == "confirmed"
 
 
 def test_another_ranger_s_mark_arrives_while_every_other_call_hangs(node, visit):

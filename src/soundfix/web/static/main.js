@@ -33,6 +33,7 @@ class Page {
   focus = new Focus();
   #status = null;
   #sections = null;
+  #missedFrom = null;
   #feed = null;
   #openedS = Date.now() / 1000;
   #loads = 0;
@@ -209,14 +210,16 @@ class Page {
     const load = ++this.#loads;
     this.#loadDue = true;
     const openForS = Date.now() / 1000 - this.#openedS;
+    // The old feed may be of other ground, so what it brings until a load succeeds says nothing of this.
+    this.#missedFrom ??= this.#feed && { after: this.#feed.after, heardS: this.#feed.heardS };
     const { cursor, epoch, now } = await api.status();
     const { ground, feedKinds: kind } = this.#ranger;
-    const { after, heardS } = this.#feed ?? this.#kept?.shown ?? { heardS: now - openForS };
+    const { after, heardS } = this.#missedFrom ?? this.#kept?.shown ?? { heardS: now - openForS };
     const show = await this.#ranger.load({ after, heardS });
     if (load !== this.#loads) return;
     show();
     [this.#loadDue, this.#epochs] = [false, { loaded: epoch, checked: epoch }];
-    this.#loadedBox = ground.bbox;
+    [this.#loadedBox, this.#missedFrom] = [ground.bbox, null];
     this.#feed?.stop();
     const regions = this.focus.isLarge ? "near" : undefined;
     this.#feed = new api.Feed(cursor, { kind, ...ground, regions }, {
