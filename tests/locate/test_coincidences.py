@@ -74,3 +74,12 @@ def test_the_echo_from_a_rock_face_is_no_second_shot():
 
 def test_a_second_gun_among_the_arrays_is_located_though_it_fires_at_the_same_moment():
     assert located(QUIET, hear(GROVE, -150.0, 50.0, 60.0, 16), hear(GROVE, 300.0, 90.0, 60.0, 14)) == (2, 2)
+
+
+def test_stray_reports_of_another_kind_do_not_hide_a_shot():
+    rng, strays = np.random.default_rng(2), hear(GROVE, 0.0, 0.0, 60.0, 49)
+    strays["kind"], strays["doa"] = OTHER_KIND, rng.permutation(strays["doa"])
+    shifts_s = rng.uniform(-9, -1, len(strays))
+    for column in ("array_time_s", "received_s"):
+        strays[column] += shifts_s
+    assert located(NEW, hear(GROVE, *SPOTS_M[0], 60.0, 20), strays) == (1, 1)

@@ -81,10 +81,14 @@ def _comes_from_above(memory: Memory, track: Record) -> bool:
 
 @kernel
 def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> bool:
-    """A far array that reports just on time may show only that sounds carry further here than is known."""
+    """A far array that reports just on time may show only that sounds carry further here than is known.
+
+    If a track's members agree on its label, only a noise that is given that label can have made it.
+    """
     num_alike, scratch = 0, memory.scratch
     for k in range(track["count"]):
         num_alike += at(memory.heard, track["members"][k])["kind"] == track["kind"]
+    is_known = num_alike >= _KNOWN_SHARE * track["count"]
     radii_m = (0.0, _FARTHEST * track["half_range_m"])
     scratch["num_near"] = find_near(
         scene, track["frame"], track["source"], _DISTRICT_ARRAYS, radii_m, scratch["near"]
@@ -97,6 +101,10 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
             slack_s = 3 * math.sqrt(listener["clock_sigma_s"] ** 2 + track["covariance"][3, 3])
             has_heard_it = len(heard_between(listener, due_s - slack_s, due_s + slack_s)) > 0
             num_outsiders += 1
-            if not (has_heard_it and num_alike >= _KNOWN_SHARE * track["count"]):
-                num_reporting += len(heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S)) > 0
+            if not (has_heard_it and is_known):
+                for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
+                    other = at(memory.heard, listener["heard"][place % RECENT])
+                    if other["kind"] == track["kind"] or not is_known:
+                        num_reporting += 1
+                        break
     return num_reporting >= max(_FEWEST_OUTSIDERS, _OUTSIDERS_SHARE * num_outsiders)
