@@ -214,6 +214,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
 - [A node that returned to a broker's backlog never stored an uplink again](bugs/broker-backlog-never-read.md)
 - [One array got 20,000 reports through a stated burst of 10,000](bugs/burst-is-larger-than-stated.md)
+- [A busy tied site passed for a storm](bugs/busy-site-passes-for-a-storm.md)
 - [After a busy spell, a shot that could not be located got no line at all](bugs/busy-spell-hides-bursts.md)
 - [A quick tap missed a button of the operator's panel](bugs/button-moves-as-panel-fills.md)
 - [Cached code named a class that had been renamed](bugs/cache-names-a-renamed-class.md)
@@ -345,6 +346,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A flipped bit in `epochs.key_frame` gave a wrong calibration](bugs/key-frame-bit-unseen.md)
 - [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
 - [A recovery that was killed said, when run again, that there is no archive](bugs/killed-recover-finds-no-archive.md)
+- [A KMZ's link to an outside file of the same name was dropped](bugs/kmz-link-with-the-same-name.md)
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
 - [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
 - [Late copies of a log's first records made a sound member seem damaged](bugs/late-copies-hide-a-sound-member.md)
@@ -357,6 +359,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A later clock moved good events to after their reports' receipt](bugs/later-clock-postdates-reports.md)
 - [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
+- [Light noise hid true shots on a new site](bugs/light-noise-hides-shots.md)
 - [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
 - [Lines of four or five reports that mix two shots (partly open)](bugs/lines-of-two-shots.md)
 - [A stall of the link to the broker lost uplinks that TCP would have brought](bugs/link-stall-loses-uplinks.md)
@@ -417,6 +420,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
 - [One lost clock stopped a quiet site's checks of its time (fixed)](bugs/one-lost-clock-stops-site-time.md)
 - [Shots from one spot confirmed the headings of a site that had been rehung](bugs/one-spot-confirms-rehung-headings.md)
+- [Shots from one stand set good arrays aside (open)](bugs/one-stand-unseats-good-arrays.md)
 - [An open shot stayed on the page after it was retracted](bugs/open-incident-outlives-retraction.md)
 - [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](bugs/open-withdrawal-blinds-second-token.md)
 - [A node served another site's archive](bugs/other-sites-archive-accepted.md)
@@ -562,6 +566,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
 - [Restating hid a line's marks of doubt](bugs/restating-hid-a-lines-doubts.md)
+- [A resting saw can get a second incident (open)](bugs/resting-saw-gets-a-second-incident.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
 - [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
 - [A restore wrote settings that nothing could read](bugs/restore-breaks-settings.md)
@@ -612,6 +617,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
+- [Sounds that the locator refuses count against a right map (open)](bugs/right-map-is-degraded.md)
 - [An array on the rim was left behind when a bend was straightened](bugs/rim-array-left-behind-by-a-solve.md)
 - [A rock face's echo was published as a second gunshot](bugs/rock-face-invents-gunshots.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
@@ -628,6 +634,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
 - [A section across longitude 180 got no alerts](bugs/section-across-180-is-inside-out.md)
+- [Shots in a section that was chosen with no network did not ring](bugs/section-chosen-offline-never-rings.md)
 - [A token for one section got another's positions and notes](bugs/section-token-sees-other-sections.md)
 - [A ranger's mark overruled a verdict that he had not seen](bugs/seen-overrules-a-verdict.md)
 - [A segment that was put back was not noticed](bugs/segment-put-back-is-not-noticed.md)
@@ -657,6 +664,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A site on slow links never resumed after a power cut](bugs/slow-links-never-resume.md)
 - [A node that restarted beside a slow log stamped reports early (fixed)](bugs/slow-log-sets-clock-early.md)
 - [The slowest arrays take over 20 s to return after a reboot (open)](bugs/slow-return-after-a-reboot.md)
+- [Shots 3 to 6 s apart passed for a noise that goes on](bugs/slow-volleys-pass-for-noise.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
 - [A slower link passed for a step of the clocks, for good](bugs/slower-link-passes-for-a-step.md)
@@ -694,6 +702,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two shots at nearly one spot ended as three events](bugs/sweep-leaves-a-third-event.md)
 - [With a table for each kind, one table retracted the other's live saw](bugs/table-per-kind-retracts-live-saw.md)
 - [No setting let an alert reach OpenTAKServer over TLS](bugs/tak-certificate-name.md)
+- ["Take back False" can end a Confirmed (open)](bugs/take-back-ends-another-verdict.md)
 - [While copies flowed, each takeover swept every spared report again](bugs/takeover-owes-every-spared-report.md)
 - [A tap opened another row than the one that was read](bugs/tap-opens-another-row.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
