@@ -130,7 +130,7 @@ class Surroundings:
         since_s = np.abs(sounds["time_s"] - self._thunder_s)
         # The later claps of a flash wake no array, since the first has done that. A busy site's arrays are
         # never silent, so nothing has woken those.
-        woke_s = np.full(int(around["array"].max()) + 1, -np.inf)
+        woke_s = np.full(int(np.append(onsets["array"], reports["array"]).max()) + 1, -np.inf)
         np.maximum.at(woke_s, onsets["array"], onsets["time_s"])
         are_woken = heard.matches["site_time_s"] - woke_s[reports["array"]] < _RUMBLE_S + _AROUND_S
         is_later_clap = is_mixed & (since_s < _AROUND_S) & (heard.mean(1.0 * are_woken) > 1 / 2)
