@@ -96,9 +96,7 @@ def test_damage_to_the_held_uplinks_is_listed(tmp_path, monkeypatch):
         wait_for(lambda: b"was damaged" in node.ask("GET", "/v1/device-faults").body)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Only the nodes that got an uplink hold it while the log takes nothing"
-)
+@pytest.mark.xfail(strict=True, reason="A node that reaches no other has only its own disk")
 def test_a_held_uplink_outlasts_the_only_disk_that_has_it(tmp_path, monkeypatch):
     hold_and_damage(tmp_path, monkeypatch)
     with Node(tmp_path) as node:

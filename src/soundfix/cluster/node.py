@@ -29,6 +29,7 @@ from soundfix.cluster.files.tls import Renewable, server_context
 from soundfix.cluster.late_histories import heed_set_aside
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
+from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
@@ -61,6 +62,9 @@ class Front(Protocol):
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
         """Does, until the block ends, the work that needs no service. The node's folder is locked."""
+
+    async def exchange_uplinks(self, holders: Holders) -> None:
+        """Has other nodes hold copies of its uplinks, and holds theirs, until cancelled."""
 
     def app(self, service: Service) -> web.Application:
         """Returns the application of a service that has not begun to run."""
@@ -111,7 +115,9 @@ async def run_node(
                     ask_clocks=backing.ask_clocks,
                     find_unready=backing.find_unready,
                 )
-                await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
+                chores = [front.exchange_uplinks(backing.holders)] if backing.holders else []
+                async with running(*chores):
+                    await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 
 
 @dataclass

@@ -3,6 +3,7 @@
 Nothing leaves the hold but by `settle`, so room is shared out on entry: an uplink is taken while its array's
 reports, its sender's and everybody's add up to less than `3 * ROOM_REPORTS`. Nothing is then refused below
 `ROOM_REPORTS` in all, and an array or a sender that floods is refused while others still have room.
+Other nodes' copies are taken only up to half of that, so that they leave room for what nobody else has.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import logging
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,9 +44,9 @@ class Held:
     uplink: Uplink
     num_reports: int
     copies: int = 1
-    """How many times it has come while it was held."""
+    """How many times a radio server has brought it while it was held."""
     safe: bool = False
-    """It is settled, or on the disk. Only then may the radio server be told that it is taken."""
+    """It is settled, or on the disk. From then on the radio server may have been told that it is taken."""
     settled: bool = False
     """The log has its reports, unless there is a `refusal`."""
     refusal: str | None = None
@@ -66,6 +67,10 @@ class Hold:
         self.num_reports = 0
         self.failure: str | None = None
         """Why the disk takes nothing, while that is so."""
+        self.uncopied: dict[Held, None] = {}
+        """Those that are on this disk, and not known to be on another node's. The oldest is first."""
+        self.is_alone = True
+        """Whether no other node takes copies."""
         self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
         self._on_held, self._on_damage = on_held, on_damage
         self._held: dict[Uplink, Held] = {}
@@ -94,6 +99,9 @@ class Hold:
             await asyncio.wrap_future(self._disk.submit(self._file.close))
             self._disk.shutdown()
 
+    def __contains__(self, uplink: Uplink) -> bool:
+        return uplink in self._held
+
     def reports_of(self, sender: str, array: str) -> int:
         """Return how many of one array's reports are held for a sender."""
         return self._by_array.get((sender, array), 0)
@@ -108,23 +116,36 @@ class Hold:
         if sender not in self._leads_s or abs(lead_s - self._leads_s[sender]) > _LEAD_STEP_S:
             self._leads_s[sender] = lead_s
 
-    def take(self, uplink: Uplink) -> Held:
+    def take(self, uplink: Uplink, *, is_copy: bool = False) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
         if held := self._held.get(uplink):
-            held.copies += 1
+            held.copies += not is_copy
             return held
         of_array, of_sender = self.reports_of(uplink.sender, uplink.array), self._by_sender[uplink.sender]
-        if of_array + of_sender + self.num_reports >= 3 * ROOM_REPORTS:
+        if of_array + of_sender + self.num_reports >= (1.5 if is_copy else 3) * ROOM_REPORTS:
             raise Overloaded(
                 f"this node holds {of_sender} reports from this sender, {of_array} of them from this array, "
                 "and has no room for more until the log takes some"
             )
         self._unwritten[uplink] = held = self._add(uplink)
+        held.copies -= is_copy
         return held
+
+    def may_confirm(self, held: Held) -> bool:
+        """Return whether the log has an uplink, or this disk and those of the other nodes in reach do."""
+        return held.safe and (self.is_alone or held not in self.uncopied)
+
+    def note_copies(self, copied: Iterable[Held], *, is_alone: bool) -> None:
+        """Take note of what other nodes' disks now have, and of whether any is in reach."""
+        self.is_alone = is_alone
+        for held in copied:
+            self.uncopied.pop(held, None)
+        self._tell()
 
     def settle(self, held: Held, refusal: str | None) -> None:
         """Let go of an uplink whose reports the log has, or has refused for good."""
         del self._held[held.uplink]
+        self.uncopied.pop(held, None)
         self._count(held.uplink, -held.num_reports)
         if self._unwritten.pop(held.uplink, None) is None or not self._file_is_read:
             self._unremoved[held.uplink] = None
@@ -198,6 +219,8 @@ class Hold:
         self._written_leads_s = leads_s
         for held in added.values():
             held.safe = True
+            if held.copies and not held.settled:
+                self.uncopied[held] = None
 
     async def _read(self) -> None:
         found, leads_s, damage = await asyncio.wrap_future(self._disk.submit(_salvage, self._file))
@@ -206,6 +229,7 @@ class Hold:
             if uplink not in self._held and uplink not in self._unremoved:
                 self._on_held(held := self._add(uplink))
                 held.safe, held.heard_s = True, time_s and time_s - booted_s
+                self.uncopied[held] = None
         if damage:
             _logger.error("setting %s aside, having read %d uplinks: %s", self._file.path, len(found), damage)
             self._on_damage(

@@ -222,7 +222,7 @@ class Subscription:
 
     def _may_acknowledge(self) -> bool:
         held, message = self._owed[0]
-        return held is None or held.safe or message.link.lost
+        return held is None or self._uplinks.hold.may_confirm(held) or message.link.lost
 
 
 class _Connection:

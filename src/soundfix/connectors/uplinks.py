@@ -73,7 +73,7 @@ class Uplinks:
         self._service: Service | None = None
         self._queues: dict[_Queue, deque[Held]] = {}
         self._deferred: dict[Held, None] = {}
-        """Those that were answered as taken, and cannot be stored until an admin acts."""
+        """Other nodes' copies, and what was answered as taken but cannot be stored until an admin acts."""
         self._workers: dict[_Queue, asyncio.Task[None]] = {}
         held = Gauge(
             "soundfix_held_reports", "Uplinks' reports that the log does not have", registry=registry
@@ -116,10 +116,11 @@ class Uplinks:
             raise Unavailable(
                 "this node is not ready, and does not know that the token may report for that array"
             )
-        held = self.hold.take(uplink := arrival.uplink)
-        if held.copies == 1:
-            held.heard_s = arrival.heard_s
-            held.gateways, held.battery_percent = arrival.gateways, arrival.battery_percent
+        is_new = (uplink := arrival.uplink) not in self.hold
+        held = self.hold.take(uplink)
+        if is_new or (held.copies == 1 and held in self._deferred):
+            self._deferred.pop(held, None)
+            _, held.heard_s, held.gateways, held.battery_percent = arrival
             if (service := self._service) and service.ready:
                 queue = _Queue(
                     sender.name, sender, None, min(times_of(uplink.frame)) < service.now_s() - LIVE_S
@@ -127,6 +128,15 @@ class Uplinks:
             else:
                 queue = _Queue(sender.name)
             self._put(queue, (held,))
+        return held
+
+    def take_copy(self, arrival: Arrival) -> Held:
+        """Do the same for another node. That one is storing it, so this one is in no hurry."""
+        is_new = arrival.uplink not in self.hold
+        held = self.hold.take(arrival.uplink, is_copy=True)
+        if is_new:
+            _, held.heard_s, held.gateways, held.battery_percent = arrival
+            self._deferred[held] = None
         return held
 
     @contextlib.asynccontextmanager

@@ -14,10 +14,12 @@ from aiohttp.typedefs import Handler
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.service import Service
 from soundfix.connectors.assembly import Radios
 from soundfix.connectors.mqtt import Place
 from soundfix.connectors.node_checks import NodeChecks
+from soundfix.connectors.uplink_copies import exchange_uplinks
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_token
@@ -41,6 +43,9 @@ class WebFront:
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
         return self._radios.running()
+
+    async def exchange_uplinks(self, holders: Holders) -> None:
+        await exchange_uplinks(self._radios.uplinks, holders)
 
     def app(self, service: Service) -> web.Application:
         settings = self._settings

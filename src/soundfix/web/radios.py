@@ -1,4 +1,4 @@
-"""The webhooks of LoRaWAN servers. 200 means in the log; 202 on this node's disk, while it keeps trying."""
+"""The webhooks of LoRaWAN servers. 200 means in the log; 202 on the disks of the nodes in reach."""
 
 import asyncio
 import functools
@@ -22,7 +22,7 @@ calls = Calls()
 
 
 class UplinkReceipt(msgspec.Struct):
-    """`accepted` counts the reports that the log has, repeats too. `held` means that only this node has."""
+    """`accepted` counts the reports that the log has, repeats too. `held` means that it has none yet."""
 
     accepted: int
     held: bool
@@ -84,7 +84,7 @@ class _Waiter:
         self._waiting = asyncio.create_task(self._answer_when_safe())
 
     async def _answer_when_safe(self) -> None:
-        await self._hold.until(lambda: self._held.safe or self._hold.failure)
+        await self._hold.until(lambda: self._hold.may_confirm(self._held) or self._hold.failure)
         self._answer()
 
     def _answer(self) -> None:

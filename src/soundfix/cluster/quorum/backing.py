@@ -24,6 +24,7 @@ from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
 from soundfix.cluster.quorum.election_timer import ElectionTimer
 from soundfix.cluster.quorum.fetching import Fetcher
+from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing, Embedded, Seats
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
@@ -110,6 +111,7 @@ class Replicated:
         self.rest = Rest()
         self.relay = Relay(settings, identity_of(settings.keys, node.name))
         self.searches = SearchPort(settings, identity_of(settings.keys, node.name))
+        self.holders = Holders(settings, node.name, peers)
         self.seats: Seats = lambda: None
         self._settings = settings
         self._disk = DiskTimer(node.dir)
@@ -299,6 +301,9 @@ class Replicated:
     def go_on_without(self, names: Sequence[str]) -> None:
         if self._voter is not None:
             self._voter.go_on_without(names)
+
+    async def hold_uplinks(self, copies: bytes) -> bool:
+        return await self.holders.receive(copies)
 
     async def read_log_end(self) -> None:
         if self._voter is not None:

@@ -5,6 +5,7 @@ Both ends show a certificate of the site. Nothing here needs a majority, or a wo
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import ssl
@@ -33,6 +34,7 @@ SEGMENTS_PATH = "/v1/segments"
 
 _CONNECT_TIMEOUT_S = 1.0
 _PROGRESS_TIMEOUT_S = 1.0
+_UPLINKS_TIMEOUT_S = 2.0
 # Answering means reading up to 128 MB of write-ahead log.
 _HOLDING_TIMEOUT_S = 10.0
 _HISTORIES_TIMEOUT_S = 120.0  # the same, for each history that it has set aside
@@ -116,6 +118,8 @@ class Answers(Protocol):
 
     def go_on_without(self, names: Sequence[str]) -> None: ...
 
+    async def hold_uplinks(self, copies: bytes) -> bool: ...
+
 
 @contextlib.asynccontextmanager
 async def answering(node: NodeSettings, identity: Identity, answers: Answers) -> AsyncIterator[None]:
@@ -150,6 +154,11 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         answers.go_on_without(msgspec.json.decode(await request.read(), type=list[str]))
         return web.Response()
 
+    async def uplinks(request: web.Request) -> web.Response:
+        if not await answers.hold_uplinks(await request.content.read()):
+            raise web.HTTPServiceUnavailable
+        return web.Response()
+
     app = web.Application()
     app.add_routes(
         [
@@ -159,6 +168,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/archive", archive),
             web.get(SEGMENTS_PATH + "/{name}", segment),
             web.put("/v1/without", without),
+            web.put("/v1/uplinks", uplinks),
             web.get(RELAY_PATH, answers.relay.answer),
             web.post(SEARCH_PATH, answers.searches.answer),
         ]
@@ -230,6 +240,15 @@ class Peers:
         timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
         async with self._session.put(_url(node, "without"), json=list(without), timeout=timeout):
             pass
+
+    async def give_uplinks(self, node: NodeSettings, copies: bytes) -> bool:
+        """Returns whether that node's disk has them."""
+        timeout = aiohttp.ClientTimeout(total=self.links.allow_s(_UPLINKS_TIMEOUT_S))
+        try:
+            async with self._session.put(_url(node, "uplinks"), data=io.BytesIO(copies), timeout=timeout):
+                return True
+        except (aiohttp.ClientError, OSError):
+            return False
 
     async def aclose(self) -> None:
         await self._session.close()

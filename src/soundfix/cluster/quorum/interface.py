@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from typing import Protocol
 
 from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.store.log import Log
@@ -28,6 +29,10 @@ class Backing(Protocol):
     @property
     def searches(self) -> SearchPort | None:
         """The same for the planner's searches."""
+
+    @property
+    def holders(self) -> Holders | None:
+        """The same for copies of held uplinks."""
 
     @property
     def waiting_for(self) -> str:
@@ -59,7 +64,7 @@ class Backing(Protocol):
 
 
 class Embedded:
-    relay = searches = None
+    relay = searches = holders = None
     waiting_for = "starting"
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:

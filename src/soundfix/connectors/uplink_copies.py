@@ -1,0 +1,77 @@
+"""Copies of held uplinks, which nodes keep for each other so that none rests on one disk.
+
+A copy is held like any other uplink, until the log has its reports. The log counts them once.
+"""
+
+import asyncio
+import functools
+import itertools
+import time
+from typing import NamedTuple, NoReturn
+
+import msgspec
+
+from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.quorum.holders import Holders
+from soundfix.cluster.tasks import keep_running
+from soundfix.connectors.hold import Held, Hold
+from soundfix.connectors.uplinks import Arrival, Uplinks
+from soundfix.store.uplink_file import Uplink
+
+_BATCH_UPLINKS = 5000
+_RETRY_S = 0.2
+
+
+class _Copy(NamedTuple):
+    """An `Arrival` with an age in place of its time, since the nodes may have no clock in common."""
+
+    uplink: Uplink
+    age_s: float | None
+    gateways: tuple[str, ...]
+    battery_percent: float | None
+
+
+async def exchange_uplinks(uplinks: Uplinks, holders: Holders) -> None:
+    """Send copies and take them, until cancelled."""
+    holders.receive = functools.partial(_receive, uplinks)
+    await keep_running(functools.partial(_keep_sending, uplinks.hold, holders))
+
+
+async def _keep_sending(hold: Hold, holders: Holders) -> NoReturn:
+    try:
+        while True:
+            if not hold.uncopied:
+                hold.note_copies([], is_alone=False)
+                await hold.until(lambda: hold.uncopied)
+            # The newest go first, since radio servers are waiting to hear of those.
+            batch = list(itertools.islice(reversed(hold.uncopied), 1 if hold.is_alone else _BATCH_UPLINKS))
+            if await holders.send(_encode(batch)):
+                hold.note_copies(batch, is_alone=False)
+            else:
+                hold.note_copies([], is_alone=True)
+                await asyncio.sleep(_RETRY_S)
+    finally:
+        hold.note_copies([], is_alone=True)
+
+
+def _encode(batch: list[Held]) -> bytes:
+    now_s = time.monotonic()
+    return msgspec.msgpack.encode(
+        [
+            _Copy(held.uplink, held.heard_s and now_s - held.heard_s, held.gateways, held.battery_percent)
+            for held in batch
+        ]
+    )
+
+
+async def _receive(uplinks: Uplinks, copies: bytes) -> bool:
+    now_s = time.monotonic()
+    try:
+        batch = [
+            uplinks.take_copy(Arrival(uplink, None if age_s is None else now_s - age_s, gateways, battery))
+            for uplink, age_s, gateways, battery in msgspec.msgpack.decode(copies, type=list[_Copy])
+        ]
+    except Overloaded:
+        return False
+    await uplinks.hold.until(lambda: uplinks.hold.failure or all(held.safe for held in batch))
+    return all(held.safe for held in batch)
