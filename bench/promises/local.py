@@ -9,9 +9,7 @@ import argparse
 import contextlib
 import itertools
 import json
-import random
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -20,6 +18,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.ports import ports_for_a_site
 from bench.promises import check
 from bench.promises.broken import BREAKAGES
 from bench.promises.distant import distant_running
@@ -35,7 +34,6 @@ USUAL_FAULTS = (
 # These settings cut 1,000 arrays at their peak into at least six parts and six districts.
 _SMALL = "[parts]\nload_hz = 150\nsettle_s = 20\n[calibration]\ndistrict_arrays = 160\n"
 _START_TIMEOUT_S = 600.0  # a first start compiles
-_PORTS = range(10_000, 16_000)  # below those of outgoing connections, which could take a dead node's
 
 
 @contextlib.contextmanager
@@ -43,7 +41,7 @@ def site_running(
     folder: Path, num_nodes: int = 3, broken: str | None = None, small: bool = False
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
     folder.mkdir(parents=True, exist_ok=True)
-    options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={free_ports(num_nodes)}"]
+    options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={ports_for_a_site()[0]}"]
     with (folder.parent / "up.log").open("wb") as log:
         command = [sys.executable, "-m", "soundfix", "up", *options]
         up = subprocess.Popen(command, stdout=log, stderr=log)
@@ -74,15 +72,6 @@ def site_running(
             machine.kill()
         for process in (up, *(child for machine in machines.values() for child in machine.children)):
             process.wait()
-
-
-def free_ports(count: int) -> int:
-    while True:
-        first = random.choice(_PORTS)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first, first + count):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
 
 
 def record_locally(

@@ -18,9 +18,10 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from bench.ports import ports_for_a_site
 from bench.promises import check, record
 from bench.promises.faults import Machine
-from bench.promises.local import free_ports, site_running
+from bench.promises.local import site_running
 from bench.promises.recorder import Load, add_load_arguments, record_run
 from bench.promises.safety import keys_in
 from bench.promises.site import Site
@@ -61,7 +62,7 @@ class Operator:
     def __init__(self, folder: Path) -> None:
         self._folder, self._settings = folder, folder / "site/soundfix.toml"
         self._machines: dict[str, Machine] = {}
-        self._ports = itertools.count(free_ports(len(_PORTS) * _MOST_NODES))
+        self._ports = iter(ports_for_a_site())
         self._first_text = "".join(self._table(name, replica=True) for name in _FIRST_NODES)
         self._settings.parent.mkdir(parents=True)
         self._set_further_nodes([], replica=True)

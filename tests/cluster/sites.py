@@ -11,7 +11,11 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+from bench.ports import ports_for_a_site
 from bench.replicas import tools_path
+from soundfix.cluster.files.folder import locked
+from soundfix.cluster.files.settings import HttpSettings, NodeSettings, has_nodes
+from soundfix.cluster.files.site_folder import count_replicas, create_settings
 from tests.cluster.logs import DEADLINE_S
 
 ENVIRONMENT = {**os.environ, "PATH": tools_path()}
@@ -45,11 +49,35 @@ class Site:
         self.processes = []
 
     def up(self, *options):
+        """A new site gets ports of its own. Those that `up` picks are anyone's once it has stopped."""
+        if not has_nodes(self.folder):
+            self._lay_out(int(options[options.index("--nodes") + 1]) if "--nodes" in options else 1)
+        self.up_on_any_ports(*options)
+
+    def _lay_out(self, count):
+        free, keys = iter(ports_for_a_site()), ("port", "peer_port", "etcd_port", "etcd_peer_port")
+        nodes = [
+            NodeSettings(
+                name=f"n{number}",
+                dir=Path(f"n{number}"),
+                replica=number <= count_replicas(count, None),
+                **{key: next(free) for key in keys},
+            )
+            for number in range(1, count + 1)
+        ]
+        with locked(self.folder):
+            create_settings(self.folder, nodes, HttpSettings())
+
+    def up_on_any_ports(self, *options):
         command = [sys.executable, "-m", "soundfix", "up", "--dir", str(self.folder), *options]
         self.launcher = self.start(command, stdout=subprocess.PIPE)
         assert b"is ready" in self.launcher.stdout.readline()
         cluster = json.loads((self.folder / "cluster.json").read_text())
         self.nodes, self.tokens = cluster["nodes"], cluster["tokens"]
+
+    def down(self):
+        self.launcher.terminate()
+        self.launcher.wait()
 
     def start(self, command, **options):
         self.processes.append(subprocess.Popen(command, env=ENVIRONMENT, start_new_session=True, **options))

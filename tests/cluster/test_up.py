@@ -13,7 +13,7 @@ from tests.cluster.sites import eventually, group_is_gone
 
 
 def test_one_node_stops_cleanly_and_resumes_with_its_tokens_and_reports(site):
-    site.up()
+    site.up_on_any_ports()
     tokens = site.tokens
     site.report(site.nodes[0])
     assert (site.folder / "cluster.json").stat().st_mode & 0o777 == 0o600
@@ -31,7 +31,7 @@ def test_one_node_stops_cleanly_and_resumes_with_its_tokens_and_reports(site):
 
 
 def test_three_nodes_keep_every_report_through_a_pause_a_power_cut_and_lost_disks(site):
-    site.up("--nodes", "3")
+    site.up_on_any_ports("--nodes", "3")
     n1, n2, n3 = site.nodes
     site.report(n1)
     os.killpg(n1["pid"], signal.SIGSTOP)
