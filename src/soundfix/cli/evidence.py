@@ -20,16 +20,19 @@ _WORKING_S = 120.0  # a saw that ran for hours has thousands of sounds
     help="The file. By default evidence-INCIDENT.html.",
 )
 @click.option("--show-key", is_flag=True, help="Print the site's public key instead, for publishing.")
+@click.option("--replace-key", is_flag=True, help="Give the site a new key, as after a theft, and print it.")
 @with_client("admin", _WORKING_S)
-async def evidence(client: Client, incident: str | None, out: Path | None, show_key: bool) -> None:
+async def evidence(
+    client: Client, incident: str | None, out: Path | None, show_key: bool, replace_key: bool
+) -> None:
     """Save all that INCIDENT's position rests on, as one signed page that `soundfix verify` checks.
 
     It shows where arrays are, so only you can read the file.
     """
-    if show_key:
+    if show_key or replace_key:
         if incident or out:
-            raise click.UsageError("--show-key takes no incident and no --out")
-        click.echo((await client.call("GET", "/v1/evidence-key"))["key"])
+            raise click.UsageError("--show-key and --replace-key take no incident and no --out")
+        click.echo((await client.call("POST" if replace_key else "GET", "/v1/evidence-key"))["key"])
         return
     if not (incident and is_id(incident, "i")):
         raise click.UsageError(

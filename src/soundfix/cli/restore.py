@@ -111,6 +111,7 @@ def restore(
             "count. Give any such change with --revoke, --limit, --withdraw-token or --withdraw-array. "
             "If the site was restored or recovered since, cursors and epochs could fall: give "
             "--restored-since with any cursor that a client got after that. "
+            "If the evidence key was replaced since, replace it again once the site runs. "
             "Then add --no-other-changes. What another replica's disk has is taken when the nodes start"
         ) from None
     click.echo(f"Restored {restored.num_reports} reports and {restored.state.num_lines} lines.\n")

@@ -19,8 +19,6 @@ Role = Literal["device", "viewer", "admin"]
 
 TIES_KEY = "ties"
 TEST_SOUNDS_KEY = "test-sounds"
-EVIDENCE_KEY = "evidence-key"
-"""The 32 bytes of the secret that signs evidence files. They are written once."""
 TOKEN_PREFIX = "token/"
 VALUE_PREFIX = "value/"
 _PAGE_COUNTERS = 1024  # Pages that are written at the same moment seldom share one of so many.

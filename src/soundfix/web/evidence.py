@@ -9,7 +9,7 @@ from aiohttp import web
 from soundfix.evidence import document, seal
 from soundfix.evidence.record import Evidence
 from soundfix.store.marks import verdict_of
-from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
+from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, reply
 from soundfix.web.sections import LOCALE
 
 
@@ -17,6 +17,8 @@ class EvidenceKey(msgspec.Struct):
     """The public half of the site's Ed25519 key, in hexadecimal."""
 
     key: str
+    replaced: dict[str, float]
+    """When each earlier key was replaced."""
 
 
 calls = Calls()
@@ -49,4 +51,13 @@ async def get_evidence(request: web.Request) -> web.Response:
 @calls.add("GET /v1/evidence-key", "admin", gives=EvidenceKey)
 async def get_evidence_key(request: web.Request) -> web.Response:
     """Get the public key against which the site's evidence files are checked."""
-    return reply(EvidenceKey(seal.public_key(await request.app[SERVICE].evidence_secret())))
+    service = request.app[SERVICE]
+    key = seal.public_key(await service.evidence_secret())
+    return reply(EvidenceKey(key, service.replaced_evidence_keys()))
+
+
+@calls.add("POST /v1/evidence-key", "admin", gives=EvidenceKey)
+async def post_evidence_key(request: web.Request) -> web.StreamResponse:
+    """Replace the key that signs evidence files, as after a theft."""
+    await request.app[SERVICE].replace_evidence_key(request[CALLER])
+    return await get_evidence_key(request)

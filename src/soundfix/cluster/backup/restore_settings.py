@@ -15,6 +15,7 @@ import msgspec
 
 from soundfix.cluster.backup.stopped import WITHHELD_PREFIX, History
 from soundfix.cluster.files.origin import TRIAL_KEY
+from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, secret_in_force
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
 from soundfix.store.retention import DAYS_KEY, days_of
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
@@ -158,7 +159,17 @@ def _with_later(
     real = [each for each in own if not each.was_trial_of(source)]
     _pass_later_sets(TIES, source, settings, real)
     _pass_later_sets(KNOWN_SOUNDS, source, settings, real)
+    _keep_replaced_keys_out(settings, real)
     return settings
+
+
+def _keep_replaced_keys_out(settings: dict[str, Setting], histories: Sequence[History]) -> None:
+    """If the source's evidence key has been replaced, take its successor, which may have been published."""
+    for history in histories:
+        settings.update(each for each in history.settings.items() if each[0].startswith(REPLACED_PREFIX))
+    for history in sorted(histories, key=_recency, reverse=True):
+        if not secret_in_force(settings) and (successor := secret_in_force(history.settings)):
+            _put(settings, EVIDENCE_KEY, successor)
 
 
 def keep_reports(settings: dict[str, Setting], days: int | None) -> None:

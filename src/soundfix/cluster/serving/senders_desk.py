@@ -12,6 +12,7 @@ import numpy as np
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.settings_desk import NotFound, SettingsDesk
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
+from soundfix.evidence.keys import REPLACED_PREFIX
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.site.feed.withdrawals import DONE
@@ -84,7 +85,8 @@ class SendersDesk(SettingsDesk):
             # The ids of that history's reports mean nothing here.
             withdrawal = msgspec.msgpack.decode(value, type=Withdrawal)
             return Change(key, _encode(msgspec.structs.replace(withdrawal, first_report=0)))
-        return Change(key, value) if value and not own and key.startswith(RETIREMENT_PREFIX) else key
+        is_taken_away = key.startswith((RETIREMENT_PREFIX, REPLACED_PREFIX))
+        return Change(key, value) if value and not own and is_taken_away else key
 
     async def unplaced(self) -> dict[str, int]:
         """Return, by sender, how many of the names that it has brought have no place yet."""

@@ -12,12 +12,12 @@ from soundfix.cluster.errors import Conflict, Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write, write_once
+from soundfix.evidence.keys import EVIDENCE_KEY, SECRET_BYTES, replaced_keys, replacement_of, secret_in_force
 from soundfix.model.errors import InputError
 from soundfix.store.archive import Archive
-from soundfix.store.records import LEADER, Put
+from soundfix.store.records import LEADER, GuardedPut, Put
 from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED
 from soundfix.store.settings import (
-    EVIDENCE_KEY,
     TOKEN_PREFIX,
     VALUE_PREFIX,
     Role,
@@ -32,7 +32,6 @@ from soundfix.store.settings import (
 MAX_VALUE_BYTES = 64 * 1024
 MAX_TEXT_CHARACTERS = 2000
 _ATTEMPTS = 8
-_EVIDENCE_SECRET_BYTES = 32  # an Ed25519 key
 # A barrier is a write on every replica. Callers with unknown tokens wait to share one this often.
 _STRANGERS_EVERY_S = 0.1
 
@@ -170,11 +169,28 @@ class SettingsDesk:
         await write(self._replica, SERVICE_ITSELF, lambda: Change(VALUE_PREFIX + name, value))
 
     async def evidence_secret(self) -> bytes:
-        """Return the key that signs evidence files, making it if the site has none yet."""
-        await write_once(self._replica, EVIDENCE_KEY, secrets.token_bytes(_EVIDENCE_SECRET_BYTES))
-        if (secret := self._replica.ledger.setting(EVIDENCE_KEY).value) is None:
-            raise Unavailable("the site's key is not stored yet")
+        """Return the key that signs evidence files, making it if the site has none in force."""
+        ledger = self._replica.ledger
+        while (secret := secret_in_force(ledger.settings)) is None:
+            version = ledger.setting(EVIDENCE_KEY).version
+            await self._replica.commit(GuardedPut(EVIDENCE_KEY, version, secrets.token_bytes(SECRET_BYTES)))
+            if ledger.setting(EVIDENCE_KEY).version == version:
+                raise Unavailable("the site's key is not stored yet")
         return secret
+
+    async def replace_evidence_key(self, caller: Caller = SERVICE_ITSELF) -> None:
+        """Sign with a new key from now on, and never again with the present one."""
+
+        def decide() -> Change:
+            old = secret_in_force(self._replica.ledger.settings)
+            beside = {replacement_of(old): _encode(round(self._presence.now_s(), 3))} if old else {}
+            return Change(EVIDENCE_KEY, secrets.token_bytes(SECRET_BYTES), beside=beside)
+
+        await write(self._replica, caller, decide)
+
+    def replaced_evidence_keys(self) -> dict[str, float]:
+        """Return when each earlier public key was replaced, as far as this node has applied the log."""
+        return replaced_keys(self._replica.ledger.settings)
 
     async def _add_first_tokens(self, digests: Mapping[str, Role]) -> None:
         """Store those that the site has never had, so that a revoked one stays revoked."""
