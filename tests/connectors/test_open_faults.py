@@ -24,7 +24,7 @@ from tests.open_bugs import open_bug, open_case
 from tests.site.stage import GROVE
 
 
-@pytest.mark.parametrize("refused_s", [0, open_case(5, reason="A refused opening is not filtered again")])
+@pytest.mark.parametrize("refused_s", [0, 5])
 def test_a_phone_first_hears_of_a_shot_only_while_it_is_in_its_section(refused_s):
     run, locale = Calls(), Locale(read_sections(geojson().encode()))
     settings = AppriseSettings(name="north", urls_file=Path(), sections=("North",))
@@ -39,7 +39,7 @@ def test_a_phone_first_hears_of_a_shot_only_while_it_is_in_its_section(refused_s
     assert not any(courier._draft(run.outbox, run.flood, each, run.cursor, run.now_s) for each in due)
 
 
-@pytest.mark.parametrize("days", [0.9, open_case(1.1, reason="A phone is told nothing after a day")])
+@pytest.mark.parametrize("days", [0.9, 1.1, 40])
 def test_a_phone_hears_of_a_late_retraction(days):
     run = Calls()
     ghost = run.publish()

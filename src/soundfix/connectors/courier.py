@@ -280,7 +280,7 @@ class Courier:
         can_show = table.tool.can_show(incident)
         if outbox.is_opening(incident, can_show) or outbox.repeats_opening(incident):
             willing = [each for each in fitting if each.opens(incident, told.heard_s)]
-            if not (told.sent or told.refused) and self._declines(outbox, incident, fitting, bool(willing)):
+            if not told.sent and self._declines(outbox, incident, fitting, bool(willing)):
                 outbox.pass_over(incident)
                 return None
             # An incident that several tables want is folded only if none of them has room.
@@ -314,7 +314,7 @@ class Courier:
     def _declines(self, outbox: Outbox, incident: Incident, tables: Sequence[Table], is_wanted: bool) -> bool:
         """Filters that were widened must not open all of history as soon as new ties have it looked at."""
         told, filters = outbox.records[incident.incident], self._destination.filters
-        if told.declined_by not in (0, filters):
+        if told.declined_by not in (0, filters) and not told.refused:
             return True
         if not is_wanted and not told.declined_by:
             is_on_duty = any(table.is_on_duty(told.heard_s) for table in tables)

@@ -315,7 +315,9 @@ class Outbox:
         if traits.wakes_people:
             # A phone is not told of further sounds, so `has_news` says nothing of an incident's age.
             is_recent = now_s <= max(told.heard_s, told.opened_s) + RECENT_S or told.refused
-            return is_recent and (told.shown is None or told.shown.misleads(new))
+            # A line of the feed must have retracted it, or history that retention deletes would ring.
+            is_taken_back = told.owed and new.status == "retracted"
+            return (is_recent or is_taken_back) and (told.shown is None or told.shown.misleads(new))
         is_old = max(told.heard_s + RECENT_S, told.sent_s + traits.shown_for_s) < now_s
         if is_old and not has_news:
             return False  # The tool no longer shows it, and nobody wants it back.
