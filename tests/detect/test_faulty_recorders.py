@@ -58,6 +58,15 @@ def test_a_header_without_the_true_length_gives_the_clean_files_reports(audio, n
     assert (spoiled.exit_code, spoiled.stdout) == (0, clean.stdout)
 
 
+@pytest.mark.parametrize(
+    "trailer", [np.random.default_rng(1).bytes(1 << 15), b"\0left on the card\n" * 9000], ids=len
+)
+def test_other_data_after_a_closed_file_is_not_heard(audio, trailer):
+    clean, spoiled = (recorded("a.wav", audio, each) for each in (None, lambda data: data.extend(trailer)))
+    assert (spoiled.exit_code, spoiled.stdout) == (0, clean.stdout)
+    assert "do not continue its audio" in spoiled.stderr
+
+
 @pytest.mark.parametrize("static", [0.0, 1e-5, 1e-3])
 def test_a_dead_microphone_is_named_and_gives_no_direction(audio, static):
     samples = np.vstack([audio] * 4)

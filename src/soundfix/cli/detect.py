@@ -109,7 +109,10 @@ def detect(
     options = replace(options, classifier=_load_classifier(classifier) if classifier else None)
     for kind in (options.kind, options.lasting_kind):
         _check_names(options.array, kind)
-    with open_audio(audio, raw, rate, len(microphones_m)) as (file, length_s):
+    with open_audio(audio, raw, rate, len(microphones_m), lambda text: click.echo(text, err=True)) as (
+        file,
+        length_s,
+    ):
         if start:
             start_s = parse_time(start)
         elif audio.is_file():

@@ -9,10 +9,11 @@ import io
 import itertools
 import struct
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import numpy as np
 import soundfile
 
 from soundfix.model.errors import InputError
@@ -23,6 +24,8 @@ _UNKNOWN_FRAMES = 2**63 - 1  # libsndfile gives this for a FLAC with no length.
 _CHUNK = struct.Struct("<4sI")
 _MOST_TAG_BYTES = 1024  # Some programs append a tag that is no chunk. Audio this short holds no sound.
 _MOST_METADATA_BYTES = 1 << 20
+_JOINT_FRAMES = 32  # A sound seldom begins within so few.
+_MOST_LEAP = 8.0
 _COUNTED_FRAMES = 1 << 16  # So many are read at a time.
 
 
@@ -49,7 +52,7 @@ class _Samples(io.FileIO):
 
 @contextlib.contextmanager
 def open_audio(
-    path: Path, raw: str | None, rate_hz: int | None, num_channels: int
+    path: Path, raw: str | None, rate_hz: int | None, num_channels: int, say: Callable[[str], None]
 ) -> Iterator[tuple[soundfile.SoundFile, float]]:
     """Give all the audio of a file, or of standard input for `-`, and a file's length in seconds."""
     layout = (rate_hz, num_channels, RAW_FORMATS[raw], "LITTLE", "RAW") if raw else ()
@@ -64,11 +67,8 @@ def open_audio(
         elif audio.frames == _UNKNOWN_FRAMES:
             yield stack.enter_context(_Unseekable(path)), _count_frames(path) / audio.samplerate
         else:
-            if start := _start_if_unfinished(path, audio):
-                layout = audio.samplerate, num_channels, audio.subtype, "LITTLE", "RAW"
-                audio = stack.enter_context(
-                    soundfile.SoundFile(stack.enter_context(_Samples(path, start)), "r", *layout)
-                )
+            if start := _start_if_unfinished(path, audio, say):
+                audio = stack.enter_context(_open_from(path, start, audio))
             yield audio, audio.frames / audio.samplerate
 
 
@@ -95,7 +95,7 @@ def _count_frames(path: Path) -> int:
         raise InputError(f"the audio is damaged: {error.error_string}") from None
 
 
-def _start_if_unfinished(path: Path, audio: soundfile.SoundFile) -> int | None:
+def _start_if_unfinished(path: Path, audio: soundfile.SoundFile, say: Callable[[str], None]) -> int | None:
     """Return where the samples of a WAV begin, if they go on past the length that it states."""
     if audio.subtype not in _SAMPLE_BYTES:
         return None
@@ -103,10 +103,34 @@ def _start_if_unfinished(path: Path, audio: soundfile.SoundFile) -> int | None:
     with path.open("rb") as file:
         if file.read(4) == b"RIFF":
             starts, end = _chunks(file, size)
-            return starts.get(b"data") if size - end > _MOST_TAG_BYTES else None
+            start = starts.get(b"data") if size - end > _MOST_TAG_BYTES else None
+            return start if start and _runs_on(path, start, audio, say) else None
     if size - audio.frames * audio.channels * _SAMPLE_BYTES[audio.subtype] > _MOST_METADATA_BYTES:
         raise InputError(f"{path} is longer than its header says, as if its recorder had never closed it")
     return None
+
+
+@contextlib.contextmanager
+def _open_from(path: Path, start: int, audio: soundfile.SoundFile) -> Iterator[soundfile.SoundFile]:
+    layout = audio.samplerate, audio.channels, audio.subtype, "LITTLE", "RAW"
+    with _Samples(path, start) as samples, soundfile.SoundFile(samples, "r", *layout) as whole:
+        yield whole
+
+
+def _runs_on(path: Path, start: int, audio: soundfile.SoundFile, say: Callable[[str], None]) -> bool:
+    """Return whether the bytes after the stated end are more audio. Other data makes the level leap."""
+    if audio.frames < _JOINT_FRAMES:
+        return True
+    with _open_from(path, start, audio) as whole:
+        whole.seek(audio.frames - _JOINT_FRAMES)
+        before, after = (np.abs(np.diff(whole.read(_JOINT_FRAMES), axis=0)).mean() for _ in range(2))
+    if after <= _MOST_LEAP * before:
+        return True
+    say(
+        f"{path} is read only to the end that its header states, at {audio.frames / audio.samplerate:.1f} s, "
+        "since the bytes after that do not continue its audio."
+    )
+    return False
 
 
 def _chunks(file: BinaryIO, size: int) -> tuple[dict[bytes, int], int]:
