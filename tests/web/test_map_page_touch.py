@@ -8,7 +8,6 @@ import time
 import pytest
 from playwright.sync_api import expect
 
-from tests.open_bugs import open_bug
 from tests.web.maps import Axes, beat, calibration
 from tests.web.scripted import region
 from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
@@ -131,7 +130,6 @@ def test_a_false_that_was_tapped_by_mistake_can_be_taken_back(node, visit):
     expect(rows(page)).to_have_count(1)
 
 
-@open_bug("journal/bugs/take-back-ends-another-verdict.md")
 def test_taking_back_a_false_does_not_end_a_confirmed_that_is_waiting(node, visit):
     line, page = opened(node, visit)
     mark(node, line, "false", token="admin")
@@ -142,6 +140,22 @@ def test_taking_back_a_false_does_not_end_a_confirmed_that_is_waiting(node, visi
     page.dispatch_event("#take-back", "click")
     page.unroute(MARK)
     until(page, lambda: not page.evaluate("Object.keys(localStorage).some((key) => key.includes('-mark/'))"))
+    assert incident(node, line)["verdict"] == "confirmed"
+
+
+def test_sending_anyway_overrules_only_the_verdict_that_the_banner_named(node, visit):
+    line, page = opened(node, visit)
+    mark(node, line, "confirmed", token="admin")
+    expect(page.locator("#take-back")).to_have_text("Take back Confirmed")
+    page.route(MARK, lambda route: route.abort())
+    page.tap("#take-back")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    mark(node, line, "false", token="admin")
+    expect(page.locator("#unsent")).to_contain_text("marked it false meanwhile")
+    page.unroute(MARK)
+    mark(node, line, "confirmed", token="admin")
+    page.get_by_text("Send it anyway").tap()
+    expect(page.locator("#unsent")).to_contain_text("marked it confirmed meanwhile")
     assert incident(node, line)["verdict"] == "confirmed"
 
 

@@ -30,7 +30,7 @@ export class Marking {
     });
     const verdicts = byId("verdicts");
     for (const button of verdicts.children) button.onclick = () => this.#add(button.value);
-    byId("take-back").onclick = () => this.#add("seen", { take_back: true });
+    byId("take-back").onclick = () => this.#awaitsVerdict() || this.#add("seen", { take_back: true });
     byId("note-form").onsubmit = (event) => {
       event.preventDefault();
       this.saveNote();
@@ -64,6 +64,8 @@ export class Marking {
     for (const button of byId("verdicts").children)
       Object.assign(button, { disabled, ariaPressed: !disabled && button.value === ruling?.verdict });
     const decided = !disabled && ruling?.verdict !== "seen" && ruling?.verdict;
+    // A take-back would end the verdict that is on its way, and not the one that the button names.
+    byId("take-back").disabled = this.#awaitsVerdict();
     say(byId("take-back"), decided && `Take back ${capital(decided)}`);
     for (const node of ["verdicts", "take-back"].map(byId))
       settle(node, `${this.#id} ${disabled} ${decided || ""} ${node.offsetTop}`);
@@ -81,6 +83,10 @@ export class Marking {
         text: [mark.by, mark.note].filter(Boolean).join(": "),
       });
     fill(byId("marks"), store.marksOf(this.#id).map(row).reverse());
+  }
+
+  #awaitsVerdict() {
+    return unsentMarks().some(({ incident, wish, held }) => incident === this.#id && wish.verdict !== "seen" && !held);
   }
 
   /** Say which marks are not saved, for as long as they are not. */

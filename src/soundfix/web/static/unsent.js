@@ -31,16 +31,16 @@ const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringif
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
 /** Hold a verdict that would overrule another's. Its note goes on alone, as that overrules nobody. */
-function holdVerdict(unsent, held) {
+function holdVerdict(unsent, held, rival) {
   const { note } = unsent.wish;
   // Two tabs may both come here, and must not make two notes.
   if (note) keep({ ...unsent, key: `${unsent.key}-note`, wish: { ...NOTE, note }, shown: undefined });
-  keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held });
+  keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held, rival });
 }
 
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
-async function overtaking({ incident, wish, shown, own = [], madeMs }) {
-  if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
+async function overtaking({ incident, wish, shown, own = [], madeMs, isContested }) {
+  if (!shown || (!isContested && Math.abs(Date.now() - madeMs) < RETRY_MS)) return;
   const { marks = [] } = await get(`incidents/${incident}`, {}, BRIEF);
   // A later mark of his own does not take back a verdict that he never saw.
   const mark = marks.findLast((each) => decides(each) && !own.includes(each.time));
@@ -85,13 +85,14 @@ export class Sender {
   release(unsent) {
     // Another tab, or an earlier tap, may have dealt with it since it was drawn.
     if (localStorage.getItem(PREFIX + unsent.key) === null) return;
-    const { wish, by, shown } = unsent;
+    const { wish, by, shown, rival } = unsent;
     const isOthers = !isThisToken(unsent) && by !== session.label;
     // The site signs a mark with the token that sends it, so a note must itself say who wrote it.
     const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
-    // Leave to send another token's verdict is no leave to overrule one that its maker never saw.
-    const known = isThisToken(unsent) ? undefined : shown;
-    keep({ ...unsent, key: randomKey(), wish: { ...wish, note }, held: undefined, shown: known, ...signature() });
+    // It may overrule only the verdict that the ranger was told of, and he was told of none for another token's.
+    const known = isThisToken(unsent) ? rival && [...shown, rival] : shown;
+    const fresh = { key: randomKey(), held: undefined, rival: undefined, isContested: false };
+    keep({ ...unsent, ...fresh, wish: { ...wish, note }, shown: known, ...signature() });
     discard(unsent);
     this.send();
   }
@@ -112,7 +113,7 @@ export class Sender {
       try {
         const rival = await overtaking(unsent);
         if (rival) {
-          holdVerdict(unsent, `${rival.by} has marked it ${rival.verdict} meanwhile`);
+          holdVerdict(unsent, `${rival.by} has marked it ${rival.verdict} meanwhile`, nameOf(rival));
           continue;
         }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
@@ -126,8 +127,10 @@ export class Sender {
         if (PASSING(error.status)) {
           this.failure = error.message;
           await sleep(RETRY_MS);
-        } else if (error.status === CONFLICT) holdVerdict(unsent, error.message);
-        else keep({ ...unsent, held: error.message });
+        } else if (error.status !== CONFLICT) keep({ ...unsent, held: error.message });
+        else if (unsent.isContested) holdVerdict(unsent, error.message);
+        // The refusal does not say which mark it means, so the next try looks that up.
+        else keep({ ...unsent, isContested: true });
       }
     }
   }
