@@ -100,6 +100,19 @@ def test_a_retracted_incident_stays_in_the_section_to_which_new_ties_moved_it(no
     assert answers() == [200, 404]
 
 
+def test_a_replay_judges_the_lines_from_before_the_ties_by_where_they_now_are(node):
+    untied = Axes("f1", origin=None)
+    beat(node)
+    adopt(node, untied)
+    (line,) = node.publish(shot(node, untied))
+    adopt(node, Axes("f2"))
+    wish = json.dumps({"role": "viewer", "label": "north post", "sections": ["North"]})
+    tokens = node.south, node.ask("POST", "/v1/tokens", wish).json["token"]
+    (south,), (north,) = (node.follow("after=0", token=each).until(line) for each in tokens)
+    assert (south["x"], south.get("lat")) == (line.x, None)
+    assert north["elsewhere"] and "x" not in north
+
+
 def test_a_feed_that_was_catching_up_hears_of_the_marks_that_it_missed(node, monkeypatch):
     async def catch_up_after_the_mark(stream, service, *rest):
         while not is_told:

@@ -16,7 +16,7 @@ from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
-from soundfix.web.sections import own_sections
+from soundfix.web.sections import own_sections, with_latitude
 
 MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
@@ -137,7 +137,7 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
             stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
         )
         stream.batches = min(1 + 2 * (service.cursor - newest) // BATCH_LINES, _MOST_BATCHES)
-        _send(lines, stream, service, hub, index)
+        await _send(lines, stream, service, hub, index)
 
 
 async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
@@ -154,24 +154,26 @@ async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: F
         num_sent = 0
         for _ in range(1 if page else 2 * _FAR_PAGE_LINES // _NEAR_PAGE_LINES):
             lines = page or await service.page_around(stream.cursor, _NEAR_PAGE_LINES)
-            num_sent += _send(lines, stream, service, hub, index)
+            num_sent += await _send(lines, stream, service, hub, index)
             if stream.ended or stream.cursor == service.cursor or num_sent >= _MOST_SENT_LINES:
                 break
 
 
-def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> int:
+async def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> int:
     """Send a stream its share of those lines that follow its cursor, and return how many that was."""
-    hub.check_tokens()
-    if stream.ended:
-        return 0
     after, stream.cursor = stream.cursor, lines.last_cursor if lines else service.cursor
     first = stream.cursor + 1 - len(lines)
     rows = [row for row in index.shares(lines).get(stream.wanted, ()) if first + row > after]
     if len(rows) > _MOST_SENT_LINES:
         stream.cursor, rows = first + rows[_MOST_SENT_LINES - 1], rows[:_MOST_SENT_LINES]
+    published = lines.lines.take(rows).locations() if rows and stream.own_sections else ()
+    placed = [await with_latitude(service, line) for line in published]
+    hub.check_tokens()
+    if stream.ended:
+        return 0
     hub.tell_regions(stream)
     events, now_s = (
-        b"".join(location_events(lines, rows, *stream.sight)) if rows else b"",
+        b"".join(location_events(lines, rows, *stream.sight, placed)) if rows else b"",
         asyncio.get_running_loop().time(),
     )
     if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:

@@ -15,7 +15,7 @@ import msgspec
 
 from soundfix.cluster.service import Service
 from soundfix.connectors.sections import Section
-from soundfix.model.location import RegionState
+from soundfix.model.location import Location, RegionState
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import Role
@@ -97,13 +97,20 @@ class Stream:
 
 
 def location_events(
-    stretch: Stretch, rows: list[int], role: Role, own_sections: tuple[Section, ...] = ()
+    stretch: Stretch,
+    rows: list[int],
+    role: Role,
+    own_sections: tuple[Section, ...] = (),
+    judged_by: Sequence[Location] = (),
 ) -> list[bytes]:
-    """Return the lines in some rows of a stretch, each as an unnamed event."""
+    """Return the lines in some rows of a stretch, each as an unnamed event.
+
+    `judged_by` has the places that decide their sections, if those may not be the published ones.
+    """
     cursors = stretch.lines.heads["cursor"][rows].tolist()
     texts = stretch.json_for(role, rows)
     if own_sections:
-        lines = stretch.lines.take(rows).locations()
+        lines = judged_by or stretch.lines.take(rows).locations()
         texts = [stand_in(own_sections, line) or text for line, text in zip(lines, texts, strict=True)]
     return [b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, texts, strict=True)]
 

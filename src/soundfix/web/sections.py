@@ -7,6 +7,7 @@ import msgspec
 import shapely
 from aiohttp import web
 
+from soundfix.cluster.service import Service
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.errors import InputError
@@ -54,6 +55,13 @@ async def is_shown(request: web.Request, sound: Location | Incident) -> bool:
             # Ties may since have shown that a position in metres alone was in another section.
             return is_in_any(own, line) and (line.lat is not None or line.x is None)
     return False
+
+
+async def with_latitude(service: Service, line: Location) -> Location:
+    """Return a line of the feed on today's map, if it was published in metres alone."""
+    if line.lat is not None or line.x is None:
+        return line
+    return (await service.restated(Line.of(int(line.cursor), line))).location
 
 
 def stand_in(own: tuple[Section, ...], line: Location) -> bytes | None:
