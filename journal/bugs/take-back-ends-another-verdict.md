@@ -1,7 +1,10 @@
-# "Take back False" can end a Confirmed (open)
+# "Take back False" could end a Confirmed
 
-An independent test of the map (by a model) found it. With no network, the button stays after the ranger has tapped
-Confirmed, and then ends that. "Send it anyway" also ends a verdict that came after the one that the banner named.
-
-**Cause.** A take-back does not name the verdict that it ends, and `release` drops the check of what was shown. The
-expected failure is in `tests/web/test_map_page_touch.py`.
+- **Found by** an independent test of the map (by a model).
+- **How it showed.** With no network, the button stayed after the ranger had tapped Confirmed, and then ended that. "Send it
+  anyway" also ended a verdict that came after the one that the banner named.
+- **Cause.** The button ignored marks that were waiting, and `release` dropped the check of what had been shown.
+- **Fix.** The button is disabled while a verdict on that incident waits. A held mark keeps the verdict that its banner names,
+  and sending it anyway adds only that one to those shown. The 409 now carries that verdict. Looking it up with a second call
+  lost: on a link that drops calls, the mark was then never held.
+- **Tests.** `test_taking_back_a_false_does_not_end_a_confirmed_that_is_waiting` and the next test, in `tests/web/test_map_page_touch.py`.

@@ -1,8 +1,18 @@
 """Why a node may turn a sound request away. Bad input raises `InputError` instead."""
 
 from soundfix.store.log import Unavailable
+from soundfix.store.marks import Mark
 
-__all__ = ["RETRY_AFTER_S", "Conflict", "CursorGone", "Expired", "Overloaded", "Revoked", "Unavailable"]
+__all__ = [
+    "RETRY_AFTER_S",
+    "Conflict",
+    "CursorGone",
+    "Expired",
+    "Overloaded",
+    "Overrules",
+    "Revoked",
+    "Unavailable",
+]
 
 RETRY_AFTER_S = 1
 """For `Unavailable` (503) and `Overloaded` (429). Part of a write may have landed; resending is safe."""
@@ -26,3 +36,11 @@ class Revoked(Exception):
 
 class Conflict(Exception):
     """Somebody else has changed the thing since the caller looked. The caller should look again."""
+
+
+class Overrules(Conflict):
+    """A mark would overrule a verdict that its maker had not seen."""
+
+    def __init__(self, rival: Mark) -> None:
+        super().__init__(f"{rival.by} has marked it {rival.verdict} meanwhile")
+        self.rival = rival

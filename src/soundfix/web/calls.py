@@ -24,12 +24,14 @@ from soundfix.cluster.errors import (
     CursorGone,
     Expired,
     Overloaded,
+    Overrules,
     Revoked,
     Unavailable,
 )
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
+from soundfix.store.marks import Mark
 from soundfix.store.senders import REVOKED, Sender
 from soundfix.store.settings import Role, Token
 
@@ -79,10 +81,12 @@ Taker = Callable[[Upload], None]
 _Body = TypeVar("_Body")
 
 
-class Failure(msgspec.Struct):
+class Failure(msgspec.Struct, omit_defaults=True):
     """The body of every refusal."""
 
     error: str
+    mark: Mark | None = None
+    """The verdict that a refused mark would have overruled."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -330,6 +334,8 @@ def refusal_of(error: Exception) -> tuple[int, Mapping[str, str], Failure] | Non
             return _refusal(400, str(error))
         case Revoked():
             return _refusal(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
+        case Overrules():
+            return 409, {}, Failure(str(error), error.rival)
         case Conflict():
             return _refusal(409, str(error))
         case CursorGone() | Expired():

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from soundfix.cluster.errors import Conflict
+from soundfix.cluster.errors import Overrules
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
@@ -87,7 +87,7 @@ class Marks:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
         A note that comes under a new idempotency key is no repeat, as it was typed again.
-        A `choice` raises `Conflict` if it would overrule a verdict that it did not know of. That may be
+        A `choice` raises `Overrules` if it would overrule a verdict that it did not know of. That may be
         among the marks that are `inherited` from incidents that this one has taken over from.
         """
 
@@ -102,7 +102,7 @@ class Marks:
                 own = (each for _, each in marks)
                 rival = choice.rival(list(heapq.merge(own, inherited, key=lambda each: each.time)))
                 if rival and rival.verdict != mark.verdict:
-                    raise Conflict(f"{rival.by} has marked it {rival.verdict} meanwhile")
+                    raise Overrules(rival)
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
             # Times rise in the order of storing, so that one of them can say how much a ranger was shown.

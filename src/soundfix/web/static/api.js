@@ -13,9 +13,10 @@ const CALL_TIMEOUT_MS = 60000;
 export const BRIEF = { timeoutMs: SILENCE_MS };
 
 export class Refusal extends Error {
-  constructor(status, cause) {
+  constructor(status, cause, mark) {
     super(cause);
     this.status = status;
+    this.mark = mark;
   }
 }
 
@@ -63,7 +64,7 @@ export async function call(path, query = {}, options = {}, connection = new Abor
   const response = await ask(`v1/${path}${search}`, options, connection);
   if (response.ok) return response;
   const failure = await response.json().catch(() => ({ error: response.statusText }));
-  const refusal = new Refusal(response.status, failure.error);
+  const refusal = new Refusal(response.status, failure.error, failure.mark);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorised", { detail: refusal }));
   throw refusal;
 }

@@ -8,7 +8,6 @@ import { decides, NOTE } from "./verdicts.js";
 const PREFIX = "soundfix-mark/";
 const TIMEOUT_MS = 10000;
 const RETRY_MS = 2000;
-const CONFLICT = 409;
 // Any other refusal is of the mark itself, and would be the same again.
 const PASSING = (status) => status === undefined || status >= 500 || [401, 408, 429].includes(status);
 
@@ -31,16 +30,17 @@ const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringif
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
 /** Hold a verdict that would overrule another's. Its note goes on alone, as that overrules nobody. */
-function holdVerdict(unsent, held, rival) {
+function holdVerdict(unsent, rival) {
+  const held = `${rival.by} has marked it ${rival.verdict} meanwhile`;
   const { note } = unsent.wish;
   // Two tabs may both come here, and must not make two notes.
   if (note) keep({ ...unsent, key: `${unsent.key}-note`, wish: { ...NOTE, note }, shown: undefined });
-  keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held, rival });
+  keep({ ...unsent, wish: { ...unsent.wish, note: "" }, held, rival: nameOf(rival) });
 }
 
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
-async function overtaking({ incident, wish, shown, own = [], madeMs, isContested }) {
-  if (!shown || (!isContested && Math.abs(Date.now() - madeMs) < RETRY_MS)) return;
+async function overtaking({ incident, wish, shown, own = [], madeMs }) {
+  if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
   const { marks = [] } = await get(`incidents/${incident}`, {}, BRIEF);
   // A later mark of his own does not take back a verdict that he never saw.
   const mark = marks.findLast((each) => decides(each) && !own.includes(each.time));
@@ -90,9 +90,9 @@ export class Sender {
     // The site signs a mark with the token that sends it, so a note must itself say who wrote it.
     const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
     // It may overrule only the verdict that the ranger was told of, and he was told of none for another token's.
-    const known = isThisToken(unsent) ? rival && [...shown, rival] : shown;
-    const fresh = { key: randomKey(), held: undefined, rival: undefined, isContested: false };
-    keep({ ...unsent, ...fresh, wish: { ...wish, note }, shown: known, ...signature() });
+    const known = isThisToken(unsent) && rival && { shown: [...shown, rival], madeS: parseFloat(rival) };
+    const fresh = { key: randomKey(), held: undefined, rival: undefined };
+    keep({ ...unsent, ...fresh, ...known, wish: { ...wish, note }, ...signature() });
     discard(unsent);
     this.send();
   }
@@ -113,7 +113,7 @@ export class Sender {
       try {
         const rival = await overtaking(unsent);
         if (rival) {
-          holdVerdict(unsent, `${rival.by} has marked it ${rival.verdict} meanwhile`, nameOf(rival));
+          holdVerdict(unsent, rival);
           continue;
         }
         const mark = await put(`incidents/${unsent.incident}/mark`, JSON.stringify(unsent.wish), {}, options);
@@ -127,10 +127,8 @@ export class Sender {
         if (PASSING(error.status)) {
           this.failure = error.message;
           await sleep(RETRY_MS);
-        } else if (error.status !== CONFLICT) keep({ ...unsent, held: error.message });
-        else if (unsent.isContested) holdVerdict(unsent, error.message);
-        // The refusal does not say which mark it means, so the next try looks that up.
-        else keep({ ...unsent, isContested: true });
+        } else if (error.mark) holdVerdict(unsent, error.mark);
+        else keep({ ...unsent, held: error.message });
       }
     }
   }
