@@ -39,8 +39,8 @@ function holdVerdict(unsent, rival) {
 }
 
 /** Return another's verdict that came while this one waited, and that this one would overrule. */
-async function overtaking({ incident, wish, shown, own = [], madeMs }) {
-  if (!shown || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
+async function overtaking({ incident, wish, shown, own = [], madeMs, isReleased }) {
+  if (!shown || isReleased || Math.abs(Date.now() - madeMs) < RETRY_MS) return;
   const { marks = [] } = await get(`incidents/${incident}`, {}, BRIEF);
   // A later mark of his own does not take back a verdict that he never saw.
   const mark = marks.findLast((each) => decides(each) && !own.includes(each.time));
@@ -90,7 +90,7 @@ export class Sender {
     // The site signs a mark with the token that sends it, so a note must itself say who wrote it.
     const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
     // It may overrule only the verdict that the ranger was told of, and he was told of none for another token's.
-    const known = isThisToken(unsent) && rival && { shown: [...shown, rival], madeS: parseFloat(rival) };
+    const known = isThisToken(unsent) && rival && { shown: [...shown, rival], isReleased: true };
     const fresh = { key: randomKey(), held: undefined, rival: undefined };
     keep({ ...unsent, ...fresh, ...known, wish: { ...wish, note }, ...signature() });
     discard(unsent);
