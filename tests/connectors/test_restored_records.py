@@ -10,6 +10,7 @@ from tests.connectors.test_waking_the_right_ranger import phone
 from tests.web.scripted import Node, wait_for
 
 __all__ = ["phone", "site"]
+LOST = b"will never be corrected or retracted"
 
 
 def test_a_restore_takes_back_what_tools_were_told_since_the_backup(site, phone, tmp_path_factory):
@@ -27,10 +28,12 @@ def test_a_restore_takes_back_what_tools_were_told_since_the_backup(site, phone,
     with site.node() as node:
         (moved,) = node.publish(node.line(900, revises=line))
         until_served(node)
+        assert LOST not in node.ask("GET", "/v1/problems").body
     assert longitudes() == {moved.lon}
     site.ranger.edit(site.event, title="Ada went")
     restored = tmp_path_factory.mktemp("restored")
     restore_archive(backup / ARCHIVE_FILE, restored / ARCHIVE_FILE, time.time())
-    with Node(restored, log_base=RESTORED_POSITION, **node._connectors):
+    with Node(restored, log_base=RESTORED_POSITION, **node._connectors) as node:
         wait_for(lambda: longitudes() == {line.lon})
+        assert LOST in node.ask("GET", "/v1/problems").body
     assert (site.event["title"], site.event["state"], site.event["notes"]) == ("Ada went", "active", [])

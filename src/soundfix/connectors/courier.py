@@ -21,7 +21,7 @@ from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, No
 from soundfix.connectors.floods import PERIOD_S, SHOWN_S, Flood
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.outbox import RECENT_S, Outbox
-from soundfix.connectors.problems import FAILING_PREFIX
+from soundfix.connectors.problems import FAILING_PREFIX, RESTORED_KEY
 from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, ShownFlood, page_of, pages_of
@@ -153,6 +153,7 @@ class Courier:
         if service.floor_cursor > max(place.cursor, place.floor_cursor):
             place.floor_cursor, place.restored_s = service.floor_cursor, service.now_s()
             place.correcting = True
+            await service.put_value(RESTORED_KEY, b"%d" % place.restored_s)
         was_correcting, outbox = place.correcting, Outbox(place, records, destination.tool.traits)
         self._failure, self._sending = await service.get_value(self._failing_key), {}
         flood = Flood(outbox, service.now_s())

@@ -22,6 +22,8 @@ from soundfix.store.queries import Box
 
 FAILING_PREFIX = "failing/"
 """With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""
+RESTORED_KEY = "alerts-restored"
+"""The value that says when tools' records were last found to have gone back in time."""
 _DAY_S = 86_400.0
 _MOVED_S = _DAY_S  # A move is a problem for this long, since somebody should go and see why.
 _DEVICE_FAULT_S = 3600.0  # A device's fault is a problem for this long after it last showed.
@@ -152,5 +154,12 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
     for broker, time_s in recent_losses(service):
         text = f"Uplinks at QoS 0 from the broker {broker} may have been lost at {format_time(round(time_s))}"
         yield Sign(f"uplinks/{broker}", text)
+    for restored_s in map(float, service.known_values(RESTORED_KEY).values()):
+        if service.now_s() < restored_s + _DAY_S:
+            yield Sign(
+                "restored",
+                f"The site went back to an earlier history at {format_time(restored_s)}. Any incident that "
+                "was alerted in the lost time will never be corrected or retracted",
+            )
     for key, value in service.known_values(FAILING_PREFIX).items():
         yield Sign(key, value.decode())
