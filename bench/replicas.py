@@ -8,6 +8,7 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from soundfix.store.log import Log
 
 # Where scripts/get-etcd puts it.
 TOOLS = Path(__file__).resolve().parents[1] / ".tools" / "bin"
+_PAUSE_DEADLINE_S = 60.0
 
 
 def tools_path() -> str:
@@ -57,7 +59,10 @@ class Replicas:
         process = self.backings[name]._voter._member._process
         if process is not None:
             process.send_signal(number)
+            deadline_s = time.monotonic() + _PAUSE_DEADLINE_S
             while number == signal.SIGSTOP and not try_to_pause(process):
+                if time.monotonic() > deadline_s:
+                    raise TimeoutError(f"the etcd member of {name} did not stop")
                 os.sched_yield()
 
     async def kill(self, *names: str) -> None:

@@ -13,7 +13,7 @@ entry of format 4, which is the same on every node. The counts bring a split fro
 |---|---|
 | A checksum of the whole state | A large site's takes 5 ms, against under 1 µs. |
 | The ledger's own settings too | Their versions differ between nodes that ran earlier releases, though no answer does. |
-| The sums of the segments' digests | They would show two splits that left equal counts. But nodes convert and delete at different moments, so healthy ones would differ. |
+| The sums of the segments' digests | They would show two splits that left equal counts. But nodes convert and delete at different moments, so healthy ones would differ. [Sums by day](bugs/split-with-equal-counts.md) find those. |
 | Comparing by position alone | A deposed member's log may end with beats about entries that it never had. So the entry's fingerprint is the key. |
 
 ## Who is right
@@ -41,5 +41,3 @@ outvotes one that does not. Where both sides have led, the lines of one stay wro
 - A row is judged by a hash table of recent reports, and no longer by each array's last 64. Quotas and returns still go
   by memory that a start rebuilds. `tests/store/test_same_verdicts.py` finds no difference there, and pins the limits
   that decide verdicts.
-- An exception in applying a record stops every node at that record. Voiding it would be worse, since it may have been
-  half applied, or have failed for want of memory on one node alone.

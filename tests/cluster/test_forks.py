@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from soundfix.cluster import recovery
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import certify
+from soundfix.cluster.files.last_requests import last_requests_files, read_last_requests
 from soundfix.cluster.files.log_end import LogEnd, load_log_end
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE
@@ -161,9 +162,6 @@ def test_a_copy_does_not_replace_the_end_of_a_log_that_it_lacks(tmp_path, is_sha
     assert (load_log_end(away) is None) == is_shared
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/returning-node-destroys-records.md"
-)
 def test_a_copy_does_not_discard_a_last_entry_that_may_have_been_acknowledged(tmp_path):
     add_reports(away := tmp_path / "away", 3)
     shutil.copytree(away, other := tmp_path / "other")
@@ -174,7 +172,8 @@ def test_a_copy_does_not_discard_a_last_entry_that_may_have_been_acknowledged(tm
     (folder := NodeFolder(away)).inspect_archive()
     with contextlib.suppress(InputError):
         folder.take_copy(other / ARCHIVE_FILE)
-    assert load_log_end(away)
+    (kept,) = last_requests_files(away)
+    assert [each.array for each in read_last_requests(kept).reports] == ["own"]
 
 
 def test_a_returning_node_keeps_what_only_its_log_had(check):

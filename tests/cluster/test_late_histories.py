@@ -2,6 +2,7 @@
 
 import subprocess
 
+import msgspec
 import pytest
 
 from soundfix.cluster.backup.trials import check_trial
@@ -16,7 +17,10 @@ from soundfix.store.archive_files import (
     import_archive,
     restore_archive,
 )
+from soundfix.store.retention import DAYS_KEY, days_of
+from soundfix.store.senders import WITHDRAWAL_PREFIX
 from soundfix.store.settings import hash_token, token_id_of
+from soundfix.store.state import Setting
 from tests.cluster.folders import add_reports, soundfix
 from tests.cluster.logs import DEADLINE_S
 from tests.cluster.simulation import Cluster
@@ -80,3 +84,22 @@ def test_a_trial_alerts_nobody_until_it_is_restored_as_the_real_site(site, tmp_p
     soundfix("restore", tmp_path / "second", "--dir", site.folder, "--real", "--replace")
     settings = load_settings(site.folder / SETTINGS_FILE)
     check_trial(settings, settings.nodes[0])
+
+
+@pytest.mark.parametrize(("days", "kept_days"), [(None, None), (90, 90), (10, 30)])
+def test_a_late_history_s_cancellation_and_longer_limit_count(monkeypatch, tmp_path, days, kept_days):
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        ledger, encode = cluster.nodes[0].service._replica.ledger, msgspec.msgpack.encode
+        ask(cluster, lambda service: service.submit([report("oak")]))
+        ask(cluster, lambda service: write_once(service._replica, DAYS_KEY, encode(30)))
+        made = ask(cluster, lambda service: service.withdraw(None, "oak", 0.0, None, "Ada", places="keep"))
+        cancelled = msgspec.structs.replace(made, cancelled=True)
+        later = [
+            Setting(WITHDRAWAL_PREFIX + made.id, 2, encode(cancelled)),
+            Setting(DAYS_KEY, 2, days and encode(days)),
+        ]
+        ask(cluster, lambda service: service.take_away_as(ledger.state.cursor_base, later))
+        assert [each for each, _ in ask(cluster, lambda service: service.withdrawals())] == [cancelled]
+        cluster.run(1)
+        assert days_of(ledger.settings) == kept_days

@@ -173,13 +173,25 @@ def test_the_lines_of_both_sides_of_a_split_name_the_right_reports(cluster):
         assert not is_at_odds_with_feed(archive)
 
 
-@pytest.mark.xfail(strict=True, reason="of the history before format 4, only counts enter the digest")
-def test_an_earlier_split_is_noticed_though_each_side_has_as_many_reports(cluster):
-    for node, arrays in zip(cluster.nodes, ("xy", "yx", "yx"), strict=True):
+@pytest.mark.parametrize("own", ["xy", "zx"])
+def test_an_earlier_split_is_noticed_though_each_side_has_as_many_reports(cluster, own):
+    cluster.start()
+    service = cluster.nodes[0].service
+    horizon = msgspec.msgpack.encode(Horizon(service.now_s() - 0.1, report_id=1))
+    cluster.call(cluster.nodes[0], service.submit([report(seq=2)]))
+    cluster.run(1)
+    for node in cluster.nodes:
+        node.stop()
+    cluster.land(encode_entry([encode_record(GuardedPut(HORIZON_KEY, 0, horizon))]), 0)
+    for node, arrays in zip(cluster.nodes, (own, "yx", "yx"), strict=True):
         store_alone(node.archive, [report(array) for array in arrays])
         node.start()
     cluster.run(10)
     assert_refuses(cluster.nodes[0])
+    if "z" in own:
+        mend(cluster, *cluster.nodes[:2])
+        cluster.run(130)
+        assert_all_have(cluster, ["a1", *"xyz"])
 
 
 def test_a_beat_that_speaks_of_an_entry_which_this_log_never_had_is_no_difference(cluster):

@@ -26,6 +26,8 @@ from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.files.tls import Renewable, server_context
+from soundfix.cluster.files.void_records import VoidRecords
+from soundfix.cluster.giving_back import give_back_last_requests
 from soundfix.cluster.late_histories import heed_set_aside
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
@@ -40,6 +42,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.inapplicable import Inapplicable
 from soundfix.store.log import Trimmed
 from soundfix.store.segments.files import SegmentAwaited, SegmentGone
 from soundfix.store.settings import Role
@@ -136,7 +139,10 @@ class _Node:
 
     def __post_init__(self) -> None:
         self._splits = Splits(self.folder)
-        self.options = replace(self.options, split_fault=lambda: self._splits.fault)
+        self._void = void = VoidRecords(self.folder.path)
+        self.options = replace(
+            self.options, history_fault=lambda: self._splits.fault or void.fault(), passed_over=void.files
+        )
 
     @property
     def waiting_for(self) -> str:
@@ -169,7 +175,8 @@ class _Node:
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
             heeding = keep_running(lambda: heed_set_aside(self.folder.path, service))
-            chores = flushes, heeding, keep_scrubbing(self.folder), self._splits.run(service)
+            giving = keep_running(lambda: give_back_last_requests(self.folder.path, service))
+            chores = flushes, heeding, giving, keep_scrubbing(self.folder), self._splits.run(service)
             async with running(service.run(), *chores), self.port.serving(app):
                 await not_ready.aclose()
                 try:
@@ -195,6 +202,9 @@ class _Node:
     async def _recover(self, failure: Exception | None) -> None:
         """Returns once the archive is fit to be opened. Only a sound copy ever takes its place."""
         folder = self.folder
+        if isinstance(failure, Inapplicable):
+            with contextlib.suppress(OSError):  # It is tried again, until the disk has room for its entry.
+                self._void.note(failure)
         if isinstance(failure, Trimmed):
             while not await self.backing.refill(str(failure)):
                 await self._wait_with(f"the log has moved on from its archive ({failure})")

@@ -29,6 +29,7 @@ from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_pro
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
+from soundfix.cluster.serving.day_sums import DaySums
 from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
@@ -69,6 +70,7 @@ from soundfix.store.epochs import StoredEpoch
 from soundfix.store.export import export_reports
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
+from soundfix.store.inapplicable import RecordId
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.marks import marked_incidents
@@ -115,7 +117,10 @@ class ServiceOptions:
     unlisted_voters: Callable[[], list[str]] = list
     damage: Callable[[], str | None] = lambda: None
     """What is known to be wrong with the archive's old history."""
-    split_fault: Callable[[], str | None] = lambda: None
+    history_fault: Callable[[], str | None] = lambda: None
+    """What the node has set aside, and the site's history may lack."""
+    passed_over: Collection[RecordId] = ()
+    """The records that are void, because applying them has failed again and again."""
     keeps_all: bool = True
     """Whether this node is to have every segment, as a replica is."""
     num_lacking: Callable[[], int] = int
@@ -150,6 +155,7 @@ class Service(SendersDesk):
         gap_bounds_s = GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0)
         bundler = Bundler(log, gap_bounds_s, max(len(options.nodes), 1))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
+        replica.passed_over = options.passed_over
         self._presence = presence = Presence(
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
@@ -190,6 +196,7 @@ class Service(SendersDesk):
         parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.run]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
+        parts += [lambda: keep_running(self._compare_histories)]
         try:
             async with running(*(part() for part in parts)):
                 await self._watch_readiness()
@@ -224,7 +231,7 @@ class Service(SendersDesk):
         lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
         filling = self.retention.fault() if self._options.keeps_all else None
         parts = (
-            damage or self._options.split_fault(),
+            damage or self._options.history_fault(),
             lacking,
             filling,
             self._archiver.failure,
@@ -451,6 +458,17 @@ class Service(SendersDesk):
         """Return once this node's archive has everything that any node may have answered with."""
         await self.barrier()
         await self._archiver.flush()
+
+    async def _compare_histories(self) -> None:
+        options = self._options
+        sums = DaySums(
+            self.name,
+            lambda: [node.name for node in self.health()],
+            options.num_replicas,
+            self._replica,
+            self.agreement,
+        )
+        await sums.run(lambda: self.ready and not options.num_lacking())
 
     async def _run_leader_tasks(self, _: Tenure) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -7,22 +7,18 @@ acknowledged, so it then gives the site every report that the site lacks. Until 
 import asyncio
 import logging
 import sqlite3
-from collections import defaultdict
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import differing_archives, write_durably
+from soundfix.cluster.giving_back import give_back
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.cluster.tasks import running
-from soundfix.model.report import MAX_ARRAYS
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.lacking import lacking_reports, unshared_ids
-from soundfix.store.senders import HELD_PREFIX, Sender
 
 _DONE_FILE = "given-back"
 _LOOK_EVERY_S = 1.0
@@ -78,16 +74,5 @@ class Splits:
     async def _submit(self, service: Service, path: Path, ids: range) -> int:
         await service.until_archived()
         lacking = await asyncio.to_thread(lacking_reports, path, ids, self._folder.archive, CLIENT_PATIENCE_S)
-        by_sender, now_s = defaultdict(list), service.now_s()
-        for report in lacking:
-            # Its age keeps the late receipt from being taken for a sign of its array's clock.
-            age_s = (report.age_s or 0.0) + max(now_s - (report.received or now_s), 0.0)
-            by_sender[report.token or ""].append(replace(report, age_s=age_s))
-        for name, reports in by_sender.items():
-            # The token allowed them when they were acknowledged, but may have been revoked or limited since.
-            for sender in (name, HELD_PREFIX + name):
-                refused = await service.submit(reports, Sender(sender, max_unplaced=MAX_ARRAYS))
-                reports = [reports[index] for index in refused]
-            if reports:
-                raise Unavailable(next(iter(refused.values())))
+        await give_back(service, lacking)
         return len(lacking)

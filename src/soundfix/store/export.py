@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -44,20 +44,31 @@ def export_reports(
         else archive.reports_of(arrays, first_id, stop_id)
     )
     rows = rows.compress(~(is_lost(rows) | is_reserve(rows) & is_withdrawn(rows, withdrawals)))
-    columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
-    columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
-    columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
-    columns.append([senders.names[sender] or None for sender in np.abs(rows["sender"]).tolist()])
-    columns.append(is_withdrawn(rows, withdrawals).tolist())
     also = defaultdict(list)
     for owner in np.unique(rows["sender"][~is_reserve(rows)]).tolist():
         for copies in archive.copies(owner, first_id, stop_id):
             for report_id, sender in copies[~copies["differs"]][["id", "sender"]].tolist():
                 also[report_id].append(senders.names[sender])
+    return _encode_lines(as_reports(rows, archive.array_names(), kinds, senders, withdrawals, also))
+
+
+def as_reports(
+    rows: Table,
+    names: Sequence[str],
+    kinds: Names,
+    senders: Names,
+    withdrawals: Sequence[Withdrawn] = (),
+    also: Mapping[int, list[str]] = {},
+) -> Iterator[StoredReport]:
+    """Return `REPORT` rows with names in place of their numbers. `also` is by id."""
+    columns = [rows[name].tolist() for name in ("array", "kind", "boot", "seq", "array_time_s", "received_s")]
+    columns.append(rows["doa"].astype(np.float64).round(_DIGITS).tolist())
+    columns += [_rounded(rows[name]) for name in ("reliability", "level_db", "temperature_c", "duration_s")]
+    columns.append([senders.names[sender] or None for sender in np.abs(rows["sender"]).tolist()])
+    columns.append(is_withdrawn(rows, withdrawals).tolist())
     columns.append([also.get(report_id, []) for report_id in rows["id"].tolist()])
     columns.append([age_s or None for age_s in rows["age_s"].tolist()])
-    names = archive.array_names()
-    return _encode_lines(
+    return (
         StoredReport(
             array=names[array],
             boot=boot,

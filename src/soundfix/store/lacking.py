@@ -56,11 +56,16 @@ def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:
 
 
 def lacking_reports(path: Path, ids: range, other_path: Path, patience_s: float) -> list[StoredReport]:
-    """Return those of these reports that the other lacks, and would have neither deleted nor withdrawn."""
+    """Return those of an archive's reports with these ids that are `lacking_among` the other's."""
     with contextlib.closing(Archive(path, 0)) as archive:
         senders = Names(["", *read_all(archive.settings(), SENDER_PREFIX, str)])
         reports = _decode_lines(export_reports(archive, ids, None, archive.roster().kinds, senders, ()))
-    with contextlib.closing(Archive(other_path, patience_s)) as other, other.snapshot():
+    return lacking_among(reports, other_path, patience_s)
+
+
+def lacking_among(reports: list[StoredReport], path: Path, patience_s: float) -> list[StoredReport]:
+    """Return those of these reports that an archive lacks, and would have neither deleted nor withdrawn."""
+    with contextlib.closing(Archive(path, patience_s)) as other, other.snapshot():
         draft = Draft(reports, [""] * len(reports), other.roster())
         if (is_held := draft.rows["array"] < draft.num_known).any():
             is_held[is_held.copy()] = other.holds(draft.rows[is_held])

@@ -88,6 +88,8 @@ class Ledger:
         """What applies reports. Others may only ask it."""
         self.reports = self.applier.recent
         self.copies = RecentCopies(archive)
+        self.failure: Exception | None = None
+        """What left an entry half applied."""
 
     @property
     def guarded(self) -> bool:
@@ -99,9 +101,9 @@ class Ledger:
         """`LastHeard.rows`, one for each array of the roster."""
         return self.applier.heard.rows
 
-    def begin_entry(self, position: int, entry: bytes) -> list[Record]:
+    def begin_entry(self, position: int, entry: bytes, *, is_void: bool = False) -> list[Record]:
         """Move on to the log's next entry, and return the records to `apply`."""
-        records, state = decode_entry(entry), self.state
+        records, state = [] if is_void else decode_entry(entry), self.state
         state.position, state.last_entry = position, fingerprint(position, entry)
         if format_of(entry) < state.format:
             return []
@@ -109,10 +111,12 @@ class Ledger:
             state.format = format_of(entry)
         return records
 
-    def apply(self, position: int, record: Record) -> Outcome:
+    def apply(self, position: int, record: Record, *, is_void: bool = False) -> Outcome:
         """Apply the next record. Those of one entry share a position, with no `take_changes` between them."""
         assert position >= self.state.position, "records must be applied in order"
         match record:
+            case _ if is_void:
+                outcome = Outcome(taken=False)
             case _ if self.state.format < ALWAYS_GUARDED_FORMAT and self.guarded and needs_guard(record):
                 outcome = Outcome(taken=False)
             case PackedReports() | Reports():
@@ -138,7 +142,9 @@ class Ledger:
         return outcome
 
     def take_changes(self) -> Changes:
-        """Return everything since the last call."""
+        """Return everything since the last call. Raises the `failure`, so that no half is stored."""
+        if self.failure:
+            raise self.failure
         changes, self._changes = self._changes, Changes()
         self.feed.give_changes(changes)
         changes.state = copy.copy(self.state)

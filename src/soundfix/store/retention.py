@@ -17,6 +17,7 @@ import msgspec
 
 from soundfix.store.state import Setting
 
+RETENTION_PREFIX = "retention/"
 DAYS_KEY = "retention/days"
 HORIZON_KEY = "retention/horizon"
 DELETED_EPOCHS_PREFIX = "retention/epochs/"

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from soundfix.cluster.files.last_requests import keep_last_requests
 from soundfix.cluster.files.log_end import LogEnd, load_log_end
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
@@ -41,7 +42,7 @@ from soundfix.store.archive_checks import take_over
 from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.disk import sync_path
-from soundfix.store.segments.files import folder_of, names_in
+from soundfix.store.segments.files import SegmentMissing, folder_of, names_in
 from soundfix.store.state import fingerprint
 
 REFILL_PATIENCE_S = 120.0
@@ -271,6 +272,7 @@ class NodeFolder:
                     raise  # No node has sent the segment that would tell.
                 except ArchiveDamaged as error:
                     self.damage = str(error)
+            self.keep_last_requests()
             locks.enter_context(self._replacing)
             if differs:
                 _logger.error("setting the archive aside, since its history differs from the other nodes'")
@@ -299,6 +301,13 @@ class NodeFolder:
         """Makes `log_end` outlast the etcd folder. It blocks."""
         if self.log_end.position and not self._has(LOG_END_FILE):
             self.log_end.save(self.path)
+
+    def keep_last_requests(self) -> None:
+        """The site may lack the doubtful entries of `log_end`. It blocks."""
+        # Their reports name arrays by number, so they cannot be read without the archive.
+        with contextlib.suppress(ArchiveDamaged, SegmentMissing):
+            if self.archive.exists():
+                keep_last_requests(self.path, self.log_end)
 
     def forget_log_end(self) -> None:
         """The site's history has it."""

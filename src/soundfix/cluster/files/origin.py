@@ -41,6 +41,7 @@ _ASIDE_FOLDER = "set-aside"
 _GENERATIONS_PER_S = 10**9
 _LEAST_FINE_GENERATION = 10**12  # Releases up to 0.4.0 counted one a second.
 _DIFFERING = "differing"
+_RECORD = "record"
 _REPLACED = "replaced"
 _RESUMED_FILE = "resumed"
 _CLOCKS_AGREE_S = 60.0
@@ -240,6 +241,19 @@ def set_differing_aside(node_dir: Path) -> None:
         (links / name).hardlink_to(segments / name)
     sync_path(links)
     _move(node_dir, (ARCHIVE_FILE,), folder, staying=segments)
+
+
+def set_record_aside(node_dir: Path, name: str, entry: bytes) -> Path:
+    """Keeps for good an entry of the log that has a record which the node passes over."""
+    (folder := _next_aside(node_dir, _RECORD)).mkdir()
+    sync_path(folder.parent)
+    write_durably(folder / name, entry)
+    return folder / name
+
+
+def records_set_aside(node_dir: Path, pattern: str) -> list[Path]:
+    """Returns the files of `set_record_aside`."""
+    return sorted((node_dir / _ASIDE_FOLDER).glob(f"*-{_RECORD}/{pattern}"))
 
 
 def differing_archives(node_dir: Path) -> list[Path]:

@@ -332,9 +332,9 @@ class Replicated:
         self.relay.gatherer = lambda: self._names.get(log.leader)
         self._logged_bytes = lambda: log.watched_bytes
         try:
-            if self._folder.archived > await _first_head(log):
+            if self._folder.archived > (head := await _first_head(log)):
                 raise InputError(f"{self._folder.archive} is ahead of this site's log: it is another site's")
-            await self._check_last_entry(log)
+            await self._check_last_entry(log, head)
             await self._check_not_superseded()
             self._log.set_result(log)
             chores = (self._keep_trimming(log), self._keep_placing(log)) if self._voter else ()
@@ -352,18 +352,20 @@ class Replicated:
             if reason := why_superseded(self.progress(), url, peers):
                 raise InputError(reason)
 
-    async def _check_last_entry(self, log: Log) -> None:
+    async def _check_last_entry(self, log: Log, head: int) -> None:
         """Replicas that went on from old disks have given this node's last positions to other records.
 
         If the log has moved on from there, the copy that the node must take is checked instead.
         """
         folder = self._folder
-        with contextlib.suppress(ArchiveDamaged, sqlite3.Error, Trimmed):
-            if last := await asyncio.to_thread(folder.last_entry):
-                async with contextlib.aclosing(log.follow(last[0] - 1)) as batches:
-                    entry, *_ = await anext(batches)
-                if fingerprint(*entry) != last:
-                    raise folder.forked()
+        with contextlib.suppress(ArchiveDamaged, sqlite3.Error, OSError, Trimmed):
+            for entry in folder.log_end.doubtful[-1:]:
+                with contextlib.suppress(Trimmed):
+                    if entry[0] <= head and await _has_entry(log, fingerprint(*entry)):
+                        break
+                await asyncio.to_thread(folder.keep_last_requests)
+            if (last := await asyncio.to_thread(folder.last_entry)) and not await _has_entry(log, last):
+                raise folder.forked()
             folder.forget_log_end()
 
     async def _is_among_copies(self) -> bool:
@@ -474,6 +476,13 @@ async def _first_head(log: EtcdLog) -> int:
         await log.until_connected()
         with contextlib.suppress(Unavailable):
             return await log.head()
+
+
+async def _has_entry(log: Log, wanted: tuple[int, int]) -> bool:
+    """Returns whether the entry at a `fingerprint`'s position is that one. Raises `Trimmed`."""
+    async with contextlib.aclosing(log.follow(wanted[0] - 1)) as batches:
+        entry, *_ = await anext(batches)
+    return fingerprint(*entry) == wanted
 
 
 async def _trim(log: Log, through: int) -> None:

@@ -75,6 +75,11 @@ class Agreement:
         if applied.digest != own or self.fault:
             self._judge()
 
+    def yield_to(self, names: set[str]) -> None:
+        """Take note that these nodes' history, which counts, has been found to differ in another way."""
+        self.outvoted_by |= names
+        self._judge()
+
     def _judge(self) -> None:
         replicas, fault = self._replicas(), None
         is_first = self.is_replica and all(self._name < name for name in replicas)

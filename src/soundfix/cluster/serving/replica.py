@@ -10,16 +10,19 @@ import itertools
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from typing import TypeVar
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import Bundler
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
+from soundfix.store.inapplicable import WHOLE_ENTRY, Inapplicable, RecordId, is_defect
 from soundfix.store.ledger import Ledger, Outcome
 from soundfix.store.log import Log
 from soundfix.store.records import CALIBRATOR, Beat, DistrictPart, Feed, PackedReports, Record, encode_record
+from soundfix.store.state import fingerprint
 
 # A write is given up after this long and some round trips, but never after more than the longest time.
 _TIMEOUT_S = 5.0
@@ -36,6 +39,8 @@ _DISTRUST_S = 2.0
 _LONE_S = 0.05
 # Patience grows by this many round trips: a slow log must not be given every node's entries.
 _PATIENT_ROUND_TRIPS = 2
+
+_Result = TypeVar("_Result")
 
 
 class Replica:
@@ -58,6 +63,7 @@ class Replica:
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
+        self.passed_over: Collection[RecordId] = ()
         self.round_trip_s = 0.0
         """How long a write has lately taken, as the node's beats find."""
         self._name = name
@@ -78,7 +84,11 @@ class Replica:
                 rested_s = self._applied_s = time.monotonic()
                 for position, data in batch:
                     await self.archiver.until_room()
-                    self._apply(position, data)
+                    try:
+                        self._apply(position, data)
+                    except Exception as error:
+                        self.ledger.failure = error
+                        raise
                     if time.monotonic() > rested_s + _SLICE_S:
                         await asyncio.sleep(0)
                         rested_s = time.monotonic()
@@ -166,11 +176,11 @@ class Replica:
             raise Unavailable("this node is still catching up") from None
 
     def _apply(self, position: int, data: bytes) -> None:
-        records = self.ledger.begin_entry(position, data)
+        records = self._step(self.ledger.begin_entry, position, data, data, WHOLE_ENTRY)
         if not all(isinstance(record, Beat) for record in records):
             self.archiver.note(position, len(data))
-        for record in records:
-            outcome = self.ledger.apply(position, record)
+        for place, record in enumerate(records):
+            outcome = self._step(self.ledger.apply, position, record, data, place)
             kind = type(record).__name__.removeprefix("Guarded").removeprefix("Packed")
             self._metrics.records.labels(kind, "taken" if outcome.taken else "void").inc()
             for observe in self.observers:
@@ -180,6 +190,19 @@ class Replica:
                 writer.set_result(outcome)
         for tell in self.after_entry:
             tell()
+
+    def _step(
+        self, step: Callable[..., _Result], position: int, given: object, entry: bytes, place: int
+    ) -> _Result:
+        """Have the ledger take an entry, or one of its records. Raises `Inapplicable`."""
+        try:
+            if self.passed_over and RecordId(*fingerprint(position, entry), place) in self.passed_over:
+                return step(position, given, is_void=True)
+            return step(position, given)
+        except Exception as error:
+            if is_defect(error, entry):
+                raise Inapplicable(RecordId(*fingerprint(position, entry), place), entry) from error
+            raise
 
 
 def _fail(applied: asyncio.Future[Outcome], error: Unavailable) -> None:

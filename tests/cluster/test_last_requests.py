@@ -1,0 +1,44 @@
+"""A replica that returns gives the site the requests in its last entries, which the others have replaced."""
+
+import contextlib
+import json
+import time
+
+from soundfix.cluster.files.log_end import LogEnd
+from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.store.archive import Archive
+from soundfix.store.ledger import Ledger
+from soundfix.store.records import GuardedPut, encode_entry, encode_record
+from soundfix.store.reports.drafts import Draft
+from soundfix.store.retention import DAYS_KEY
+from soundfix.store.settings import TOKEN_PREFIX, hash_token
+from tests.cluster.sites import eventually
+from tests.store.ledgers import report
+
+
+def test_its_report_and_its_revocation_count_but_no_limit_on_history_does(site):
+    site.up("--nodes", "3")
+    away = site.nodes[2]
+    folder = site.folder / away["name"]
+    issued = json.loads(eventually(lambda: site.call(away, "/v1/tokens", "admin", b'{"role": "viewer"}')))
+    site.report(away)
+    site.assert_every_report_is_kept_once()
+    site.kill(away)
+    with contextlib.closing(Archive(folder / ARCHIVE_FILE)) as archive:
+        state = (ledger := Ledger(archive)).state
+        draft = Draft([report("only", seq=1, time=time.time())], [""], ledger.roster)
+    records = [
+        draft.record(draft.rows, state.received_s, state.next_report_id),
+        GuardedPut(DAYS_KEY, 0, b"\x1e"),
+        GuardedPut(TOKEN_PREFIX + hash_token(issued["token"]), 1, None),
+    ]
+    entries = [encode_entry([encode_record(each)]) for each in records]
+    LogEnd(doubtful=list(enumerate(entries, state.position + 1))).save(folder)
+    site.sent.add(1)
+    site.report(site.nodes[0])
+    site.restart(away)
+    eventually(lambda: not any(folder.glob("log-end*")))
+    site.assert_every_report_is_kept_once()
+    assert issued["id"].encode() not in eventually(lambda: site.call(away, "/v1/tokens", "admin"))
+    with contextlib.closing(Archive(folder / ARCHIVE_FILE)) as archive:
+        assert DAYS_KEY not in archive.settings()
