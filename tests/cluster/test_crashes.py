@@ -29,7 +29,6 @@ def test_one_crash_is_a_problem_on_every_node_also_after_a_restart_and_a_kill_is
         node.start()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/core-segfault.md")
 def test_a_report_that_crashes_a_core_spares_its_standby(cluster, monkeypatch):
     def hear_badly(site, reports):
         if (reports["seq"] == 13).any():
@@ -41,3 +40,5 @@ def test_a_report_that_crashes_a_core_spares_its_standby(cluster, monkeypatch):
     cluster.call(node, node.service.submit([report(seq=13)]))
     cluster.run(2)
     assert sum(bool(each.gauge("worker_restarts_total", worker="core")) for each in cluster.nodes) == 1
+    assert cluster.leader() not in (None, node)
+    assert "core" in cluster.leader().service.crashes

@@ -291,8 +291,8 @@ class Service(SendersDesk):
         """Like `health`, but vouch only for nodes that are heard from now. A beat may be 13 s old."""
         asked_s = time.monotonic()
         unready = await self._options.find_unready([node.name for node in self.health() if node.ready])
-        took_s = time.monotonic() - asked_s
-        return [n.unheard() if n.name in unready and n.silent_s > took_s else n for n in self.health()]
+        unheard = await self._presence.find_unheard(unready, asked_s)
+        return [node.unheard() if node.name in unheard else node for node in self.health()]
 
     def last_heard(self) -> tuple[Floats, Verdicts]:
         """Return when each array last reported, and what the leader last made of their silences."""

@@ -25,7 +25,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
-from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_number
+from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_kind, seat_number
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
 DISTRICTS = "calibration.districts_process"
@@ -77,7 +77,9 @@ class CalibratorRole:
         # After a power cut, the first nodes to start must not take all the others' districts.
         presence, listed = self._node.presence, self._state.placing.get(seat)
         is_kept = seat != SEAT and listed and presence.peers.is_awaited(listed[0], time.monotonic())
-        return (presence.ready or self._is_own(seat)) and not is_yielding and not is_kept
+        # Nor must the last nodes that are left. The placing gives them as many as their memory holds.
+        is_given = seat == SEAT or (listed or [])[:1] == [presence.name] or not presence.lacks_most_nodes()
+        return ((presence.ready and is_given) or self._is_own(seat)) and not is_yielding and not is_kept
 
     def ready(self, seat: SeatName) -> bool:
         """Return the same, since nothing stands by."""
@@ -86,7 +88,16 @@ class CalibratorRole:
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
         held = (each for seat in self._node.presence.holds for each in self._supervisors.get(seat, ()))
-        return next((f"its {each.name} keeps ending" for each in held if each.is_failing), None)
+        failing = next((f"its {each.name} keeps ending" for each in held if each.is_failing), None)
+        presence, state = self._node.presence, self._state
+        if failing or not (SEAT in presence.holds and state.placing and presence.lacks_most_nodes()):
+            return failing
+        count = sum(seat_kind(seat) == SEAT for seat in state.seats.keys() - state.placing.keys())
+        return (
+            f"{count} districts are not being calibrated, for want of memory: start more nodes"
+            if count
+            else None
+        )
 
     def cpu_s(self) -> dict[SeatName, float]:
         """Return the CPU time that each district which is held here has had on this node."""

@@ -25,6 +25,7 @@ from soundfix.cluster.roles.messages import (
     Pulse,
     Spare,
     Status,
+    StepFailed,
     Tied,
 )
 from soundfix.cluster.roles.worker import Worker
@@ -102,6 +103,10 @@ class Surroundings:
         return Exclude.of(self.census.withdrawals, self.census.absent())
 
 
+class StandbyFailed(Exception):
+    """Its process lives, and waits to begin again."""
+
+
 class _Sent(NamedTuple):
     """A message of reports that no pulse has yet covered."""
 
@@ -112,8 +117,13 @@ class _Sent(NamedTuple):
 class Core:
     """One process, from when it is given a part until it ends."""
 
-    def __init__(self, seat: SeatName, node: Surroundings, worker: Worker, num_crashes: int) -> None:
-        """Tell a process that has loaded its code to begin. The part's cores have lately crashed so often."""
+    def __init__(
+        self, seat: SeatName, node: Surroundings, worker: Worker, num_crashes: int, *, masks: bool = False
+    ) -> None:
+        """Tell a process that has loaded its code to begin. The part's cores have lately crashed so often.
+
+        One that `masks` leaves the reports so far to the backfill, however few the crashes.
+        """
         self.seat = seat
         self.holds_backfill = num_crashes >= _CRASHES_TO_HOLD
         self.pulse = Pulse(0, {}, is_ready=False)
@@ -141,11 +151,11 @@ class Core:
         roster, status, stop_id = self._ledger.roster, self._status(), self._ledger.state.next_report_id
         self._sent_id = self.read_id = status.archived_id
         self._num_arrays, self._num_kinds = len(roster.arrays), len(roster.kinds)
-        masked_id = stop_id if num_crashes >= _CRASHES_TO_MASK else 0
+        masked_id = stop_id if masks or num_crashes >= _CRASHES_TO_MASK else 0
         if self.holds_backfill:
             _logger.error("the core still crashes, so late reports wait for a restart or another leader")
         elif masked_id:
-            _logger.error("the core keeps crashing, so reports before number %d go to the backfill", stop_id)
+            _logger.error("the core has crashed, so reports before number %d go to the backfill", stop_id)
         worker.send(
             Begin(
                 archive=str(self._replica.archiver.path),
@@ -205,8 +215,9 @@ class Core:
         self._changed.set()
 
     async def take_message(self) -> None:
-        """Wait for the core's next message, or raise `WorkerEnded`."""
-        message = await self._worker.receive(_STUCK_S)
+        """Wait for the core's next message, or raise `WorkerEnded` or `StandbyFailed`."""
+        if isinstance(message := await self._worker.receive(_STUCK_S), StepFailed):
+            raise StandbyFailed
         silent_s, self._pulsed_s = time.monotonic() - self._pulsed_s, time.monotonic()
         kept_s = self._slowest_s * math.exp2(-silent_s / _SLOWEST_HALF_LIFE_S)
         # The first message comes only once it has loaded its ground.

@@ -1,6 +1,7 @@
 """The child process that runs the core of one part, which leads, stands by or rests."""
 
 import gc
+import logging
 import math
 import time
 from collections.abc import Sequence
@@ -21,6 +22,7 @@ from soundfix.cluster.roles.messages import (
     Pulse,
     Spare,
     Status,
+    StepFailed,
     Tied,
     Warm,
 )
@@ -31,6 +33,7 @@ from soundfix.site.parts.ground import Ground
 from soundfix.site.site import Prepared, Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
+from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.fix_sets import TIES
 from soundfix.store.rest import LOOK_S
@@ -44,6 +47,8 @@ _QUIET_TICK_S = 0.1
 _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
 _NEVER = 2**31 - 1
+
+_logger = logging.getLogger(__name__)
 
 
 class CoreHost:
@@ -73,6 +78,7 @@ class CoreHost:
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
+        self.has_failed = False
         self._take(begin.exclude)
 
     @property
@@ -97,6 +103,17 @@ class CoreHost:
 
     def step(self, messages: Sequence[Message]) -> list[Message]:
         """Take the messages that have come, if any, and return what to say."""
+        try:
+            return [] if self.has_failed else self._step(messages)
+        except Exception as error:
+            if self.leading or isinstance(error, ArchiveDamaged | MemoryError):
+                raise
+            # The same report may have ended the holder, and a new process takes seconds to load its code.
+            _logger.exception("a standby failed")
+            self.has_failed = True
+            return [StepFailed()]
+
+    def _step(self, messages: Sequence[Message]) -> list[Message]:
         started_s = time.monotonic()
         for message in messages:
             self._take(message)
@@ -186,14 +203,20 @@ def _serve(parent: Parent) -> None:
     # a term leaves old cycles behind, so there is one then and at no other time.
     gc.set_threshold(*gc.get_threshold()[:2], _NEVER)
     parent.send(Warm())
-    while not (messages := parent.receive(None)):
-        pass
-    begin, *messages = messages
-    assert isinstance(begin, Begin)
     threads = ThreadPoolExecutor(1, "core")
     backfill = BackfillProcess()
-    host = CoreHost(begin, backfill, threads)
+    messages: list[Message] = []
     while True:
+        if not messages:
+            messages = parent.receive(None)
+        elif isinstance(begin := messages.pop(0), Begin):
+            messages = _run(parent, CoreHost(begin, backfill, threads), backfill, messages)
+
+
+def _run(parent: Parent, host: CoreHost, backfill: BackfillProcess, messages: list[Message]) -> list[Message]:
+    """Work until the host has failed, and return the messages that it has not been given."""
+    gc.collect()  # That frees a host which has failed.
+    while not host.has_failed:
         if not (backfill.is_of_part or host.reads_all):
             backfill.is_of_part = True
             yield_to_node()
@@ -204,6 +227,7 @@ def _serve(parent: Parent) -> None:
         if Lead(None) in messages and not host.leading:
             gc.collect()
         messages = parent.receive(host.wait_s)
+    return messages
 
 
 if __name__ == "__main__":

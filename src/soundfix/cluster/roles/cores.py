@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
-from soundfix.cluster.roles.core import Core, Surroundings
+from soundfix.cluster.roles.core import Core, StandbyFailed, Surroundings
 from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, WorkerEnded
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
@@ -33,6 +33,8 @@ from soundfix.store.records import (
 _MISSING_S = 20.0
 # A core that is no longer wanted stands by until those that are wanted are ready, but no longer than this.
 _LINGER_S = 20.0
+# After so many recent crashes the process itself may be spoilt, so a standby that fails gets a new one.
+_CRASHES_TO_REPLACE = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -237,12 +239,26 @@ class CoreRole:
     async def _attend(self, process: _Process, core: Core) -> None:
         try:
             while True:
-                await core.take_message()
-                self.has_run = True
+                try:
+                    await core.take_message()
+                    self.has_run = True
+                except StandbyFailed:
+                    core = self._begin_again(process, core)
         except WorkerEnded:
             process.worker, process.core = None, asyncio.Future()
             self._free.append(self._release(core.seat))
             raise
+
+    def _begin_again(self, process: _Process, core: Core) -> Core:
+        """Give a standby that has failed a new core in the same process, or raise `WorkerEnded`."""
+        if len(crashes := self._crashes[core.seat]) >= _CRASHES_TO_REPLACE:
+            raise WorkerEnded("it keeps failing", crashed=True)
+        assert process.worker
+        crashes.add()
+        self._node.metrics.crashes["core"] = time.time()
+        core.close()
+        self.cores[core.seat] = Core(core.seat, self._node, process.worker, len(crashes), masks=True)
+        return self.cores[core.seat]
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
         if isinstance(record, Feed):

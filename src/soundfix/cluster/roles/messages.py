@@ -27,6 +27,10 @@ class Warm(_Message):
     """The child has loaded its code, and waits to begin."""
 
 
+class StepFailed(_Message):
+    """From a standby that has met an error. It heeds nothing more until it is told to begin again."""
+
+
 class Status(_Message):
     """To the core: where the node stands."""
 
@@ -268,6 +272,7 @@ class Failed(_Message):
 
 Message = (
     Warm
+    | StepFailed
     | Status
     | Exclude
     | Spare

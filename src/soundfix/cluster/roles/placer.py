@@ -99,8 +99,11 @@ class Placer:
         now_s = time.monotonic()
         beats = self._presence.peers.beats(now_s)
         usages = {beat.node: self._usages.of(beat.node) for beat in beats}
+        # Demands are estimates, so a district waits for memory only while the site has lost most of it.
+        may_overfill = not self._presence.lacks_most_nodes()
         machines = {
-            node: Machine(each.cores * each.speed, each.memory_bytes) for node, each in usages.items()
+            node: Machine(each.cores * each.speed, each.memory_bytes, may_overfill)
+            for node, each in usages.items()
         }
         able = {
             kind: {

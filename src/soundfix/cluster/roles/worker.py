@@ -74,10 +74,14 @@ class Crashes:
             self._times_s.popleft()
         return len(self._times_s)
 
+    def add(self) -> None:
+        """Count a crash."""
+        self._times_s.append(time.monotonic())
+
     async def back_off(self, ended: WorkerEnded) -> None:
         """Count an ending, and wait the longer the more crashes there have been."""
         if ended.crashed:
-            self._times_s.append(time.monotonic())
+            self.add()
         await asyncio.sleep(min(0.1 * 2 ** len(self), _LONGEST_BACKOFF_S))
 
 

@@ -59,6 +59,8 @@ _ROUND_TRIPS = 16
 _PROMPT_S = 0.2  # for a beat to come back: a leader that is slower is in danger of its seat
 _BEHIND_S = 1.0
 _CLOCK_WARNING_S = 1.0
+_ROLL_CALL_S = 0.7  # A client waits for this. It is a little longer than the gap between slow beats.
+_ROLL_CALL_LOOK_S = 0.025
 # A site's cursors start anywhere in this range, so that another site's are recognised.
 _CURSOR_BASES = range(2**48, 2**51)
 
@@ -125,7 +127,7 @@ class Presence:
         self._listening_since_s = math.inf
         self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._num_timeouts = 0
-        self._clock_is_wrong = False
+        self._clock_is_wrong = self._calls_roll = False
         self._namesake_heard_s = -math.inf
         self._fed_s: dict[SeatName, float] = {}
         """When each part's last record from this node came back."""
@@ -152,6 +154,10 @@ class Presence:
         """Whether the log has become too slow for beats. A pause of this node costs only one."""
         return self._num_timeouts > 1 and self.peers.clock_in_use
 
+    def lacks_most_nodes(self) -> bool:
+        """Return whether at least half of the site's nodes are down."""
+        return 0 < 2 * len(self.peers.beats(time.monotonic())) <= len(self.nodes)
+
     def late_beats(self) -> int:
         """Return how many of the last beats in a row were late, counting one that is still on its way."""
         return self._num_late + (time.monotonic() - self._beating_since_s > _PROMPT_S)
@@ -168,6 +174,22 @@ class Presence:
         """Beat without the usual wait."""
         self._sent_s = -math.inf
         self._wanted.set()
+
+    async def find_unheard(self, names: set[str], since_s: float) -> set[str]:
+        """Wake the site, and return those of these nodes that have not beaten soon after a time.
+
+        The log reaches even a node that has moved, and whose address this one's settings lack.
+        """
+        until_s = since_s + _ROLL_CALL_S + PATIENT_ROUND_TRIPS * self.round_trip_s
+        if names and self._replica.rest.is_resting:
+            self._calls_roll = True
+            self.hurry()
+        while True:
+            nodes = self.peers.health(now_s := time.monotonic(), self.nodes)
+            names = {node.name for node in nodes if node.name in names and node.silent_s > now_s - since_s}
+            if not names or now_s > until_s or not self.current:
+                return names
+            await asyncio.sleep(_ROLL_CALL_LOOK_S)
 
     async def run(self) -> NoReturn:
         """Beat until cancelled."""
@@ -205,7 +227,7 @@ class Presence:
     def _next_beat(self) -> Beat:
         """Return the beat to send now. The node rests from the moment that a beat says so."""
         beat, rest = self._beat(), self._replica.rest
-        beat.wakes, beat.usage = self._is_news(beat), self.usage()
+        beat.wakes, beat.usage, self._calls_roll = self._is_news(beat), self.usage(), False
         if beat.wakes or self._num_late or not self.ready:
             rest.wake()
         elif time.monotonic() - rest.woken_s > _REST_AFTER_S:
@@ -217,6 +239,7 @@ class Presence:
         now_s, last = time.monotonic(), self._confirmed
         return (
             last is None
+            or self._calls_roll
             or not self._fresh(now_s)
             or abs(beat.wall_s - now_s - self._wall_offset_s) > _CLOCK_STEP_S
             or _standing(beat) != _standing(last)

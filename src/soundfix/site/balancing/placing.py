@@ -32,6 +32,8 @@ class Machine:
     cores: float
     """Scaled by their speed."""
     memory_bytes: float
+    may_overfill: bool = False
+    """Whether a district that no node has memory for is better placed here than left to wait."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -58,7 +60,12 @@ def placed(
     seats = sorted(jobs, key=lambda seat: (-jobs[seat].cores, seat))
     parts, districts = ([seat for seat in seats if jobs[seat].is_part is each] for each in (True, False))
     for seat in seats:
-        placer.put(seat, _still_standing(before.get(seat, []), jobs[seat]))
+        job, nodes = jobs[seat], _still_standing(before.get(seat, []), jobs[seat])
+        # A district's second node was chosen with no memory set aside.
+        is_unsure = (
+            not job.is_part and nodes and nodes[0] != job.holder and not machines[nodes[0]].may_overfill
+        )
+        placer.put(seat, [] if is_unsure and nodes[0] != before[seat][0] else nodes)
     for seat in parts:
         placer.find_holder(seat)
     for seat in parts:
@@ -114,7 +121,12 @@ class _Placer:
         self.placing[seat] = nodes
 
     def find_holder(self, seat: str) -> None:
-        if not self.placing[seat] and (node := self._least_strained(seat, 0)):
+        job = self._jobs[seat]
+        node = None if self.placing[seat] else self._least_strained(seat, 0)
+        can_wait = not (job.is_part or job.stays)
+        if node and (
+            not can_wait or self._machines[node].may_overfill or self._has_memory(node, job.memory_bytes)
+        ):
             self.put(seat, [node])
 
     def find_standby(self, seat: str) -> None:
