@@ -5,6 +5,7 @@ import pytest
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.problems import find_signs
+from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.site import Site
 from tests.cluster.test_service import cluster, new_cluster  # noqa: F401
 from tests.store.ledgers import report
@@ -31,7 +32,7 @@ def test_one_crash_is_a_problem_on_every_node_also_after_a_restart_and_a_kill_is
 
 def test_a_report_that_crashes_a_core_spares_its_standby(cluster, monkeypatch):
     def hear_badly(site, reports):
-        if (reports["seq"] == 13).any():
+        if ((reports["seq"] == 13) & (reports["kind"] != HEARTBEAT_KIND)).any():
             raise FloatingPointError
         hear(site, reports)
 

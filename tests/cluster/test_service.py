@@ -236,7 +236,7 @@ def test_a_stored_report_cannot_crash_the_core_for_ever(new_cluster, monkeypatch
         (node,) = cluster.nodes
         cluster.call(node, node.service.submit([report(seq=13)]))
         cluster.run(30)
-        assert node.gauge("worker_restarts_total", worker="core") == 3 and cluster.leader()
+        assert node.gauge("worker_restarts_total", worker="core") == 1 and cluster.leader()
 
 
 def test_a_backfill_that_crashes_the_core_is_held_and_its_debts_are_kept(new_cluster, monkeypatch):
