@@ -90,7 +90,10 @@ The guess was that long elections cut them off again and again. So they were giv
 | Four times the patience, also for silent members | 20 of 20 | 2.6 |
 
 The test's one failure in CI was not reproduced. It would fail if its four first reports got through before those seconds are over, so it is still allowed to.
-Measuring the disk sooner has not been tried.
+
+Two changes then helped. A probe's own time now counts as part of the gap between probes, so a disk of 0.4 s shows after 2 s and not 3.6 s. And a member whose timeout
+is too short no longer waits for an election while a replica is down, which had let the restart come at any time. In six runs of 40 s each, at a load of about 25, a node
+was last not ready after 6.3 to 22.6 s (median 7.6 s) before, and after 4.6 to 9.6 s (5.9 s) now. The restart itself still stalls the site, and etcd cannot change its timeout without one.
 
 ## Open: a member returns more slowly
 

@@ -1,9 +1,9 @@
 """Keeps the election timeout of a node's etcd member suited to the links and the disks.
 
 etcd reads that timeout only when it starts, so the member is restarted from its own disk. That is done at
-once if the timeout is too short and the member has just lost a leader. Otherwise the misfit must last, all
-replicas must vote, and they take turns. The heartbeats stay as frequent as the setting makes them, so a
-member with a short timeout can follow a leader with a long one.
+once if the timeout is too short and the member has just lost a leader, or a replica is down. Otherwise the
+misfit must last, all replicas must vote, and they take turns. The heartbeats stay as frequent as the setting
+makes them, so a member with a short timeout can follow a leader with a long one.
 """
 
 import contextlib
@@ -75,6 +75,8 @@ class ElectionTimer:
         if not status.leader or status.raftTerm != self._term:
             self._term, self._troubled_s = status.raftTerm, time.monotonic()
         is_troubled = time.monotonic() - self._troubled_s < _TROUBLE_LASTS_S
+        # With a replica down no turn ever comes, and a timeout that is too short would fail at random.
+        is_troubled |= not links.reaches_all(self._replicas.others)
         if is_troubled or self._member.is_lengthened or not self._fits():
             all_vote = await self._ask_others()
         else:

@@ -70,6 +70,10 @@ class Links:
         """Return whether a shorter one would do even if the delay doubled."""
         return timeout_s > self._timeout_for(2 * self.delay_s)
 
+    def reaches_all(self, nodes: Sequence[NodeSettings]) -> bool:
+        """Return whether each of these replicas answered its last probe."""
+        return all(node.name in self._round_trips_s for node in nodes)
+
     def allow_s(self, near_s: float) -> float:
         """Return how long to wait for a call that gets this long on a quick network."""
         return near_s + _ROUND_TRIPS_A_CALL * max([*self._round_trips_s.values()], default=self._assumed_s)

@@ -76,8 +76,10 @@ class DiskTimer:
 
     async def run(self, rest: Rest) -> NoReturn:
         while True:
-            self._times_s.append(await asyncio.to_thread(self._probe))
-            await rest.sleep(_PROBE_EVERY_S, _RESTING_PROBE_EVERY_S)
+            self._times_s.append(took_s := await asyncio.to_thread(self._probe))
+            # A probe's own time counts as part of the gap, or the slower a disk, the later that would show.
+            gap_s = _PROBE_EVERY_S - took_s if took_s < _LONGEST_S else _PROBE_EVERY_S
+            await rest.sleep(max(gap_s, 0.0), _RESTING_PROBE_EVERY_S)
 
     def _probe(self) -> float:
         started_s = time.monotonic()
