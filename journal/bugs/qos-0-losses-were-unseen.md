@@ -7,5 +7,6 @@
 - **Fix.** Each node shares the spans in which it had no subscription. If every group had one at the same time, that is a problem of the site for an
   hour. A node that is down is also taken out of its group after 10 s, where it swallowed its share for as long as it was away. Gaps in the frames'
   counters were rejected as a sign, since radios lose frames all the time.
-- **Left.** The loss itself. Only QoS 1 or a webhook prevents it.
+- **Second fix.** A time in which no node ran showed nothing. A node that starts now counts a break from the last report that its archive has.
+- **Left.** The loss itself. Only QoS 1 or a webhook prevents it. Where nodes share the uplinks out, a time in which none ran is still not shown.
 - **Test.** `test_a_break_of_the_only_subscription_at_qos_0_is_a_problem` and `test_breaks_lose_uplinks_only_if_every_group_has_one_at_once`.

@@ -4,13 +4,15 @@ import asyncio
 import json
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from soundfix.cluster.service import Service
 from soundfix.connectors import uplinks
 from soundfix.connectors.hold import HOLD_FILE
-from soundfix.connectors.mqtt_breaks import Breaks, recent_losses, share_breaks
+from soundfix.connectors.mqtt_breaks import Breaks, _read, recent_losses, share_breaks
+from soundfix.model.report import Roster
 from tests.connectors.test_uplinks import (
     EUI,
     broker,
@@ -155,3 +157,25 @@ def test_breaks_lose_uplinks_only_if_every_group_has_one_at_once(broken, is_loss
             breaks.unshared = [(now_s - span[0], now_s - span[1])]
         asyncio.run(share_breaks(service, {"forest": breaks}))
     assert len(list(recent_losses(service))) == is_loss
+
+
+def test_a_time_in_which_no_node_ran_is_a_problem(broker, tmp_path):
+    for seq in (1, 2):
+        with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+            until_connected(node)
+            broker.publish(chirpstack(frame(seq)))
+            wait_for(lambda: len(stored(node)) == seq)  # noqa: B023
+            if seq == 1:
+                wait_for(lambda: any(own["chirpstack"].has_qos_0 for own in _read(node.service).values()))
+            else:
+                wait_for(lambda: b"chirpstack may have been lost" in node.ask("GET", "/v1/problems").body)
+
+
+def test_nodes_that_hold_the_same_revoked_uplink_make_the_same_withdrawal():
+    withdraw = AsyncMock()
+    for now_s in (1.8e9, 1.8e9 + 1):
+        service = Mock(withdrawals=AsyncMock(return_value=[]), roster=Roster(), withdraw=withdraw)
+        service.now_s.return_value = now_s
+        asyncio.run(uplinks._withdraw_from_now(service, "held/0123"))
+    first, second = withdraw.call_args_list
+    assert first == second

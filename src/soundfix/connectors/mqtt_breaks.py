@@ -34,10 +34,23 @@ class Breaks:
         self.unshared: list[tuple[float, float]] = []
         self._subscribed_s: dict[object, float] = {}
         self._broken_s: float | None = None
+        self._first_s: float | None = None
+        self._knows_stop = False
+
+    def note_stop(self, stopped_s: float) -> None:
+        """The node's last run ended at about this time. Only the first call counts."""
+        # In a group, the broker has long since given a stopped node's share to the others.
+        if not self._knows_stop and self.group is None and stopped_s < time.monotonic():
+            if self._first_s is None:
+                self._broken_s = stopped_s
+            elif stopped_s < self._first_s:
+                self._add(stopped_s, self._first_s)
+        self._knows_stop = True
 
     def subscribed(self, link: object) -> None:
         """A connection has begun to bring uplinks."""
         self._subscribed_s[link] = now_s = time.monotonic()
+        self._first_s = self._first_s or now_s
         if self._broken_s is not None:
             self._add(self._broken_s, now_s)
         self._broken_s = None
@@ -52,6 +65,17 @@ class Breaks:
 
     def _add(self, start_s: float, end_s: float) -> None:
         self.unshared = [*self.unshared, (start_s, end_s)][-_MOST_KEPT:]
+
+
+def note_stops(service: Service, by_broker: Mapping[str, Breaks]) -> None:
+    """Count the time since the node last ran as a break. Call it before the service has caught up."""
+    shared = _read(service)
+    # A break whose end it knows of was over by then, so a rolling restart of a quiet site is no loss.
+    ends_s = [end_s for own in shared.values() for each in own.values() for _, end_s in each.spans_s]
+    ago_s = service.now_s() - max([float(service.heard["received_s"].max(initial=0.0)), *ends_s])
+    for name, breaks in by_broker.items():
+        was = shared.get(service.name, {}).get(name)
+        breaks.note_stop(time.monotonic() - ago_s if was and was.has_qos_0 else math.inf)
 
 
 async def share_breaks(service: Service, by_broker: Mapping[str, Breaks]) -> None:

@@ -16,7 +16,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.connectors import node_checks
 from soundfix.connectors.mqtt import Session, Subscription
-from soundfix.connectors.mqtt_breaks import share_breaks
+from soundfix.connectors.mqtt_breaks import note_stops, share_breaks
 
 _PREFIX = "mqtt-sessions/"
 _LOOK_EVERY_S = 1.0
@@ -32,6 +32,7 @@ class Sessions:
         self._service, self._node = service, node
         self._subscriptions = [each for each in subscriptions if each.is_lasting]
         self._breaks = {each.session.name: each.breaks for each in subscriptions}
+        note_stops(service, self._breaks)
         self._due_s: dict[tuple[str, str], float] = {}
         """By node and broker's name: when its session may next be wound up, by the monotonic clock."""
 

@@ -29,6 +29,7 @@ from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
+from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
 from soundfix.store.uplink_file import Uplink
 
@@ -285,5 +286,8 @@ def _reports_of(held: Held, roster: Roster) -> list[Report]:
 
 async def _withdraw_from_now(service: Service, sender: str) -> None:
     """Return once whatever this sender brings next is withdrawn. An admin can cancel that."""
-    if not any(each.token == sender and not each.cancelled for each, _ in await service.withdrawals()):
-        await service.withdraw(sender, None, service.now_s(), None, "soundfix")
+    earlier = [each for each, _ in await service.withdrawals() if each.token == sender]
+    if all(each.cancelled or each.until is not None for each in earlier):
+        # Nodes that hold the same uplink must make one withdrawal, or an admin would have to cancel each.
+        now_s, is_new = service.now_s(), sender not in service.roster.senders.index
+        await service.withdraw(sender, None, now_s // DAY_S * DAY_S if is_new else now_s, None, "soundfix")

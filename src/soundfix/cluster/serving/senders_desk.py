@@ -18,7 +18,8 @@ from soundfix.model.errors import InputError
 from soundfix.site.feed.withdrawals import DONE
 from soundfix.site.parts.checkpoint import withdrawals_progress
 from soundfix.store.archive import Archive
-from soundfix.store.retention import horizon_of
+from soundfix.store.records import GuardedPut
+from soundfix.store.retention import DAYS_KEY, RETENTION_PREFIX, days_of, horizon_of
 from soundfix.store.senders import (
     HELD_PREFIX,
     NOTICE_KEY,
@@ -30,7 +31,7 @@ from soundfix.store.senders import (
     read_all,
     withdrawal_id,
 )
-from soundfix.store.settings import TOKEN_PREFIX, Token, decode_token
+from soundfix.store.settings import TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
 from soundfix.store.state import Setting
 from soundfix.store.unfounded import unfounded_arrays
 
@@ -75,16 +76,37 @@ class SendersDesk(SettingsDesk):
             count += ledger.setting(key) != own
         return count
 
+    async def repeat(self, put: GuardedPut) -> bool:
+        """Send a change that the log may have lost, and return whether it counted.
+
+        Its versions void it if it has landed, or if anything that it rests on has changed since.
+        """
+        if put.key.startswith((VALUE_PREFIX, NOTICE_KEY)):
+            return False
+        # An operator who saw the request fail must not find reports deleted by it later.
+        if not put.key.startswith(RETENTION_PREFIX) and (await self._replica.commit(put)).taken:
+            return True
+        site = self._replica.ledger.state.cursor_base
+        return bool(await self.take_away_as(site, [Setting(put.key, put.version + 1, put.value)]))
+
     def _restriction(self, setting: Setting) -> Change | str:
         """Return what to write of another history's limit, withdrawal or retirement, or else its key."""
         key, value, own = setting.key, setting.value, self._replica.ledger.setting(setting.key).value
         if key.startswith(TOKEN_PREFIX):
             ours, theirs = decode_token(own), decode_token(value)
             return Change(key, value) if ours and theirs and theirs.limited_s > ours.limited_s else key
-        if value and not own and key.startswith(WITHDRAWAL_PREFIX):
+        is_later = setting.version > self._replica.ledger.setting(key).version
+        if key == DAYS_KEY:
+            days, own_days = (
+                days_of(each) or math.inf for each in ({key: setting}, self._replica.ledger.settings)
+            )
+            return Change(key, value) if is_later and days > own_days else key
+        if value and key.startswith(WITHDRAWAL_PREFIX):
             # The ids of that history's reports mean nothing here.
-            withdrawal = msgspec.msgpack.decode(value, type=Withdrawal)
-            return Change(key, _encode(msgspec.structs.replace(withdrawal, first_report=0)))
+            known, withdrawal = self._read(key, Withdrawal), msgspec.msgpack.decode(value, type=Withdrawal)
+            withdrawal = msgspec.structs.replace(withdrawal, first_report=known.first_report if known else 0)
+            is_news = known is None or (is_later and not known.cancelled and withdrawal != known)
+            return Change(key, _encode(withdrawal)) if is_news else key
         is_taken_away = key.startswith((RETIREMENT_PREFIX, REPLACED_PREFIX))
         return Change(key, value) if value and not own and is_taken_away else key
 
