@@ -70,6 +70,20 @@ Two drills with throwaway scripts covered some of the rest, on whole nodes:
   and the site served again 0.5 s after space was freed. It showed two faults, both mended. A single node could not
   start on a full disk, and waiting replicas advised the lossy recovery when they only needed space.
 
+## Keeping the vote through a restart
+
+A replica that is being replaced has no vote, so if another of three dies for good in that second or two, the site
+needs `recover --from-archive`. A later attempt let one of three resume from its own log, once both others had stored
+a write, unless its folder was a copy or its member had just failed. Of 65 tests of rejoining, 8 then failed. Seven
+expected a replacement that no longer came. The eighth decided against it: a replica that the site had gone on without,
+from old disks, was not replaced and kept none of its last entries. Raft takes two entries of the same term and index
+for the same, which they need not be after such a recovery. That risks a wrong history to spare a rare command, so it
+was not kept.
+
+Adding the learner before the old member is removed would avoid both, but etcd refuses two members at one address, so
+each replica would need a further port. Resuming would not help five replicas with one paused either: a member that had
+forgotten its vote for the silent one could vote again in that term.
+
 ## What is still open
 
 - The learner's marker is a file, and membership is in Raft, so they change a few milliseconds apart. A power cut just

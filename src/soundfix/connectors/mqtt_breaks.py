@@ -35,17 +35,21 @@ class Breaks:
         self._subscribed_s: dict[object, float] = {}
         self._broken_s: float | None = None
         self._first_s: float | None = None
-        self._knows_stop = False
+        self._stopped_s: float | None = None
 
     def note_stop(self, stopped_s: float) -> None:
         """The node's last run ended at about this time. Only the first call counts."""
+        self._stopped_s = stopped_s if self._stopped_s is None else self._stopped_s
+
+    def count_stop(self, *, was_subscribed: bool) -> None:
+        """Take the time since then for a break, once it is known whether that run had this broker."""
+        stopped_s, self._stopped_s = self._stopped_s or math.inf, math.inf
         # In a group, the broker has long since given a stopped node's share to the others.
-        if not self._knows_stop and self.group is None and stopped_s < time.monotonic():
+        if was_subscribed and self.group is None and stopped_s < (self._first_s or time.monotonic()):
             if self._first_s is None:
                 self._broken_s = stopped_s
-            elif stopped_s < self._first_s:
+            else:
                 self._add(stopped_s, self._first_s)
-        self._knows_stop = True
 
     def subscribed(self, link: object) -> None:
         """A connection has begun to bring uplinks."""
@@ -68,20 +72,21 @@ class Breaks:
 
 
 def note_stops(service: Service, by_broker: Mapping[str, Breaks]) -> None:
-    """Count the time since the node last ran as a break. Call it before the service has caught up."""
+    """Find when the node last ran. Call it before the service has caught up."""
     shared = _read(service)
     # A break whose end it knows of was over by then, so a rolling restart of a quiet site is no loss.
     ends_s = [end_s for own in shared.values() for each in own.values() for _, end_s in each.spans_s]
     ago_s = service.now_s() - max([float(service.heard["received_s"].max(initial=0.0)), *ends_s])
-    for name, breaks in by_broker.items():
-        was = shared.get(service.name, {}).get(name)
-        breaks.note_stop(time.monotonic() - ago_s if was and was.has_qos_0 else math.inf)
+    for breaks in by_broker.values():
+        breaks.note_stop(time.monotonic() - ago_s)
 
 
 async def share_breaks(service: Service, by_broker: Mapping[str, Breaks]) -> None:
     """Add to what the log has of this node's breaks. Raises `Unavailable`."""
     old, new = _read(service).get(service.name, {}), {}
     offset_s = service.now_s() - time.monotonic()
+    for name, breaks in by_broker.items():
+        breaks.count_stop(was_subscribed=name in old)
     taken = {name: breaks.unshared for name, breaks in by_broker.items()}
     for name, breaks in by_broker.items():
         was = old.get(name, _Shared(None, False, []))
