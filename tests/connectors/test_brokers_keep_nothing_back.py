@@ -55,7 +55,11 @@ def test_a_removed_node_that_the_log_never_knew_takes_no_share(broker, tmp_path)
         wait_for(lambda: seqs_of(node) == [*range(10)])
 
 
-@pytest.mark.parametrize("former", [{"node": "n3"}, {"name": "old-name"}], ids=["node", "broker"])
+@pytest.mark.parametrize(
+    "former",
+    [{"node": "n3"}, {"name": "old-name"}, {"name": "old-name", "host": "localhost"}],
+    ids=["node", "broker", "and host"],
+)
 def test_what_was_kept_under_a_former_name_is_stored_and_nothing_more_is_kept(broker, tmp_path, former):
     with subscribed(broker, tmp_path, place=Place(2, 4, 3), **former):
         pass
@@ -103,3 +107,19 @@ def test_an_uplink_that_was_kept_for_a_former_topic_is_refused_by_name(broker, t
         assert metric(node, "uplinks_total", outcome="dropped") == 1
         wait_for(lambda: b"does not match `topic`" in node.ask("GET", "/v1/device-faults").body)
         assert EUI.lower().encode() in node.ask("GET", "/v1/device-faults").body
+
+
+@pytest.mark.parametrize("first_name", ["chirpstack", "north"])
+def test_what_was_kept_for_a_table_that_has_been_split_goes_to_each_of_its_parts(
+    broker, tmp_path, first_name
+):
+    with subscribed(broker, tmp_path):
+        pass
+    publish(broker, [1])
+    broker.publish(chirpstack(frame(2)), TOPIC.replace("7f3c", "other"), qos=1)
+    topics = {first_name: "application/other/#", "south": "application/7f3c/#"}
+    tables = [
+        replace(broker.settings("chirpstack"), name=name, topic=topic) for name, topic in topics.items()
+    ]
+    with Node(tmp_path, brokers=tables) as node:
+        wait_for(lambda: seqs_of(node) == [1, 2])

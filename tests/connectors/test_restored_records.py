@@ -10,7 +10,7 @@ from tests.connectors.test_waking_the_right_ranger import phone
 from tests.web.scripted import Node, wait_for
 
 __all__ = ["phone", "site"]
-LOST = b"will never be corrected or retracted"
+LOST = b"may never be corrected or retracted"
 
 
 def test_a_restore_takes_back_what_tools_were_told_since_the_backup(site, phone, tmp_path_factory):

@@ -187,3 +187,38 @@ def test_ties_are_judged_swapped_by_the_whole_length_of_a_large_site():
     assert len(parse_ties(along(9.6, range(75, 108)).encode())) == 33
     with pytest.raises(InputError, match="look swapped"):
         parse_ties((along(31.5, range(-255, -222)) + "far,31.5,-25.4,8\n").encode())
+
+
+@pytest.mark.parametrize(
+    "heading", ["Time (UTC\N{MINUS SIGN}3)", "Time (GMT\N{EN DASH}03:00)", "time_utc_3", "Time (UTC) -3"]
+)
+def test_local_times_under_a_heading_with_an_offset_are_not_taken_for_utc(heading):
+    with pytest.raises(InputError, match="no time zone"):
+        parse_ties(f"array,lat,lon,{heading}\na,54,-2,2027-01-05 10:00".encode())
+
+
+def test_an_offset_from_utc_is_not_taken_for_a_time():
+    with pytest.raises(InputError, match="an offset from UTC"):
+        parse_ties(b"array,lat,lon,UTC\na,54,-2,+3")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "array,lat,,lon,\na,3.1,°S,60,°W",
+        "array,lat,,lon,\na,3.1,S.,60,W.",
+        "array,lat,,lon,\na,3.1,Sur,60,Oeste",
+        "array,lat,lon,S/N,E/W\na,3.1,60,S,W",
+        "S/N,array,lat,lon\n1,a,-3.1,-60",
+    ],
+)
+def test_a_column_that_may_hold_anything_counts_where_it_names_a_hemisphere(text):
+    assert parse_ties(text.encode()) == [Tie("a", -3.1, -60.0, 10.0)]
+
+
+def test_a_column_with_no_heading_is_named_if_it_holds_something_that_is_ignored():
+    kind = fix_files.Columns("tie", ("array", "lat", "lon"), ())
+    assert fix_files.ignored_columns(b"S/N,array,lat,,lon,,\n1,a,3.1,Kusini,60,W,", kind) == [
+        "S/N",
+        "column 4",
+    ]

@@ -78,6 +78,10 @@ class Radios:
             Subscription(broker, node, place or Place(), self.uplinks, connected.labels(broker.name))
             for broker in brokers
         ]
+        for each in self._subscriptions:
+            each.beside = [
+                other for other in self._subscriptions if other.session.address == each.session.address
+            ]
 
     def silent_brokers(self) -> list[str]:
         """Return the names of those that the node has no working subscription to."""

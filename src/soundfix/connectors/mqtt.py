@@ -20,7 +20,7 @@ import re
 import time
 import zlib
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import NamedTuple, NoReturn
 
 import msgspec
@@ -137,6 +137,8 @@ class Subscription:
         self.session, self.is_lasting = self._connection.session, self._connection.is_lasting
         self.leave, self.breaks = self._connection.leave, self._connection.breaks
         self._topics = pattern_of(self.session.topic)
+        self.beside: Sequence[Subscription] = ()
+        """All the node's subscriptions to this broker."""
         self._owed, self._is_owing = deque[tuple[Held | None, Message]](), asyncio.Event()
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
@@ -166,19 +168,24 @@ class Subscription:
         while True:
             for message in await self._batches.get():
                 held, self.breaks.has_qos_0 = None, not message.packet_id
+                taker = self._taker_of(message)
                 try:
-                    arrival = self._read(message)
-                    while arrival and not (held := self._hold(arrival, message)) and not message.link.lost:
+                    arrival = taker._read(message)
+                    while arrival and not (held := taker._hold(arrival, message)) and not message.link.lost:
                         await asyncio.sleep(_FULL_RETRY_S)
                 except (InputError, Overloaded) as error:
                     array = error.array if isinstance(error, DeviceError) else None
                     cause = f"{error} (on {message.topic.decode(errors='replace')})"
-                    self._uplinks.faults.note(self._sender.name, array, cause)
+                    self._uplinks.faults.note(taker._sender.name, array, cause)
                 if message.packet_id:
                     self._owed.append((held, message))
                     self._is_owing.set()
                 if not (count := (count + 1) % _SLICE_MESSAGES):
                     await asyncio.sleep(0)
+
+    def _taker_of(self, message: Message) -> "Subscription":
+        """What the broker kept for an earlier subscription may now belong to another table."""
+        return next((each for each in (self, *self.beside) if each._topics.fullmatch(message.topic)), self)
 
     def _read(self, message: Message) -> Arrival | None:
         # A lasting session keeps every earlier subscription, and MQTT cannot list them.

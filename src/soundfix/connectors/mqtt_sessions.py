@@ -92,7 +92,7 @@ class Sessions:
             return own.name == session.name, own.address == session.address, own.topic == session.topic
 
         heir = max(self._subscriptions, key=likeness)
-        return heir if any(likeness(heir)[:2]) else None
+        return heir if any(likeness(heir)) else None
 
     async def _wind_up(self, heir: Subscription, node: str, session: Session) -> bool:
         """The heir must be subscribed first, so that no uplink falls between the two."""

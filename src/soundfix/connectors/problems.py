@@ -158,8 +158,8 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
         if service.now_s() < restored_s + _DAY_S:
             yield Sign(
                 "restored",
-                f"The site went back to an earlier history at {format_time(restored_s)}. Any incident that "
-                "was alerted in the lost time will never be corrected or retracted",
+                f"The site went back to an earlier history at {format_time(restored_s)}. Alerts that "
+                "were sent in the lost time may never be corrected or retracted",
             )
     for key, value in service.known_values(FAILING_PREFIX).items():
         yield Sign(key, value.decode())

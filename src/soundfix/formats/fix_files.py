@@ -45,15 +45,21 @@ _SYNONYMS = {
 }
 # A heading that matches stands for a column that the file does not otherwise have.
 _STAND_INS = {
-    "lat_ref": r"n_?s|s_n|north_south|lat(itude)?_?(ref|dir|hem|n_?s).*",
+    "lat_ref": r"n_?s|north_south|lat(itude)?_?(ref|dir|hem|n_?s).*",
     "lon_ref": r"e_?w|w_e|east_west|(lng|lon|long|longitude)_?(ref|dir|hem|e_?w|w_e).*",
     "time": r"(utc_|gps_)?(date_?)?time_?(stamp)?(_utc|_gmt)?|utc",
     "time_accuracy_s": r"time_accuracy",
 }
 # These words put a place on the negative side, and those on the positive.
-_HEMISPHERES = {"lat": ({"S", "SOUTH"}, {"N", "NORTH"}), "lon": ({"W", "WEST", "O"}, {"E", "EAST"})}
+_HEMISPHERES = {
+    "lat": ({"S", "SOUTH", "SUD", "SUL", "SUR"}, {"N", "NORTH", "NORD", "NORTE"}),
+    "lon": ({"W", "WEST", "O", "OESTE", "OUEST"}, {"E", "EAST", "EST", "ESTE"}),
+}
+# These may hold anything, such as a serial number, so they count only where they name a hemisphere.
+_MAY_BE_HEMISPHERES = {"lat": ("after lat", "s_n"), "lon": ("after lon",)}
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINES = 20
+_SAMPLED_ROWS = 1000
 _MAX_ACCURACY_M = 10_000.0
 _ALTITUDES_M = (-1000.0, 9000.0)
 
@@ -110,12 +116,17 @@ def ignored_columns(data: bytes, kind: Columns) -> list[str]:
     """Return the headings of the columns that `read_fixes` passes over, in a file that it takes."""
     if is_xml(data):
         return []
-    lines = itertools.islice(io.StringIO(decode_text(data, kind), newline=""), 2 * _MAX_TITLE_LINES)
-    header, known = _find_header(list(lines), kind), {*kind.required, *kind.optional, "lat_ref", "lon_ref"}
+    text, known = decode_text(data, kind), {*kind.required, *kind.optional, "lat_ref", "lon_ref"}
+    header = _find_header(list(itertools.islice(io.StringIO(text, newline=""), 2 * _MAX_TITLE_LINES)), kind)
+    rows = [cells for _, cells in itertools.islice(csv_rows(text, kind), _SAMPLED_ROWS)]
+    for name, columns in _MAY_BE_HEMISPHERES.items():
+        known.update(
+            each for each in columns if any(_letter(name, {each: row.get(each, "")}) for row in rows)
+        )
     return [
-        heading
-        for heading, name in zip(header.headings, header.columns, strict=True)
-        if heading and name not in known
+        heading or f"column {number}"
+        for number, (heading, name) in enumerate(zip(header.headings, header.columns, strict=True), 1)
+        if name not in known and (heading or any(row.get(name) for row in rows))
     ]
 
 
@@ -147,7 +158,7 @@ def csv_rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
     in_utc = [
         place
         for place, name in enumerate(columns)
-        if name == "time" and re.search(r"(?i)(utc|gmt)(?!\s*[-+])", headings[place])
+        if name == "time" and re.fullmatch(r"(?i)\D*(utc|gmt)[^\d+-]*", headings[place])
     ]
     reader, line = _reader(lines[header_end:], delimiter), header_end + 1
     try:
@@ -238,8 +249,10 @@ def _check_hemispheres(rows: list[dict[str, str]], kind: Columns) -> None:
             and f"{name}_ref" not in rows[0]
             and not any(re.search("[-+\N{MINUS SIGN}NSEW]", row[name].upper()) for row in rows)
         ):
-            for column in sorted(rows[0].keys() - {*kind.required, *kind.optional, f"after {name}"}):
-                words = {row.get(column, "").upper() for row in rows} - positive - {""}
+            for column in sorted(
+                rows[0].keys() - {*kind.required, *kind.optional, *_MAY_BE_HEMISPHERES[name]}
+            ):
+                words = {_word(row.get(column, "")) for row in rows} - positive - {""}
                 if words and words <= negative:
                     raise InputError(
                         f"if `{column}` is the hemisphere of `{name}`, head it `{name}_ref`. "
@@ -266,14 +279,23 @@ def _fix(cells: dict[str, str]) -> Fix:
             f"`accuracy_m` is {accuracy_m:g}, but must be above 0 and at most {_MAX_ACCURACY_M:g}"
         )
     time_s = parse_time(cells["time"].replace(",", ".")) if cells.get("time") else None
+    if cells.get("time", "").startswith(("+", "-")):
+        raise InputError(f"`time` is {cells['time']!r}, which looks like an offset from UTC, and not a time")
     return Fix(lat, lon, accuracy_m, time_s, optional_number(cells, "alt_m", "m", _ALTITUDES_M))
 
 
+def _word(cell: str) -> str:
+    return cell.strip(" .°º()").upper()
+
+
 def _letter(name: str, cells: dict[str, str]) -> str:
-    """A column with no heading may hold anything, so it counts only where it names a hemisphere."""
     stated = cells.get(f"{name}_ref", "")
-    if (word := (stated or cells.get(f"after {name}", "")).upper()) in set.union(*_HEMISPHERES[name]):
-        return word[0]
+    negative, positive = _HEMISPHERES[name]
+    for word in map(_word, (stated, *(cells.get(column, "") for column in _MAY_BE_HEMISPHERES[name]))):
+        if word in negative | positive:
+            return (
+                word if word == "O" else word[0].replace("O", "W")
+            )  # A lone O is east in German, and is refused.
     if stated:
         raise InputError(f"`{name}_ref` is {stated[:40]!r}, which is no hemisphere of `{name}`")
     return ""
