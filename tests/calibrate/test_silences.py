@@ -1,32 +1,42 @@
-"""An array counts as carried off only if it misses sounds from many spots."""
-
-from types import SimpleNamespace
+"""What one stand's shots say of an array is one piece of evidence, however many they are."""
 
 import numpy as np
 import pytest
 
-from soundfix.calibrate.tied.misses import Silences
-from tests.open_bugs import open_case
+from soundfix.model.calibration import NO_ROW
+from tests.calibrate.plain import GUNSHOT, OTHER
+from tests.calibrate.woods import HOUR_S, Woods
+
+STAND = 60 + 40j
 
 
-def row(**cells):
-    fields = [(name, np.asarray(cell).dtype, np.shape(cell)) for name, cell in cells.items()]
-    return np.array([tuple(cells.values())], fields)
+class Ridge(Woods):
+    """Between the stand and the `hidden` arrays is a ridge. They may hear an echo, or a creak later on."""
+
+    hidden, instead, reach_m = (), None, 650.0
+
+    def sound(self, time_s, place):
+        super().sound(time_s, place, half_range_m=self.reach_m)
+
+    def _report(self, array, time_s, doa, kind):
+        if kind != GUNSHOT or array not in self.hidden:
+            super()._report(array, time_s, doa, kind)
+        elif self.instead == "echo":
+            super()._report(array, time_s + 0.4, np.cross(doa, [0, 0, 1]), kind)
+        elif self.instead == "creak":
+            super()._report(array, time_s + self.rng.uniform(1, 4), self.rng.normal(0, [1, 1, 0.3]), OTHER)
 
 
-@pytest.mark.parametrize(
-    ("turn_rad", "is_gone"),
-    [(0.5, True), open_case(0.0, False, reason="journal/bugs/one-stand-unseats-good-arrays.md")],
-)
-def test_a_ridge_towards_one_stand_is_no_move(turn_rad, is_gone):
-    station = row(array=0, placed=True, from_s=0.0, until_s=np.inf, num_direct=9, position_m=np.zeros(3))
-    evidence = SimpleNamespace(stations=station, noise=SimpleNamespace(half_range_m=np.array([800.0])))
-    silences, deaf = Silences(), {}
-    for shot in range(1, 17):
-        silences.observe(beat := row(array=0, received_s=720.0 * shot))
-        place_m = 400 * np.array([np.cos(shot * turn_rad), np.sin(shot * turn_rad), 0])
-        heard = SimpleNamespace(
-            sounds=row(kind=0, position_m=place_m), reports=beat[:0], matches=row(sound=0)[:0]
-        )
-        deaf |= silences.deaf(heard, np.array([True]), evidence, [], 720.0 * shot + 10)
-    assert bool(deaf) == is_gone
+@pytest.mark.parametrize("trouble", ["shadow", "echo", "creak", "small gun"])
+def test_shots_from_one_stand_unseat_no_array(trouble):
+    woods = Ridge(1).wait(3 * HOUR_S)
+    woods.volley(12)
+    nearest = sorted(woods.places, key=lambda array: abs(woods.places[array] - STAND))
+    if trouble == "small gun":
+        woods.reach_m = 340.0
+    else:
+        woods.hidden, woods.instead = nearest[3:5], trouble
+    for _ in range(26):
+        woods.fire(STAND + woods.rng.normal(0, 3, 2) @ [1, 1j])
+        assert (woods.last.arrays["placement"] != NO_ROW).all()
+        assert len(woods.last.placements) == len(woods.places)

@@ -51,7 +51,8 @@ def choose_headings(evidence: Evidence, stations: Ints, compasses_rad: Floats) -
         evidence.stations["compass_rad"] = np.nan
     else:
         stations = np.flatnonzero(evidence.stations["placed"])
-    headings_rad, votes = _ballots(evidence, evidence.grid(stations))
+    headings_rad, votes = _ballots(evidence, grid := evidence.grid(stations))
+    votes /= evidence.repeat_factors(grid)
     compass_rad = judge_compasses(compasses_rad[stations], *_winners(headings_rad, votes)[:2])
     headings_rad = np.column_stack([np.nan_to_num(compass_rad), headings_rad])
     votes = np.column_stack([_COMPASS_VOTES * ~np.isnan(compass_rad), votes])

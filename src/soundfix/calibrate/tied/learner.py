@@ -217,7 +217,7 @@ class Learner:
         """Take out of use the arrays that miss the sounds round them, or whose ties have slipped a row."""
         evidence, tied, placements = self._evidence, self._plan.tied, working_map.placements
         arrays = self._slips.slipped(tied[tied["until_s"] == np.inf], working_map.snapshot(), effort)
-        if tried.any():
+        if (tried := tried & lessons.are_from_new_spots(evidence, heard.sounds)).any():
             range_m = float(evidence.noise.half_range_m[heard.sounds["kind"][tried]].min())
             missing = self._misses.misplaced(
                 heard, tried, placements[placements["until_s"] == np.inf], range_m

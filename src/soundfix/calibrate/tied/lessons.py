@@ -25,7 +25,7 @@ _SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard
 
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
-    """Return the trusted sounds that have enough reports, and are the first of a visit to their spots."""
+    """Return the trusted sounds that have enough reports, and are the sharpest of a visit to their spots."""
     kept = trusted & (sounds["support"] >= LEAST_SUPPORT)
     kept &= KDTree(_points(evidence.sounds)).query(_points(sounds), distance_upper_bound=1.0)[0] == np.inf
     known = evidence.sounds[evidence.sounds["time_s"] > sounds["time_s"].min(initial=np.inf) - _SAME_VISIT_S]
@@ -33,7 +33,7 @@ def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
     times_s = np.append(known["time_s"], sounds["time_s"])
     spreads_m2 = np.append(known["sigma_m"] ** 2, np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
     taken = list(range(len(known)))
-    for row in (np.flatnonzero(kept) + len(known)).tolist():
+    for row in sorted((np.flatnonzero(kept) + len(known)).tolist(), key=lambda row: spreads_m2[row]):
         # The shots of a volley may be located far apart while the map is vague.
         doubts_m = _SAME_SIGMAS * np.sqrt(spreads_m2[taken] + spreads_m2[row])
         apart_s, apart_m = np.abs(times_s[taken] - times_s[row]), np.abs(spots[taken] - spots[row])
@@ -43,6 +43,12 @@ def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
             taken.append(row)
     kept[np.argsort(-sounds["support"] * kept, kind="stable")[_MOST_SOUNDS:]] = False
     return np.asarray(kept)
+
+
+def are_from_new_spots(evidence: Evidence, sounds: Table) -> Mask:
+    """Return the sounds that share their paths, and so their shadows and echoes, with no kept sound."""
+    tree = KDTree(evidence.sounds["position_m"][:, :2])
+    return np.asarray(tree.query(sounds["position_m"][:, :2])[0] > SPOT_M)
 
 
 def as_evidence(heard: Association, kept: Mask, regions: Table, usual_delay_s: float) -> tuple[Table, Ints]:

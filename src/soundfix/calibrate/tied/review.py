@@ -3,7 +3,7 @@
 import numpy as np
 
 from soundfix.calibrate.state.effort import Effort, Task
-from soundfix.calibrate.tied.evidence import Evidence
+from soundfix.calibrate.tied.evidence import SPOT_M, Evidence
 from soundfix.calibrate.tied.headings import first_turned
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS, seek
 from soundfix.model.arrays import Ints, Table
@@ -30,7 +30,7 @@ def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[
         seen = evidence.seen[rows[rows != NO_ROW]]
         fitting = np.flatnonzero(np.where(seen["reliability"] > 0, seen["aimed"], seen["direct"]) > 0.5)
         first = turned if turned != NO_ROW and np.mean(seen["direct"][:turned]) > _FITTING_SHARE else NO_ROW
-        if len(fitting) >= _MISFITS and len(seen) - fitting[-1] > _MISFITS:
+        if len(fitting) >= _MISFITS and _num_new_misfits(evidence, seen, fitting) >= _MISFITS:
             first = fitting[-1] + 1
         if first != NO_ROW:
             array, times_s = int(seen["array"][0]), evidence.sounds["time_s"][seen["sound"]]
@@ -39,6 +39,16 @@ def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[
             is_between = times_s[first - 1] < boot_s < times_s[first]
             changes.append((array, float(boot_s if is_between else times_s[first]) - _AHEAD_S))
     return changes
+
+
+def _num_new_misfits(evidence: Evidence, seen: Table, fitting: Ints) -> int:
+    """Count a station's sightings since the last that fitted.
+
+    Only an echo may ever reach it from some spot. So a spot counts once, unless its sounds used to fit.
+    """
+    spots = evidence.sounds["position_m"][seen["sound"], :2] @ [1, 1j]
+    alike = np.abs(spots[(first := fitting[-1] + 1) :, None] - spots) < SPOT_M
+    return int((alike[:, fitting].any(axis=1) | ~np.tril(alike[:, first:], -1).any(axis=1)).sum())
 
 
 def unproven_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
