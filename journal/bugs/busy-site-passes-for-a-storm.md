@@ -7,7 +7,3 @@ semi-major was 42 m, where 30 m is allowed.
 has mixed labels, and often has a sound that seems to be aloft.
 
 **Fix.** A later clap must also have hearers that something has just woken from silence.
-
-**Open.** Since the joint fit of a map from ties (b939798a), one of 77 sounds in that world is published twice, where
-1% is allowed. Why has not been traced. The bound of 1% is an expected failure of its own, which is not strict since
-[rounding](rounding-decides-near-limits.md) may decide it. The main test allows one such sound meanwhile.

@@ -66,6 +66,8 @@ def test_ellipses_hold_on_steep_ground_whose_ties_have_no_heights(ground_m):
     lines = woods.volley(24)
     assert num_missed(lines) <= 1 and np.median(lines[:, 1]) < 20
     assert np.median([woods.error_m(array) for array in ALL]) < 4
+    # Nothing shows the level, and a neighbouring district's map must go on meeting this one.
+    assert abs(woods.last.placements["position_m"][:, 2].mean()) < 25
 
 
 def test_lags_that_grow_across_the_site_are_learned_and_outlast_a_restart():

@@ -98,30 +98,16 @@ def with_a_quiet_end(stage):
     return replace(stage, sounds=sounds[busy | (np.arange(len(sounds)) % 20 == 0) & (sounds["time_s"] > 130)])
 
 
-@pytest.fixture(scope="module")
-def half_quiet(tmp_path_factory):
+def test_a_busy_district_and_quiet_ones_on_their_ties_are_one_frame(tmp_path):
     world = altered_world("fernmoor", 8, with_a_quiet_end, num_arrays=240, duration_s=200, heartbeat_s=20.0)
     xy_m, ties = true_places_m(world), phone_fixes(world, 230)
     along_m = xy_m[:, np.ptp(xy_m, axis=0).argmax()]
     plan = with_margins(1 + (along_m > np.quantile(along_m, 0.33)), xy_m)
     renumbered = with_margins(plan.home + 2, xy_m)
-    rounds = start(world, {0: plan, 160: renumbered}, ties)
-    return world, plan, replayed(world, rounds, tmp_path_factory.mktemp("half_quiet"), ties)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/busy-site-passes-for-a-storm.md")
-def test_under_one_sound_in_a_hundred_is_doubled_on_their_border(half_quiet):
-    world, plan, outcome = half_quiet
-    for since_s in 0, 110:
-        assert all(ground["twins"] <= 0.01 for ground in by_ground(world, outcome.score, plan, since_s))
-
-
-def test_a_busy_district_and_quiet_ones_on_their_ties_are_one_frame(half_quiet):
-    world, plan, outcome = half_quiet
+    outcome = replayed(world, start(world, {0: plan, 160: renumbered}, ties), tmp_path, ties)
     for (frame,) in (found.frames for at_s, found in outcome.epochs if 110 < at_s < 200):
         assert frame.name == "f1" and frame.surveyed_regions
     for since_s, fewest in (0, 50), (110, 40):
         for ground in by_ground(world, outcome.score, plan, since_s):
-            assert ground["sounds"] > fewest and ground["recall"] >= 0.99
-            assert ground["twins"] <= max(0.01, 1 / ground["sounds"])
+            assert ground["sounds"] > fewest and ground["twins"] <= 0.01 and ground["recall"] >= 0.99
     assert outcome.failures(tied=True) == {} and not outcome.failed

@@ -37,7 +37,9 @@ class Fields(NamedTuple):
     def over(cls, places_m: Floats, has_lags: bool) -> "Fields":
         """Return the shapes over some (n, 2) places."""
         arms_m = places_m - places_m.mean(axis=0)
-        ground = np.ones((len(places_m), 1)), arms_m, _shapes(places_m, _HILL_M)
+        # No sound shows the level. Hills with a mean of their own would add it to the map at every step.
+        hills = _shapes(places_m, _HILL_M)
+        ground = np.ones((len(places_m), 1)), arms_m, hills - hills.mean(axis=0)
         shapes = *ground, arms_m * has_lags, _shapes(places_m, _RADIO_M) * has_lags
         parts = np.repeat(np.arange(len(shapes)), [each.shape[1] for each in shapes])
         return cls(

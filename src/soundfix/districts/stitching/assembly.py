@@ -16,7 +16,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.districts.stitching.borders import shared_rows
 from soundfix.districts.stitching.continuity import Continuity
-from soundfix.districts.stitching.heights import fit_bumps
+from soundfix.districts.stitching.heights import fit_bumps, level_surveys_m
 from soundfix.districts.stitching.network import join
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import TiedNetwork, reprojection
@@ -158,6 +158,9 @@ def _of_surveys(pieces: list[Piece], continuity: Continuity) -> Assembly:
             origin = earlier if apart_m < _ONE_SITE_M else origin
         stated = replace(stated, origin_lat_lon=origin)
         motions = [
-            reprojection(each.frame.origin_lat_lon or origin, origin, each.middle_m) for each in pieces
+            Sim3(shift_m=np.array([0.0, 0.0, rise_m])).after(
+                reprojection(each.frame.origin_lat_lon or origin, origin, each.middle_m)
+            )
+            for each, rise_m in zip(pieces, level_surveys_m(pieces), strict=True)
         ]
     return Assembly(stated, pieces, [Alignment(NO_ROW, motion) for motion in motions])
