@@ -38,7 +38,6 @@ def test_shots_are_located_on_times_alone(times_s):
     assert located(NEW, *(hear(GROVE, *SPOTS_M[0], each, 20) for each in times_s)) == (len(times_s),) * 2
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
 def test_a_shot_is_located_though_flat_arrays_all_hear_it_above_the_horizon():
     reports, rise_rad = hear(GROVE, *SPOTS_M[0], 60.0, 20), np.radians(22)
     reports["doa"][:, :2] *= np.cos(rise_rad) / np.linalg.norm(reports["doa"][:, :2], axis=1, keepdims=True)
@@ -83,3 +82,12 @@ def test_stray_reports_of_another_kind_do_not_hide_a_shot():
     for column in ("array_time_s", "received_s"):
         strays[column] += shifts_s
     assert located(NEW, hear(GROVE, *SPOTS_M[0], 60.0, 20), strays) == (1, 1)
+
+
+def test_light_noise_makes_no_bang_though_the_map_expects_calm():
+    rng, drips = np.random.default_rng(3), np.repeat(hear(GROVE, 0.0, 0.0, 10.0, 49), 4)
+    drips["kind"], drips["doa"] = OTHER_KIND, rng.permutation(drips["doa"])
+    shifts_s = rng.uniform(0, 80, len(drips))
+    for column in ("array_time_s", "received_s"):
+        drips[column] += shifts_s
+    assert located(NEW, drips) == (0, 0)

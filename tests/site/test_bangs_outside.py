@@ -4,15 +4,12 @@ import pytest
 
 from tests.locate.forest import hear
 from tests.locate.test_coincidences import QUIET
-from tests.open_bugs import open_case
 from tests.site.stage import GROVE
 from tests.site.test_lost_sounds import beating
 
 RIM_M = 800.0
 
-pytestmark = pytest.mark.parametrize(
-    "beyond_m", [300, open_case(1300, reason="Every burst that is not located counts against the map")]
-)
+pytestmark = pytest.mark.parametrize("beyond_m", [300, 1300])
 
 
 @pytest.fixture
@@ -30,3 +27,7 @@ def test_the_region_stays_healthy(stage):
 
 def test_the_next_shot_inside_keeps_its_small_ellipse(stage):
     assert stage.standing()[-1].ellipse.semi_major_m < 30
+
+
+def test_no_line_gives_a_rough_area_that_lacks_its_shot(stage):
+    assert not stage.standing("delayed")

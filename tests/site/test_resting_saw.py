@@ -7,7 +7,7 @@ import pytest
 
 from soundfix.model.report import Names, Roster
 from tests.locate.forest import START_S, drone, numbered
-from tests.open_bugs import open_bug, open_case
+from tests.open_bugs import open_case
 from tests.site.parted import begun, tiles
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
@@ -17,7 +17,6 @@ def two_cuts():
     return numbered(heartbeats(np.arange(0, 200, 20.0)), *cuts)
 
 
-@open_bug("The cut's first line has no position, and opens an incident that the rest then join")
 def test_a_cut_that_is_not_located_at_once_joins_the_saw_s_incident():
     stage = Stage(two_cuts())
     stage.until(220)

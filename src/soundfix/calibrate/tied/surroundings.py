@@ -109,10 +109,12 @@ class Surroundings:
         num_shots = heard.mean(1.0 * (reports["kind"] == GUNSHOT_KIND)) * sounds["support"]
         are_shots = num_shots > _SHOT_SHARE * (sounds["support"] + 1)
         ranges_m = calibration.noise.half_range_m[sounds["kind"]] * np.where(are_shots, _LOUD_SHOT, 1.0)
+        # If a sound's hearers agree that it is a shot, reports with other labels are of something else.
+        shots = onsets[onsets["is_shot"]], around[around["is_shot"]]
         reaches = np.array(
             [
-                _reach(*each, onsets, around, placements, until_s)
-                for each in zip(sounds, ranges_m, strict=True)
+                _reach(sound, range_m, *(shots if is_shot else (onsets, around)), placements, until_s)
+                for sound, range_m, is_shot in zip(sounds, ranges_m, are_shots.tolist(), strict=True)
             ]
         )
         steep = (np.abs(reports["doa"][:, 2]) > _STEEP) & (reports["reliability"] > 0)

@@ -1,21 +1,23 @@
-"""Asks a track that rests on vague times, with few bearings to check them, to stand out as a lone bang.
+"""Asks a quiet site's track to stand out from whatever else the arrays are reporting.
 
-Where clocks are known only from receipts, a tenth of a second is no misfit. Any noise that keeps many arrays
-reporting then offers a dozen reports that fit some place: rain, a chorus, thunder, an aircraft or a saw. The
-odds do not allow for it, since they take reports to be independent, at rates that lag behind the noise.
-A real bang leaves the arrays beyond its earshot silent, comes from the horizon, and does not go on. None of
-that needs a heading or a clock. See journal/bugs/chance-bangs-on-vague-clocks.md.
+Its odds rest on rates of strays that were learned in hours of calm, and lag far behind a noise. So they are
+weighed again by the strays of the track's own moment.
+
+The odds also take strays to be independent, which those of thunder, a bird, an aircraft or a saw are not.
+Where clocks are vague and few bearings check them, a dozen of those fit some place. A real bang leaves the
+arrays beyond its earshot silent, comes from the horizon, and does not go on. None of that needs a heading or
+a clock. See journal/bugs/chance-bangs-on-vague-clocks.md.
 """
 
 import math
 
 from soundfix.locate.associate.evidence import count_aimed
-from soundfix.locate.associate.volleys import is_in_step, is_on_quiet_site, may_be_two_shots
+from soundfix.locate.associate.volleys import is_in_step, is_next_shot, is_on_quiet_site, may_be_two_shots
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene, find_near
-from soundfix.model.report import CHAINSAW_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
 _UNAIMED_SHARE = 1 / 3  # Chance picks the arrays that have no heading, since their directions cannot object.
 _VAGUE_CLOCK_S = 0.02
@@ -25,13 +27,27 @@ _AROUND_S = 6.0  # The reports of this long before a sound and after it show wha
 # The district is noisy if so many of the arrays out of earshot have reported, and this share of them.
 _FEWEST_OUTSIDERS, _OUTSIDERS_SHARE = 3, 0.2
 _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on thunder's.
-_ALOFT_SINE = 0.33  # The arrays' tilts and the ground's slope leave a mean elevation well under this.
+_AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
+# The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
+# read the horizon higher than that, so a plain shot is doubted only from the second.
+_ALOFT_SINE, _STEEP_SINE = 0.33, 0.64
+_CHANCE_STRAYS = 1  # So many in a district show no noise.
+_BEGUN_S = 1.0  # A noise that made a track had begun at least this long before it.
+_ODDS_IN_NOISE = 7.0  # A spell of noise offers hundreds of tracks, and seldom has a shot in it.
 _TAIL_S = 1.0  # A bullet's crack, or a detector that fires again, may give a second report within this.
 
 
 @kernel
 def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a fitted track may be made of some other noise's reports, and so must have no line."""
+    if not is_on_quiet_site(track):
+        return False
+    radii_m, scratch = (0.0, _FARTHEST * track["half_range_m"]), memory.scratch
+    scratch["num_near"] = find_near(
+        scene, track["frame"], track["source"], _DISTRICT_ARRAYS, radii_m, scratch["near"]
+    )
+    if _may_be_strays(scene, memory, track):
+        return True
     if not _rests_on_vague_times(memory, track):
         return False
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
@@ -41,9 +57,70 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
 
 
 @kernel
+def _may_be_strays(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a track's odds are too low, at the rates that strays now have in its district."""
+    share = scene.laws["label_share"][track["family"]]
+    alike_hz = _strays_hz(scene, memory, track, True) / share
+    unlike_hz = _strays_hz(scene, memory, track, False) / (1 - share)
+    odds = track["support"]
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        rate_hz = alike_hz if heard["family"] == track["family"] else unlike_hz
+        odds -= math.log(max(rate_hz / heard["clutter_hz"], 1.0))
+    return bool(alike_hz > 0 and odds < _ODDS_IN_NOISE and not is_next_shot(memory, track))
+
+
+@kernel
+def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> float:
+    """Return the mean rate of strays with a track's label, or without, at the arrays in `scratch`.
+
+    The noise may have only just begun, so its rate since then counts if that is higher.
+    """
+    scratch = memory.scratch
+    count = num_since = -_CHANCE_STRAYS
+    watched_s = since_s = _AROUND_S
+    for index in range(scratch["num_near"]):
+        post = scene.posts[scratch["near"][index]]
+        listener, time_s = memory.listeners[post["array"]], track["source"][3]
+        after_s = min(max(scratch["now_s"] - scratch["median_delay_s"] - time_s, 0.0), _AROUND_S)
+        watched_s, since_s = watched_s + _AROUND_S + after_s, since_s + _BEGUN_S + after_s
+        for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
+            other = at(memory.heard, listener["heard"][place % RECENT])
+            is_explained = other["echo_hz"] > other["clutter_hz"] or _has_source(memory, track, other)
+            if (other["family"] == track["family"]) == are_alike and not (is_explained or other["retrigger"]):
+                count, num_since = count + 1, num_since + (other["time_s"] > time_s - _BEGUN_S)
+    return float(max(count / watched_s, num_since / since_s, 0.0))
+
+
+@kernel
+def _has_source(memory: Memory, track: Record, heard: Record) -> bool:
+    """Return whether a report is of this track, or of another that is a plain shot."""
+    if heard["track"] == NOBODY:
+        return False
+    return bool(
+        heard["track"] == track["serial"] or _is_plain_shot(memory, at(memory.tracks, heard["track"]))
+    )
+
+
+@kernel
+def _is_plain_shot(memory: Memory, track: Record) -> bool:
+    """Return whether a track lies among its arrays, and they agree that it is a shot."""
+    is_among = track["nearest_m"] < _AMONG * track["half_range_m"]
+    return bool(track["kind"] == GUNSHOT_KIND and is_among and _has_one_label(memory, track))
+
+
+@kernel
+def _has_one_label(memory: Memory, track: Record) -> bool:
+    num_alike = 0
+    for k in range(track["count"]):
+        num_alike += at(memory.heard, track["members"][k])["kind"] == track["kind"]
+    return bool(num_alike >= _KNOWN_SHARE * track["count"])
+
+
+@kernel
 def _rests_on_vague_times(memory: Memory, track: Record) -> bool:
     count, num_vague = track["count"], 0
-    if not is_on_quiet_site(track) or count - count_aimed(memory, track) < _UNAIMED_SHARE * count:
+    if count - count_aimed(memory, track) < _UNAIMED_SHARE * count:
         return False
     for k in range(count):
         num_vague += at(memory.heard, track["members"][k])["clock_var"] > _VAGUE_CLOCK_S**2
@@ -75,8 +152,9 @@ def _comes_from_above(memory: Memory, track: Record) -> bool:
     """An array that has no heading is still taken to hang about upright."""
     rise = 0.0
     for k in range(track["count"]):
-        rise += at(memory.reports, track["members"][k])["doa"][2]
-    return bool(rise > _ALOFT_SINE * track["count"])
+        report = at(memory.reports, track["members"][k])
+        rise += report["doa"][2] if report["reliability"] > 0 else 0.0
+    return bool(rise > (_STEEP_SINE if _is_plain_shot(memory, track) else _ALOFT_SINE) * track["count"])
 
 
 @kernel
@@ -84,15 +162,9 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
     """A far array that reports just on time may show only that sounds carry further here than is known.
 
     If a track's members agree on its label, only a noise that is given that label can have made it.
+    A second gun is no noise.
     """
-    num_alike, scratch = 0, memory.scratch
-    for k in range(track["count"]):
-        num_alike += at(memory.heard, track["members"][k])["kind"] == track["kind"]
-    is_known = num_alike >= _KNOWN_SHARE * track["count"]
-    radii_m = (0.0, _FARTHEST * track["half_range_m"])
-    scratch["num_near"] = find_near(
-        scene, track["frame"], track["source"], _DISTRICT_ARRAYS, radii_m, scratch["near"]
-    )
+    scratch, is_known, is_shot = memory.scratch, _has_one_label(memory, track), _is_plain_shot(memory, track)
     num_outsiders = num_reporting = 0
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
@@ -104,7 +176,8 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
             if not (has_heard_it and is_known):
                 for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
                     other = at(memory.heard, listener["heard"][place % RECENT])
-                    if other["kind"] == track["kind"] or not is_known:
+                    is_alike = other["kind"] == track["kind"] or not is_known
+                    if is_alike and not (is_shot and _has_source(memory, track, other)):
                         num_reporting += 1
                         break
     return num_reporting >= max(_FEWEST_OUTSIDERS, _OUTSIDERS_SHARE * num_outsiders)

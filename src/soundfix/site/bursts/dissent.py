@@ -8,15 +8,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, clock_sigma_s
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import Location
+from soundfix.site.bursts.readings import read_by_map
 from soundfix.site.epochs.epoch import Epoch
 
 # A report is of a line's sound if it is within this time, this share of its way, and so many clock sigmas.
 _FIT_S, _FIT_SHARE, _FIT_SIGMAS = 0.08, 0.03, 2.5
-_FIT_COSINE = 0.9  # Its bearing must agree too, if its array's heading has less than the next sigma.
-_SURE_HEADING_RAD = 0.2
+_FIT_COSINE = 0.9  # Its bearing must agree too, if that counts.
 _TAIL_S = 0.7  # A detector may fire again for this long after a sound.
 _LOCATING_S = 3.5  # A younger report may be of a shot that is still to be published.
 _EARSHOT_QUANTILE = 0.9  # of the ranges of a line's own arrays
@@ -36,41 +35,35 @@ class Dissent(NamedTuple):
 
 def dissent(lines: list[tuple[Location, Table]], free: Table, epoch: Epoch, now_s: float) -> Dissent:
     """Compare some `REPORT` rows that no event holds with the located bangs of their moment, and theirs."""
-    calibration, (rows, time_s) = epoch.calibration, epoch.clock_index.read(free)
-    free, time_s, clocks = (
-        free[rows != NO_ROW],
-        time_s[rows != NO_ROW],
-        calibration.clocks[rows[rows != NO_ROW]],
-    )
-    placements = calibration.placements[clocks["placement"]]
-    speed_mps = calibration.regions["speed_mps"][placements["region"]]
-    slack_s = _FIT_S + _FIT_SIGMAS * clock_sigma_s(clocks, free["array_time_s"])
-    toward = np.matvec(placements["frame_from_array"], free["doa"])[:, :2]
-    is_aimed = placements["heading_sigma_rad"] < _SURE_HEADING_RAD
-    frames = np.array([frame.name for frame in epoch.region_frames], str)[placements["region"]]
+    free = read_by_map(free, epoch)
+    slack_s = _FIT_S + _FIT_SIGMAS * free["clock_sigma_s"]
+    frames = np.array([frame.name for frame in epoch.region_frames], str)[free["region"]]
     fits, is_within, is_tail, is_alike = np.zeros((4, len(free)), np.bool_)
     for line, own in lines:
-        own_rows, spot_m = epoch.clock_index.read(own)[0], np.array([line.x, line.y])
-        own_m = calibration.placements["position_m"][
-            calibration.clocks["placement"][own_rows[own_rows != NO_ROW]]
-        ]
+        own_m, spot_m = read_by_map(own, epoch)["position_m"], np.array([line.x, line.y])
         earshot_m = np.quantile(
             np.append(np.linalg.norm(own_m[:, :2] - spot_m, axis=1), 0.0), _EARSHOT_QUANTILE
         )
-        path_m = spot_m - placements["position_m"][:, :2]
+        path_m = spot_m - free["position_m"][:, :2]
         range_m = np.linalg.norm(path_m, axis=1)
-        way_s = np.hypot(range_m, line.z - placements["position_m"][:, 2]) / speed_mps
-        late_s = time_s - way_s - line.time
+        way_s = np.hypot(range_m, line.z - free["position_m"][:, 2]) / free["speed_mps"]
+        late_s = free["time_s"] - way_s - line.time
         is_timely = np.abs(late_s) < slack_s + _FIT_SHARE * way_s
         is_tail |= is_timely | (late_s > 0) & (late_s < _TAIL_S)
-        is_alike |= (
-            (free["array"][:, None] == own["array"]) & (free["doa"] @ own["doa"].T > _FIT_COSINE)
-        ).any(axis=1)
-        points = np.vecdot(toward, path_m) >= _FIT_COSINE * range_m * np.linalg.norm(toward, axis=1)
+        is_alike |= point_alike(free, own)
+        is_astray = np.cos(np.arctan2(path_m[:, 1], path_m[:, 0]) - free["bearing_rad"]) < _FIT_COSINE
         # An array on another map cannot gainsay the line.
-        fits |= is_timely & (points | ~is_aimed) | (frames != line.frame)
+        fits |= is_timely & ~is_astray | (frames != line.frame)
         is_within |= range_m <= earshot_m
     agreeing = np.unique(np.concatenate([free["array"][fits], *(own["array"] for _, own in lines)]))
     within, beyond = (np.setdiff1d(free["array"][chosen], agreeing) for chosen in (is_within, ~is_within))
     repeating = np.unique(free["array"][is_alike & ~is_tail & (free["received_s"] < now_s - _LOCATING_S)])
     return Dissent(agreeing, within, beyond, repeating)
+
+
+def point_alike(reports: Table, others: Table) -> Mask:
+    """Return the reports whose arrays made one of the others from the same side. It needs no map."""
+    is_alike = (reports["array"][:, None] == others["array"]) & (
+        reports["doa"] @ others["doa"].T > _FIT_COSINE
+    )
+    return np.asarray(is_alike.any(axis=1))

@@ -3,6 +3,7 @@
 The line holds the burst's reports, so the arbiter makes any later location of them its next revision. It has
 an incident, and so brings an alert. It has a rough area if any of the hearers has a place on the Earth.
 A burst that is left over beside a located sound either disputes its position, or is a second sound.
+One that the map shows to be from far outside the site gets no line.
 """
 
 import math
@@ -12,21 +13,23 @@ from functools import partial
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import has_heading
 from soundfix.model.report import Roster
-from soundfix.site.bursts.dissent import dissent
+from soundfix.site.bursts.dissent import dissent, point_alike
 from soundfix.site.bursts.live import LONGEST_WAY_S, Bursts
+from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.bursts.search import WINDOW_S, Burst, are_near
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
 from soundfix.site.feed.earshot import EARSHOT_M
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
 from soundfix.site.feed.followed import NEVER
+from soundfix.site.feed.grouping import LONGEST_GAP_S
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.site.feed.places import SAW
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.unsettled import UNPLACED_WAIT_S
 from soundfix.site.feed.withdrawals import Withdrawals
+from soundfix.site.health.lost_sounds import mapped
 from soundfix.site.health.regions import UNPLACED
 from soundfix.site.storage.history import Revision
 
@@ -107,8 +110,8 @@ class Unplaced:
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
         bangs = [event for event in holders if event.location.ellipse and not event.location.sort]
         if all(map(is_unplaced, holders)):
-            self._lose(burst, free, epoch)
-            self._write(burst, free, time_s, places)
+            if self._weigh(burst, free, epoch) != Origin.FAR:
+                self._write(burst, free, time_s, places)
         elif (
             0 < len({each.location.incident for each in bangs}) <= _MOST_SOURCES
             and self._kinds[burst.kind] != SAW
@@ -124,7 +127,8 @@ class Unplaced:
         found = dissent(lines, free, epoch, self._feed_writer.now_s)
         others = np.union1d(found.within, found.beyond)
         if len(others) >= max(_FEWEST_DISSENTING, _DISSENTING_SHARE * len(found.agreeing)):
-            self._lose(burst, theirs := free[np.isin(free["array"], others)], epoch)
+            if self._weigh(burst, theirs := free[np.isin(free["array"], others)], epoch) == Origin.FAR:
+                return
             if len(found.beyond) > 2 * len(found.within):
                 self._write(burst._replace(hearers=theirs["array"]), theirs, time_s, places)
                 return
@@ -146,7 +150,8 @@ class Unplaced:
         times_s = np.unique(np.append(read_s[np.isfinite(read_s)], burst.heard_s).round())
         if any(self._has_event(burst, at_s, places) for at_s in times_s.tolist()):
             return
-        self._lose(burst, free, epoch)
+        if self._weigh(burst, free, epoch) == Origin.FAR:
+            return
         is_read = np.abs(read_s - burst.heard_s) < 2 * WINDOW_S
         if is_read.mean() > 1 / 2 and time_s > self._feed_writer.now_s - UNPLACED_WAIT_S / 2:
             self._write(burst, free[is_read], time_s, places)
@@ -184,14 +189,17 @@ class Unplaced:
         )
         return labels.reports([each for each in ids if counts and each not in self._published.owners])
 
-    def _lose(self, burst: Burst, free: Table, epoch: Epoch) -> None:
-        """Count a burst against the map. One that lacks headings does not claim to locate a saw."""
-        calibration, hearers = epoch.calibration, np.unique(free["array"])
-        placements = calibration.placements[
-            calibration.arrays["placement"][np.intersect1d(hearers, epoch.placed)]
-        ]
-        if self._kinds[burst.kind] != SAW or 2 * has_heading(placements).sum() > len(hearers):
-            self._feed_writer.lost_sounds.add(int(free["id"][0]), burst.heard_s, hearers, epoch)
+    def _weigh(self, burst: Burst, free: Table, epoch: Epoch) -> Origin:
+        """Return where a burst is from, and count it as lost if the map should have located it.
+
+        A map that lacks headings does not claim to locate a saw, and one that has them takes its time.
+        """
+        hearers, is_bang = mapped(free["array"], epoch), self._kinds[burst.kind] != SAW
+        origin = origin_of(free, hearers, epoch, has_onset=is_bang)
+        if origin == Origin.NOWHERE or (origin == Origin.NEAR and is_bang):
+            first_id, fits_map = int(free["id"][0]), origin == Origin.NEAR
+            self._feed_writer.lost_sounds.add(first_id, burst.heard_s, hearers, fits_map=fits_map)
+        return origin
 
     def _write(
         self, burst: Burst, free: Table, time_s: float, places: Places, incident: str | None = None
@@ -212,12 +220,23 @@ class Unplaced:
                 self._feed_writer.write_unlocated(sound, event, line.incident)
         elif self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S:
             self._paid_until_s = max(self._paid_until_s, self._feed_writer.now_s) + _EVENT_GAP_S
-            self._feed_writer.write_unlocated(sound, None, incident or self._incident_of(sound))
+            incident = incident or self._resting_saw(sound, free) or self._incident_of(sound)
+            self._feed_writer.write_unlocated(sound, None, incident)
 
     def _reads_all(self, event: Revision) -> bool:
         """A neighbour's event may list arrays beyond this part's margin, of which it may not write."""
         labels = self._feed_writer.labels
         return bool(labels.ground.reads(labels.reports(event.report_ids)["array"]).all())
+
+    def _resting_saw(self, sound: Unlocated, free: Table) -> str | None:
+        """Return the incident of a saw that most of this one's hearers lately heard from the same side."""
+        if sound.kind == SAW:
+            for event in self._published.between(sound.time_s - LONGEST_GAP_S, sound.time_s):
+                if event.location.kind == SAW and event.report_ids:
+                    alike = point_alike(free, self._feed_writer.labels.reports(event.report_ids))
+                    if alike.mean() > 1 / 2:
+                        return event.location.incident
+        return None
 
     def _incident_of(self, sound: Unlocated) -> str | None:
         """Return that of a like line of the last half minute, whose area holds the middle of this one's."""

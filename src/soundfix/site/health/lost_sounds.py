@@ -2,7 +2,7 @@
 
 A *lost sound* is a burst that was not located, or whose position many of its hearers dispute. It stays open
 until most of those arrays have been part of a located sound, which may be that very one. The open ones are
-in the checkpoint, so they outlast a leader.
+in the checkpoint, so they outlast a leader. Only one that fits no place casts doubt on other positions.
 """
 
 from collections import Counter
@@ -19,7 +19,8 @@ from soundfix.site.epochs.places import Places
 
 _LEAST_HEARERS = 5  # A sound that fewer arrays hear may be beyond a good map, and proves little if located.
 _SAME_SOUND_S = 30.0  # The shots of one volley count once.
-_DEGRADING_SOUNDS = 2  # One alone may have been thunder, or two shots at once.
+_DEGRADING_MISFITS = 2  # One sound that fits no place may have been thunder.
+_DEGRADING_SOUNDS = 3  # A region that loses so many is of little use, however right its map.
 _OPEN_SHARE = 0.5  # A sound is open while more than this share of its arrays have located nothing since.
 _OPEN_S = 7 * 86_400.0  # It is forgotten after this long, as is its line.
 _MOST_OPEN = 50
@@ -35,6 +36,8 @@ class LostSound(msgspec.Struct, frozen=True, array_like=True):
     """Its hearers that no position accounts for."""
     unproven: list[int]
     """Those of them that have not been part of a located sound since."""
+    fits_map: bool = False
+    """Some place explains it, though it was not located."""
 
 
 class LostSounds:
@@ -46,23 +49,20 @@ class LostSounds:
 
     @property
     def arrays(self) -> set[int]:
-        """Those that heard an open sound."""
-        return {array for sound in self.open for array in sound.arrays}
+        """Those that heard an open sound which fits no place."""
+        return {array for sound in self.open if not sound.fits_map for array in sound.arrays}
 
     def inherit(self, sounds: Iterable[LostSound]) -> None:
         """Take over a former owner's."""
         merged = {sound.first_id: sound for sound in (*sounds, *self.open)}
         self.open = [sound for _, sound in sorted(merged.items()) if sound.unproven]
 
-    def add(self, first_id: int, heard_s: float, hearers: Ints, epoch: Epoch) -> None:
-        """Take a burst that the map does not account for. Arrays that it has never placed do not count."""
-        known = epoch.calibration.arrays
-        hearers = hearers[hearers < len(known)]
-        is_mapped = (known["placement"][hearers] != NO_ROW) | (known["state"][hearers] == State.SUSPECT)
-        arrays = sorted(hearers[is_mapped].tolist())
+    def add(self, first_id: int, heard_s: float, hearers: Ints, *, fits_map: bool) -> None:
+        """Take a burst that has no position, and its `mapped` hearers."""
+        arrays = sorted(hearers.tolist())
         latest = (sound for sound in self.open if abs(heard_s - sound.heard_s) < _SAME_SOUND_S)
         if len(arrays) >= _LEAST_HEARERS and all(set(arrays).isdisjoint(each.arrays) for each in latest):
-            self.open = [*self.open, LostSound(first_id, heard_s, arrays, arrays)][-_MOST_OPEN:]
+            self.open = [*self.open, LostSound(first_id, heard_s, arrays, arrays, fits_map)][-_MOST_OPEN:]
 
     def prove(self, last_id: int, arrays: set[int]) -> None:
         """Take the arrays of a located sound, and the id of its last report."""
@@ -80,12 +80,15 @@ class LostSounds:
     ) -> list[RegionState]:
         """Return the states, with the regions degraded that lose sounds and have no other known fault."""
         self.open = [sound for sound in self.open if now_s < sound.heard_s + _OPEN_S]
-        if len(self.open) < _DEGRADING_SOUNDS:
+        if len(self.open) < _DEGRADING_MISFITS:
             return states
         if self._judged is None or self._judged[:2] != (epoch, self.open):
             places.update(epoch)
-            counts = Counter(name for sound in self.open for name in _regions_of(sound, places, epoch))
-            self._judged = epoch, self.open, {name for name in counts if counts[name] >= _DEGRADING_SOUNDS}
+            lost = [(name, sound) for sound in self.open for name in _regions_of(sound, places, epoch)]
+            counts = Counter(name for name, _ in lost)
+            misfits = Counter(name for name, sound in lost if not sound.fits_map)
+            names = {n for n in counts if counts[n] >= _DEGRADING_SOUNDS or misfits[n] >= _DEGRADING_MISFITS}
+            self._judged = epoch, self.open, names
         return [
             msgspec.structs.replace(state, state="degraded", reason=RegionReason.UNLOCATED.value)
             if state.region in self._judged[2]
@@ -93,6 +96,14 @@ class LostSounds:
             else state
             for state in states
         ]
+
+
+def mapped(hearers: Ints, epoch: Epoch) -> Ints:
+    """Return those of some arrays that the map answers for: it has placed them, or has set them aside."""
+    known = epoch.calibration.arrays
+    hearers = np.unique(hearers[hearers < len(known)])
+    is_mapped = (known["placement"][hearers] != NO_ROW) | (known["state"][hearers] == State.SUSPECT)
+    return np.asarray(hearers[is_mapped])
 
 
 def _regions_of(sound: LostSound, places: Places, epoch: Epoch) -> list[str]:
