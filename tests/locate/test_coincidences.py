@@ -7,7 +7,7 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
-from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, OTHER_KIND
 from tests.locate.forest import hear, numbered
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 from tests.site.test_unplaced import thunder
@@ -84,10 +84,19 @@ def test_stray_reports_of_another_kind_do_not_hide_a_shot():
     assert located(NEW, hear(GROVE, *SPOTS_M[0], 60.0, 20), strays) == (1, 1)
 
 
-def test_light_noise_makes_no_bang_though_the_map_expects_calm():
-    rng, drips = np.random.default_rng(3), np.repeat(hear(GROVE, 0.0, 0.0, 10.0, 49), 4)
-    drips["kind"], drips["doa"] = OTHER_KIND, rng.permutation(drips["doa"])
-    shifts_s = rng.uniform(0, 80, len(drips))
+def drips(kind):
+    """Each array makes a false report about every 20 s."""
+    rng, reports = np.random.default_rng(3), np.repeat(hear(GROVE, 0.0, 0.0, 10.0, 49), 4)
+    reports["kind"], reports["doa"] = kind, rng.permutation(reports["doa"])
+    shifts_s = rng.uniform(0, 80, len(reports))
     for column in ("array_time_s", "received_s"):
-        drips[column] += shifts_s
-    assert located(NEW, drips) == (0, 0)
+        reports[column] += shifts_s
+    return reports
+
+
+def test_light_noise_makes_no_bang_though_the_map_expects_calm():
+    assert located(NEW, drips(OTHER_KIND)) == (0, 0)
+
+
+def test_a_shot_is_located_in_light_noise_that_detectors_call_shots():
+    assert located(NEW, drips(GUNSHOT_KIND), hear(GROVE, *SPOTS_M[0], 60.0, 20)) == (1, 1)

@@ -109,12 +109,10 @@ class Surroundings:
         num_shots = heard.mean(1.0 * (reports["kind"] == GUNSHOT_KIND)) * sounds["support"]
         are_shots = num_shots > _SHOT_SHARE * (sounds["support"] + 1)
         ranges_m = calibration.noise.half_range_m[sounds["kind"]] * np.where(are_shots, _LOUD_SHOT, 1.0)
-        # If a sound's hearers agree that it is a shot, reports with other labels are of something else.
-        shots = onsets[onsets["is_shot"]], around[around["is_shot"]]
         reaches = np.array(
             [
-                _reach(sound, range_m, *(shots if is_shot else (onsets, around)), placements, until_s)
-                for sound, range_m, is_shot in zip(sounds, ranges_m, are_shots.tolist(), strict=True)
+                _reach(*each, onsets, around, placements, until_s)
+                for each in zip(sounds, ranges_m, are_shots, strict=True)
             ]
         )
         steep = (np.abs(reports["doa"][:, 2]) > _STEEP) & (reports["reliability"] > 0)
@@ -169,9 +167,20 @@ def _chances(heard: Association, strays_hz: Floats, placements: Table) -> Floats
 
 
 def _reach(
-    sound: Table, half_range_m: float, onsets: Table, around: Table, placements: Table, until_s: float
+    sound: Table,
+    half_range_m: float,
+    is_shot: bool,
+    onsets: Table,
+    around: Table,
+    placements: Table,
+    until_s: float,
 ) -> _Reach:
-    """Judge a sound by the arrays that woke with it, above all those beyond its earshot."""
+    """Judge a sound by the arrays that woke with it, above all those beyond its earshot.
+
+    If its hearers agree that it is a shot, reports with other labels are of something else.
+    """
+    if is_shot:
+        onsets, around = onsets[onsets["is_shot"]], around[around["is_shot"]]
     onsets, around = (each[np.abs(each["time_s"] - sound["time_s"]) < _RUMBLE_S] for each in (onsets, around))
     paths_m = (placements["position_m"] - sound["position_m"])[:, :2] @ [1, 1j]
     ranges = np.abs(paths_m) / half_range_m

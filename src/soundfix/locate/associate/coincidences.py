@@ -11,8 +11,14 @@ a clock. See journal/bugs/chance-bangs-on-vague-clocks.md.
 
 import math
 
-from soundfix.locate.associate.evidence import count_aimed
-from soundfix.locate.associate.volleys import is_in_step, is_next_shot, is_on_quiet_site, may_be_two_shots
+from soundfix.locate.associate.evidence import LAST_HEARD, count_aimed
+from soundfix.locate.associate.volleys import (
+    VAGUE_SIGMA_M,
+    is_in_step,
+    is_next_shot,
+    is_on_quiet_site,
+    may_be_two_shots,
+)
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
@@ -32,6 +38,9 @@ _AMONG = 0.6  # A sound among the arrays has a hearer within this many half rang
 # read the horizon higher than that, so a plain shot is doubted only from the second.
 _ALOFT_SINE, _STEEP_SINE = 0.33, 0.64
 _CHANCE_STRAYS = 1  # So many in a district show no noise.
+_PASSING_S = 1.5  # A shot's cracks and first echoes come within this time of its blast.
+# Hearers surround a sound if they are so many, and the mean of their unit bearings is shorter than this.
+_FEWEST_AROUND, _ONE_SIDED = 7, 0.6
 _BEGUN_S = 1.0  # A noise that made a track had begun at least this long before it.
 _ODDS_IN_NOISE = 7.0  # A spell of noise offers hundreds of tracks, and seldom has a shot in it.
 _TAIL_S = 1.0  # A bullet's crack, or a detector that fires again, may give a second report within this.
@@ -53,7 +62,10 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
     if track["kind"] == CHAINSAW_KIND or _goes_on(memory, track):
         return True
-    return _comes_from_above(memory, track) or _is_noisy_beyond_earshot(scene, memory, track)
+    if _comes_from_above(memory, track):
+        return True
+    is_sure = _is_plain_shot(memory, track) and _is_surrounded(memory, track)
+    return not is_sure and _is_noisy_beyond_earshot(scene, memory, track)
 
 
 @kernel
@@ -74,22 +86,24 @@ def _may_be_strays(scene: Scene, memory: Memory, track: Record) -> bool:
 def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> float:
     """Return the mean rate of strays with a track's label, or without, at the arrays in `scratch`.
 
-    The noise may have only just begun, so its rate since then counts if that is higher.
+    The noise may have only just begun, so its rate since then counts if that is higher. What an array reports
+    as a shot passes it is no sign of noise: it may be a crack or an echo, or be misread by the map.
     """
-    scratch = memory.scratch
+    scratch, time_s, is_shot = memory.scratch, track["source"][3], _is_called_shot(memory, track)
+    after_s = min(max(scratch["now_s"] - scratch["median_delay_s"] - time_s, 0.0), _AROUND_S)
     count = num_since = -_CHANCE_STRAYS
-    watched_s = since_s = _AROUND_S
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
-        listener, time_s = memory.listeners[post["array"]], track["source"][3]
-        after_s = min(max(scratch["now_s"] - scratch["median_delay_s"] - time_s, 0.0), _AROUND_S)
-        watched_s, since_s = watched_s + _AROUND_S + after_s, since_s + _BEGUN_S + after_s
+        listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
+        passing_s = _PASSING_S if is_shot and range_m < LAST_HEARD * track["half_range_m"] else 0.0
         for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
             other = at(memory.heard, listener["heard"][place % RECENT])
-            is_explained = other["echo_hz"] > other["clutter_hz"] or _has_source(memory, track, other)
-            if (other["family"] == track["family"]) == are_alike and not (is_explained or other["retrigger"]):
+            is_own = abs(other["time_s"] - due_s) < passing_s or _has_source(memory, track, other)
+            is_echo = other["echo_hz"] > other["clutter_hz"] or other["retrigger"] > 0
+            if (other["family"] == track["family"]) == are_alike and not (is_own or is_echo):
                 count, num_since = count + 1, num_since + (other["time_s"] > time_s - _BEGUN_S)
-    return float(max(count / watched_s, num_since / since_s, 0.0))
+    total_hz = max(count / (_AROUND_S + after_s), num_since / (_BEGUN_S + after_s), 0.0)
+    return float(total_hz / max(scratch["num_near"], 1))
 
 
 @kernel
@@ -105,8 +119,23 @@ def _has_source(memory: Memory, track: Record, heard: Record) -> bool:
 @kernel
 def _is_plain_shot(memory: Memory, track: Record) -> bool:
     """Return whether a track lies among its arrays, and they agree that it is a shot."""
-    is_among = track["nearest_m"] < _AMONG * track["half_range_m"]
-    return bool(track["kind"] == GUNSHOT_KIND and is_among and _has_one_label(memory, track))
+    return bool(track["nearest_m"] < _AMONG * track["half_range_m"] and _is_called_shot(memory, track))
+
+
+@kernel
+def _is_called_shot(memory: Memory, track: Record) -> bool:
+    return bool(track["kind"] == GUNSHOT_KIND and _has_one_label(memory, track))
+
+
+@kernel
+def _is_surrounded(memory: Memory, track: Record) -> bool:
+    """Return whether a track's sound spreads to all sides, as no front from afar does."""
+    east = north = 0.0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        bearing_rad = math.atan2(heard["y_m"] - track["source"][1], heard["x_m"] - track["source"][0])
+        east, north = east + math.cos(bearing_rad), north + math.sin(bearing_rad)
+    return bool(track["count"] >= _FEWEST_AROUND and math.hypot(east, north) < _ONE_SIDED * track["count"])
 
 
 @kernel
@@ -119,7 +148,10 @@ def _has_one_label(memory: Memory, track: Record) -> bool:
 
 @kernel
 def _rests_on_vague_times(memory: Memory, track: Record) -> bool:
+    """Bearings do not check the times of a fix that stays vague in spite of them."""
     count, num_vague = track["count"], 0
+    if track["covariance"][0, 0] + track["covariance"][1, 1] > VAGUE_SIGMA_M**2:
+        return True
     if count - count_aimed(memory, track) < _UNAIMED_SHARE * count:
         return False
     for k in range(count):
