@@ -7,8 +7,8 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from soundfix.model.calibration import NO_ROW, Reason, State
-from soundfix.model.report import CHAINSAW_KIND
-from tests.locate.forest import START_S, hear
+from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
+from tests.locate.forest import START_S, drone, hear
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
 
@@ -121,6 +121,22 @@ def test_rain_that_starts_abruptly_and_is_mostly_called_shots_gets_no_line(seed,
     stage.until(19_990, step_s=999.5)
     stage.until(20_080, step_s=1.0)
     assert stage.feed == []
+
+
+@pytest.mark.parametrize("origin", [None, ORIGIN])
+def test_a_shot_that_cannot_be_located_gets_a_line_in_birdsong(origin):
+    songs = strays(6.0, 0, 200)
+    songs["kind"] = OTHER_KIND
+    stage = stage_of(songs, shots(150.0), origin=origin)
+    stage.until(200, step_s=1.0)
+    assert [(line.kind, line.heard_by) for line in stage.standing("delayed")] == [("gunshot", 12)]
+
+
+def test_a_shot_that_cannot_be_located_gets_a_line_beside_a_saw():
+    stage = stage_of(drone(GROVE, [*SPOTS_M[0], 0.0], 60, 200), shot(150.0), origin=ORIGIN)
+    stage.until(200, step_s=1.0)
+    (line,) = (each for each in stage.standing("delayed") if each.kind == "gunshot")
+    assert line.time_earliest <= START_S + 150 <= line.time_latest
 
 
 def outage(*reports, calibration):

@@ -32,6 +32,7 @@ _WINDOW_SIGMAS = 5.0  # A report is matched if it falls within a window of so ma
 _FREE_REPORTS = 3  # So many times fit some place, whatever they are.
 _MOST_CHANCE = 1e-7  # An hour of rain offers about a million places and times.
 _EARSHOT_HALF_RANGES = (1.3, 3.5)  # Few of the arrays between these ranges hear a sound on the ground.
+_AMONG_HALF_RANGES = 0.4  # A sound among the arrays has one within this range.
 _FAR_SHARE = 0.3
 _LEAST_MATCHED_SHARE = 0.7
 _FEWEST_FAR = 4
@@ -177,13 +178,13 @@ def _reach(
 ) -> _Reach:
     """Judge a sound by the arrays that woke with it, above all those beyond its earshot.
 
-    If its hearers agree that it is a shot, reports with other labels are of something else.
+    If it is a shot among the arrays, reports with other labels are of something else.
     """
-    if is_shot:
-        onsets, around = onsets[onsets["is_shot"]], around[around["is_shot"]]
     onsets, around = (each[np.abs(each["time_s"] - sound["time_s"]) < _RUMBLE_S] for each in (onsets, around))
     paths_m = (placements["position_m"] - sound["position_m"])[:, :2] @ [1, 1j]
     ranges = np.abs(paths_m) / half_range_m
+    if is_shot and ranges.min() < _AMONG_HALF_RANGES:
+        onsets, around = onsets[onsets["is_shot"]], around[around["is_shot"]]
     far = (ranges > _EARSHOT_HALF_RANGES[0]) & (ranges < _EARSHOT_HALF_RANGES[1])
     due_s = sound["time_s"] + np.abs(paths_m) / _SPEED_MPS
     far &= (due_s < until_s) | np.isin(placements["array"], onsets["array"])

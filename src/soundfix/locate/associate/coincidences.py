@@ -35,8 +35,8 @@ _FEWEST_OUTSIDERS, _OUTSIDERS_SHARE = 3, 0.2
 _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on thunder's.
 _AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
 # The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
-# read the horizon higher than that, so a plain shot is doubted only from the second.
-_ALOFT_SINE, _STEEP_SINE = 0.33, 0.64
+# read the horizon higher, so a plain shot is doubted from the second, or the third if it is surrounded.
+_ALOFT_SINES = (0.33, 0.43, 0.64)
 _CHANCE_STRAYS = 1  # So many in a district show no noise.
 _PASSING_S = 1.5  # A shot's cracks and first echoes come within this time of its blast.
 # Hearers surround a sound if they are so many, and the mean of their unit bearings is shorter than this.
@@ -62,9 +62,10 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
     if track["kind"] == CHAINSAW_KIND or _goes_on(memory, track):
         return True
-    if _comes_from_above(memory, track):
+    is_shot = _is_plain_shot(memory, track)
+    is_sure = is_shot and _is_surrounded(memory, track)
+    if _mean_rise(memory, track) > _ALOFT_SINES[int(is_shot) + int(is_sure)]:
         return True
-    is_sure = _is_plain_shot(memory, track) and _is_surrounded(memory, track)
     return not is_sure and _is_noisy_beyond_earshot(scene, memory, track)
 
 
@@ -180,13 +181,13 @@ def _goes_on(memory: Memory, track: Record) -> bool:
 
 
 @kernel
-def _comes_from_above(memory: Memory, track: Record) -> bool:
-    """An array that has no heading is still taken to hang about upright."""
+def _mean_rise(memory: Memory, track: Record) -> float:
+    """Return the mean sine of the elevations. An array with no heading is taken to hang about upright."""
     rise = 0.0
     for k in range(track["count"]):
         report = at(memory.reports, track["members"][k])
         rise += report["doa"][2] if report["reliability"] > 0 else 0.0
-    return bool(rise > (_STEEP_SINE if _is_plain_shot(memory, track) else _ALOFT_SINE) * track["count"])
+    return float(rise / track["count"])
 
 
 @kernel

@@ -13,6 +13,7 @@ import numpy as np
 from scipy.special import bdtrc, betaln, pdtrc
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.report import GUNSHOT_KIND
 from soundfix.site.bursts.background import Background
 
 WINDOW_S = 3.5
@@ -49,6 +50,8 @@ _VOLLEY_LATE_SHARE = 0.5  # of a volley's hearers come later, since its further 
 _STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound on the ground seem so high
 _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that guess at elevations
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
+_LEAST_NOISE = 12  # So many detections with other labels in the last half minute can hide a shot.
+_IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
 
 DETECTION = np.dtype(
     [
@@ -94,6 +97,12 @@ class Search:
 
         They are all that were made between two times, in order. `places_m` is (arrays, 3), NaN if unknown.
         """
+        found = self._lone_burst(heard, first, places_m, since_s, now_s)
+        return found or _shot_in_noise(heard, first, places_m, since_s)
+
+    def _lone_burst(
+        self, heard: Table, first: int, places_m: Floats, since_s: float, now_s: float
+    ) -> Burst | None:
         if heard["claimed"][first] or heard["dismissed"][first] or now_s <= heard["waits_until_s"][first]:
             return None
         made_s = float(heard["made_s"][first])
@@ -133,15 +142,7 @@ class Search:
         if as_alike * as_brief > _ONSET_CHANCES[next_look_s is None] and not is_plain:
             heard["waits_until_s"][following] = next_look_s or made_s
             return None
-        # The first may be a stray, which leaves part of the sound outside the window.
-        heard_s = float(np.median(firsts["made_s"]))
-        members = following & (heard["made_s"] <= heard_s + WINDOW_S)
-        earlier = (
-            near & heard["claimed"] & (after_s > -2 * WINDOW_S) & (heard["made_s"] <= heard_s + WINDOW_S)
-        )
-        heard["claimed"] |= members
-        report_ids, earlier_ids = sorted(heard["id"][members].tolist()), heard["id"][earlier].tolist()
-        return Burst(report_ids, earlier_ids, firsts["array"], kind, heard_s)
+        return _claim(heard, firsts, following, near, kind)
 
     def _chance_hz(self, firsts: Table, kind: int, flank: Ints, flank_s: float, near: Mask) -> float:
         """Return how often strays would give as many neighbours at once, with as many of one kind."""
@@ -157,6 +158,55 @@ class Search:
         as_many, num_alike = pdtrc(len(firsts) - 2, expected), np.count_nonzero(firsts["kind"] == kind)
         as_alike = bdtrc(num_alike - 1, len(firsts), self._background.share_of(kind))
         return float(expected / WINDOW_S * len(near) / near.sum() * as_many * as_alike)
+
+
+def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -> Burst | None:
+    """Return a burst of shots that stands out by its labels from a noise which was already going on.
+
+    Shots must have grown both in number and as a share of the noise. A gust brings more of every label.
+    """
+    if heard["claimed"][first] or heard["kind"][first] != GUNSHOT_KIND:
+        return None
+    made_s, neighbours = heard["made_s"][first], are_near(places_m, places_m[heard["array"][first]])
+    after_s, near, is_shot = (
+        heard["made_s"] - made_s,
+        neighbours[heard["array"]],
+        heard["kind"] == GUNSHOT_KIND,
+    )
+    following = near & is_shot & ~heard["claimed"] & (after_s >= 0)
+    so_far = _firsts(heard[following])
+    if len(firsts := so_far[so_far["made_s"] <= made_s + WINDOW_S]) < LEAST_HEARERS:
+        return None
+    before, during = near & (after_s < 0), near & (after_s >= 0) & (heard["made_s"] <= firsts["made_s"][-1])
+    count, num_shots = len(firsts), len(firsts) + np.count_nonzero(before & is_shot)
+    span_s = max(firsts["made_s"][-1] - made_s, _LEAST_SPAN_S)
+    share = span_s / (span_s + max(made_s - since_s, 0.0))
+    others_before, others_during = (np.count_nonzero(each & ~is_shot) for each in (before, during))
+    as_many = bdtrc(count - 1, num_shots, share)
+    if as_many > _IN_NOISE_CHANCE or others_before < _LEAST_NOISE:
+        return None
+    more_others = others_during - others_before * share / (1 - share)
+    late_share = float((so_far["made_s"] > firsts["made_s"][LEAST_HEARERS - 1] + _SPREADING_S).mean())
+    if (
+        count < _KNOWN_SHARE * (count + more_others)
+        or _closeness(firsts["array"], places_m, neighbours)[0] > _SCATTERED_CHANCE
+        or _is_aloft(so_far, late_share, int(neighbours.sum()))
+    ):
+        return None
+    return _claim(heard, firsts, following, near & is_shot, GUNSHOT_KIND)
+
+
+def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) -> Burst | None:
+    """Make a burst of the `following` detections of its moment, unless few of them bear its label."""
+    # The first may be a stray, which leaves part of the sound outside the window.
+    heard_s = float(np.median(firsts["made_s"]))
+    timely = (heard["made_s"] > firsts["made_s"][0] - 2 * WINDOW_S) & (heard["made_s"] <= heard_s + WINDOW_S)
+    members, earlier = following & timely, near & heard["claimed"] & timely
+    if (heard["kind"][members] == kind).mean() < _LEAST_ALIKE_SHARE:
+        return None
+    heard["claimed"] |= members
+    report_ids, earlier_ids = sorted(heard["id"][members].tolist()), heard["id"][earlier].tolist()
+    return Burst(report_ids, earlier_ids, firsts["array"], kind, heard_s)
 
 
 def are_near(places_m: Floats, place_m: Floats) -> Mask:

@@ -108,6 +108,8 @@ class Unplaced:
         if not len(free := self._free_reports(burst)):
             return
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
+        if self._kinds[burst.kind] != SAW:
+            holders = [event for event in holders if event.location.kind != SAW]
         bangs = [event for event in holders if event.location.ellipse and not event.location.sort]
         if all(map(is_unplaced, holders)):
             if self._weigh(burst, free, epoch) != Origin.FAR:
