@@ -69,5 +69,5 @@ On healthy worlds, rifles included, at most 5 arrays disputed a line, against 12
 
 ## What is left
 
-A low helicopter or a motorbike that detectors call a saw can still bring an alert. A shot that cannot be located is missed while rain, birds,
-thunder or an engine fill the same arrays. A backlog that waits to be searched is held only in memory. A shift of the whole map leaves no burst unexplained.
+A low helicopter or a motorbike that detectors call a saw can still bring an alert. A shot that cannot be located is missed in
+[a noise that is often called shots](bugs/noise-hides-an-unplaced-shot.md). A backlog that waits to be searched is held only in memory. A shift of the whole map leaves no burst unexplained.

@@ -7,8 +7,7 @@
 - **Fix:** `locate/associate/coincidences.py` gives such a track no line if it is called a saw, goes on from the same directions, comes from above, or is heard while the arrays beyond its earshot report too.
   It is asked again when the track closes, so a line from a noise's first second is retracted. The saw gets a `delayed` line instead.
 - **Wrong guess:** That this would do alone. It changed almost nothing while the calibrator still learned headings from the same noise, since the backfill then found the sounds again with bearings that agreed.
-- **Cost:** Until its arrays have headings, a site does not locate a shot in rain or birdsong. Two shooters far apart within a few seconds may get only a `delayed` line.
+- **Cost:** Until its arrays have headings, a site locates few shots in heavy rain or birdsong.
 - **Open:** A helicopter can still get a line that misses it. Rifles' cracks can still join a fix on vague clocks.
   On a first day, a clap from 7 km still got two events that missed it, and a chorus made two ghosts in the backfill, all labelled `other`. In one fair world a volley's three fixes were 43 m out, with semi-majors of 27 m, which was not traced.
-  Flat arrays that read a ground sound over 19° high have their first shots taken for the sky's, and located only after about 23 s. Release 0.6.0 did not do that.
 - **Tests:** `tests/locate/test_coincidences.py` and `tests/site/test_quiet_conditions.py`.

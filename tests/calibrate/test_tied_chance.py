@@ -49,9 +49,9 @@ def test_a_shot_that_is_louder_than_any_before_is_not_taken_for_thunder():
 def test_a_first_shot_teaches_headings_though_strays_wake_the_arrays_beyond_its_earshot():
     woods = Weathered(3).wait(3 * HOUR_S)
     for array in ALL:
-        woods._report(array, woods.now_s + woods.rng.uniform(1, 12), woods.rng.normal(0, [1, 1, 0.2]), OTHER)
-    woods.sound(woods.now_s + 16, 300 + 300j)
-    assert has_heading(woods.wait(50, 5).last.placements).sum() > 8
+        woods._report(array, woods.now_s + woods.rng.uniform(1, 39), woods.rng.normal(0, [1, 1, 0.2]), OTHER)
+    woods.sound(woods.now_s + 20, 300 + 300j)
+    assert has_heading(woods.wait(60, 5).last.placements).sum() > 8
 
 
 def clock_errors_s(woods):

@@ -135,6 +135,8 @@ class Surroundings:
         np.maximum.at(woke_s, onsets["array"], onsets["time_s"])
         are_woken = heard.matches["site_time_s"] - woke_s[reports["array"]] < _RUMBLE_S + _AROUND_S
         is_later_clap = is_mixed & (since_s < _AROUND_S) & (heard.mean(1.0 * are_woken) > 1 / 2)
+        # Mixed labels seldom give so many reports that agree.
+        is_later_clap &= ~(are_shots & (sounds["support"] > _AMPLE_SUPPORT))
         return np.asarray(aloft | (is_far_heard & (since_s < _STORM_S)) | is_later_clap)
 
 
