@@ -1,10 +1,14 @@
 """A stretch of the feed is the same whether its lines and their past are in memory or archived."""
 
+import asyncio
 import contextlib
 import random
+import weakref
+from unittest.mock import Mock
 
 import pytest
 
+from soundfix.cluster.serving.feed import FeedTail
 from soundfix.model.ids import number_of
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.archive_events import lines_between
@@ -45,3 +49,16 @@ def test_each_line_comes_with_exactly_the_earlier_revisions_of_its_event(tmp_pat
                 assert [[*line.earlier, line.location] for line in stretch] == expected
             kept = [at for at in feed[lines.forgotten - BASE :] if at.event == feed[start].event]
             assert lines.newest(number_of(feed[start].event)).locations() == kept[-1:]
+
+
+def test_lines_that_are_kept_for_readers_keep_no_page_in_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(recent, "_PAGE_LINES", 8)
+    with contextlib.closing(Store(tmp_path / "archive")) as store:
+        tail, lines = FeedTail(Mock(ledger=store.ledger), Mock(), Mock()), store.ledger.feed.lines
+        store.publish({}, {})
+        page = weakref.ref(lines.between(BASE, BASE + 2).bodies)
+        assert len(asyncio.run(tail.lines_after(BASE, 10))) == 2
+        store.publish(*[{}] * 8)
+        store.flush()
+        lines.forget(store.state.cursor)
+        assert page() is None

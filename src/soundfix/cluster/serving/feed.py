@@ -29,7 +29,7 @@ _RECENT_LINES, _RECENT_S = 32_768, 12.0
 _CURSOR = re.compile(r"[0-9]{1,19}")
 # Readers that are so near each other unpack a stretch and work out its columns once. That takes up to 50 MB.
 _SHARED_LINES = 2**17
-_LEAST_SHARED_LINES = 1024  # A shorter stretch counts as this many, since it may keep a whole page in memory.
+_LEAST_SHARED_LINES = 1024  # A shorter stretch counts as this many, since it keeps earlier revisions too.
 
 
 class Listener(Protocol):
@@ -96,7 +96,9 @@ class FeedTail:
         if (stretch := self._shared.get((cursor, last))) is not None:
             return stretch
         if cursor >= min(last, self._feed.lines.forgotten):
-            return self._share(cursor, self._stretch(self._feed.lines.between(cursor, last)))
+            # The lines are copied, since a few of them would otherwise keep their whole page in memory.
+            copy = PackedLines.join([self._feed.lines.between(cursor, last)])
+            return self._share(cursor, self._stretch(copy))
         # Readers take turns at one place, so that all but the first find its lines here.
         async with self._turns.setdefault(cursor, asyncio.Lock()):
             if (stretch := self._shared.get((cursor, last))) is not None:
