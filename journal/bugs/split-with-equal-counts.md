@@ -9,5 +9,7 @@
 - **Options that lost:** Reading them into the digest at the first entry of format 4 would stop the site for the whole
   read, and need segments that workers lack. One sum for all history could not be compared after the next deletion.
   Sums in beats would let a node that has not finished reading confirm the wrong side.
+- **A wrong guess:** Sums were first kept for good. But a majority that later took another side's history would then
+  have outvoted that side again and again. So all nodes sum anew after each mending, and after a restore.
 - **Left:** A worker that lacks segments is not compared.
 - **Test:** `test_an_earlier_split_is_noticed_though_each_side_has_as_many_reports` in `tests/cluster/test_splits.py`.

@@ -6,14 +6,19 @@ import time
 
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE
+from soundfix.cluster.giving_back import give_back
+from soundfix.model.calibration import Calibration
 from soundfix.store.archive import Archive
+from soundfix.store.export import StoredReport
 from soundfix.store.ledger import Ledger
 from soundfix.store.records import GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.retention import DAYS_KEY
-from soundfix.store.settings import TOKEN_PREFIX, hash_token
+from soundfix.store.settings import TOKEN_PREFIX, hash_token, token_id_of
+from tests.cluster.simulation import Cluster
 from tests.cluster.sites import eventually
-from tests.store.ledgers import report
+from tests.cluster.test_service import stored_reports
+from tests.store.ledgers import START_S, report
 
 
 def test_its_report_and_its_revocation_count_but_no_limit_on_history_does(site):
@@ -42,3 +47,14 @@ def test_its_report_and_its_revocation_count_but_no_limit_on_history_does(site):
     assert issued["id"].encode() not in eventually(lambda: site.call(away, "/v1/tokens", "admin"))
     with contextlib.closing(Archive(folder / ARCHIVE_FILE)) as archive:
         assert DAYS_KEY not in archive.settings()
+
+
+def test_a_report_whose_token_has_been_revoked_since_is_kept_as_withdrawn(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.first_tokens = {hash_token("stolen"): "device"}
+        cluster.start()
+        node, token = cluster.nodes[0], token_id_of(hash_token("stolen"))
+        assert cluster.call(node, node.service.revoke_token(token))
+        kept = StoredReport(array="a1", boot=1, seq=1, time=START_S, kind="heartbeat", token=token)
+        cluster.call(node, give_back(node.service, [kept], is_doubtful=True))
+        assert [each["withdrawn"] for each in stored_reports(cluster, node)] == [True]

@@ -192,6 +192,9 @@ def test_an_earlier_split_is_noticed_though_each_side_has_as_many_reports(cluste
         mend(cluster, *cluster.nodes[:2])
         cluster.run(130)
         assert_all_have(cluster, ["a1", *"xyz"])
+        # Sums that were made before the mending could otherwise outvote a sound node again and again.
+        values = cluster.nodes[0].service.known_values("day-sums/").values()
+        assert [msgspec.msgpack.decode(value)["round"] for value in values] == [[2, 0]] * 3
 
 
 def test_a_beat_that_speaks_of_an_entry_which_this_log_never_had_is_no_difference(cluster):

@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from soundfix.cluster.giving_back import withdraw_from_now
 from soundfix.cluster.service import Service
 from soundfix.connectors import uplinks
 from soundfix.connectors.hold import HOLD_FILE
@@ -176,6 +177,6 @@ def test_nodes_that_hold_the_same_revoked_uplink_make_the_same_withdrawal():
     for now_s in (1.8e9, 1.8e9 + 1):
         service = Mock(withdrawals=AsyncMock(return_value=[]), roster=Roster(), withdraw=withdraw)
         service.now_s.return_value = now_s
-        asyncio.run(uplinks._withdraw_from_now(service, "held/0123"))
+        asyncio.run(withdraw_from_now(service, "held/0123"))
     first, second = withdraw.call_args_list
     assert first == second

@@ -18,13 +18,17 @@ from soundfix.model.report import MAX_ARRAYS
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.export import StoredReport
 from soundfix.store.lacking import lacking_among
+from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import HELD_PREFIX, Sender
 
 _logger = logging.getLogger(__name__)
 
 
-async def give_back(service: Service, lacking: Sequence[StoredReport]) -> None:
-    """Store up to `MAX_REQUEST_REPORTS` reports. Raises `Unavailable` or `Overloaded`."""
+async def give_back(service: Service, lacking: Sequence[StoredReport], *, is_doubtful: bool = False) -> None:
+    """Store up to `MAX_REQUEST_REPORTS` reports. Raises `Unavailable` or `Overloaded`.
+
+    If they may never have been acknowledged, those that their token may no longer bring are withdrawn.
+    """
     by_sender, now_s = defaultdict(list), service.now_s()
     for report in lacking:
         # Its age keeps the late receipt from being taken for a sign of its array's clock.
@@ -33,6 +37,8 @@ async def give_back(service: Service, lacking: Sequence[StoredReport]) -> None:
     for name, reports in by_sender.items():
         # The token allowed them when they were acknowledged, but may have been revoked or limited since.
         for sender in (name, HELD_PREFIX + name):
+            if reports and is_doubtful and sender != name:
+                await withdraw_from_now(service, sender)
             refused = await service.submit(reports, Sender(sender, max_unplaced=MAX_ARRAYS))
             reports = [reports[index] for index in refused]
         if reports:
@@ -61,9 +67,18 @@ async def _repeat(service: Service, requests: LastRequests, archive: Path) -> No
     for start in range(0, len(requests.reports), MAX_REQUEST_REPORTS):
         reports = requests.reports[start : start + MAX_REQUEST_REPORTS]
         lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
-        await give_back(service, lacking)
+        await give_back(service, lacking, is_doubtful=True)
         count += len(lacking)
     for put in requests.puts:
         count += await service.repeat(put)
     if count:
         _logger.info("gave the site %d reports and changes from the end of this node's last log", count)
+
+
+async def withdraw_from_now(service: Service, sender: str) -> None:
+    """Return once whatever this sender brings next is withdrawn. An admin can cancel that."""
+    earlier = [each for each, _ in await service.withdrawals() if each.token == sender]
+    if all(each.cancelled or each.until is not None for each in earlier):
+        # Nodes that hold the same uplink must make one withdrawal, or an admin would have to cancel each.
+        now_s, is_new = service.now_s(), sender not in service.roster.senders.index
+        await service.withdraw(sender, None, now_s // DAY_S * DAY_S if is_new else now_s, None, "soundfix")

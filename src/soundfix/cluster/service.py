@@ -17,6 +17,7 @@ from typing import NoReturn
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.gathering import gather
+from soundfix.cluster.gauges import add_gauges
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
@@ -188,7 +189,7 @@ class Service(SendersDesk):
         self._leader_work += self._balancing
         presence.usage = usages.if_due
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
-        self._add_gauges(metrics)
+        add_gauges(surroundings, self._core, options.relay)
 
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
@@ -497,41 +498,3 @@ class Service(SendersDesk):
             if not ready:
                 for listener in list(self._feed.listeners):
                     listener.cut_off()
-
-    def _add_gauges(self, metrics: Metrics) -> None:
-        state, presence, gauge = self._state, self._presence, metrics.gauge
-        gauge("ready", "Whether this node can serve", lambda: self.ready)
-        gauge("faults", "Parts of this node that do not work", lambda: len(self.faults()))
-        gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
-        gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)
-        metrics.gauges(
-            "seat",
-            "1 for each seat that this node holds, and 0 for each that it stands by for",
-            lambda: {(seat,): seat in presence.holds for seat in (*presence.holds, *self._core.cores)},
-            "seat",
-        )
-        relay = self._options.relay
-        gauge(
-            "gathering",
-            "Whether its etcd member leads",
-            lambda: bool(relay and relay.gatherer() == self.name),
-        )
-        gauge("resting", "Whether it has nothing to locate, and saves power", lambda: self.rest.is_resting)
-        gauge("nodes_alive", "Nodes that this one hears", lambda: sum(node.alive for node in self.health()))
-        gauge("epoch", "The calibration in force", lambda: state.epoch)
-        gauge("arrays", "Arrays that have ever reported", lambda: len(self.roster.arrays))
-        gauge("stored_reports", "Reports in the site's history", lambda: state.next_report_id)
-        gauge(
-            "degraded_regions",
-            "Regions that are degraded",
-            lambda: sum(r.state == "degraded" for r in self.regions),
-        )
-        gauge("core_lag_reports", "Reports that its slowest core has still to read", self._core.lag)
-        gauge("log_position", "The last entry applied", lambda: state.position)
-        gauge("synced_position", "The last entry that the archive has synced", lambda: self.synced_position)
-        gauge("archive_failing", "Whether the disk refuses writes", lambda: bool(self._archiver.failure))
-        gauge(
-            "clock_error_seconds",
-            "This machine's clock less the service's",
-            lambda: time.time() - self.now_s(),
-        )

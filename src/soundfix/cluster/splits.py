@@ -14,6 +14,7 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import differing_archives, write_durably
 from soundfix.cluster.giving_back import give_back
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.day_sums import ROUND_VALUE
 from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.cluster.tasks import running
@@ -63,13 +64,17 @@ class Splits:
             await asyncio.to_thread(unshared_ids, path, self._folder.archive, MAX_REQUEST_REPORTS),
             0,
         )
-        while steps:
+        while True:
             try:
-                count += await self._submit(service, path, steps[0])
-                del steps[0]
+                while steps:
+                    count += await self._submit(service, path, steps[0])
+                    del steps[0]
+                await service.barrier()
+                if value := service.known_values(ROUND_VALUE).get(ROUND_VALUE):
+                    await service.share_value(ROUND_VALUE, value)
+                return count
             except (Unavailable, Overloaded):
                 await asyncio.sleep(RETRY_AFTER_S)
-        return count
 
     async def _submit(self, service: Service, path: Path, ids: range) -> int:
         await service.until_archived()

@@ -18,6 +18,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
+from soundfix.cluster.giving_back import withdraw_from_now
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
 from soundfix.cluster.serving.lanes import RECORD_REPORTS
@@ -29,7 +30,6 @@ from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
-from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
 from soundfix.store.uplink_file import Uplink
 
@@ -213,7 +213,7 @@ class Uplinks:
         )
         if barred and not queue.sender.startswith(BROKER_PREFIX):
             keeper = Sender(HELD_PREFIX + queue.sender, max_unplaced=quota)
-            await _withdraw_from_now(service, keeper.name)
+            await withdraw_from_now(service, keeper.name)
             for held in barred:
                 held.gateways, held.battery_percent = (), None  # A withdrawal does not take hints back.
             lost, waiting = await self._submit(service, barred, keeper)
@@ -282,12 +282,3 @@ def _reports_of(held: Held, roster: Roster) -> list[Report]:
     if len(gateways) > 1 and (known := roster.gateways.get(roster.arrays.index.get(array, -1))) in gateways:
         gateway = known
     return decode_frame(array, frame, age_s if age_s >= _LEAST_AGE_S else None, gateway, held.battery_percent)
-
-
-async def _withdraw_from_now(service: Service, sender: str) -> None:
-    """Return once whatever this sender brings next is withdrawn. An admin can cancel that."""
-    earlier = [each for each, _ in await service.withdrawals() if each.token == sender]
-    if all(each.cancelled or each.until is not None for each in earlier):
-        # Nodes that hold the same uplink must make one withdrawal, or an admin would have to cancel each.
-        now_s, is_new = service.now_s(), sender not in service.roster.senders.index
-        await service.withdraw(sender, None, now_s // DAY_S * DAY_S if is_new else now_s, None, "soundfix")

@@ -42,7 +42,7 @@ from soundfix.store.archive_checks import take_over
 from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.disk import sync_path
-from soundfix.store.segments.files import SegmentMissing, folder_of, names_in
+from soundfix.store.segments.files import folder_of, names_in
 from soundfix.store.state import fingerprint
 
 REFILL_PATIENCE_S = 120.0
@@ -302,12 +302,16 @@ class NodeFolder:
         if self.log_end.position and not self._has(LOG_END_FILE):
             self.log_end.save(self.path)
 
-    def keep_last_requests(self) -> None:
-        """The site may lack the doubtful entries of `log_end`. It blocks."""
-        # Their reports name arrays by number, so they cannot be read without the archive.
-        with contextlib.suppress(ArchiveDamaged, SegmentMissing):
-            if self.archive.exists():
-                keep_last_requests(self.path, self.log_end)
+    def keep_last_requests(self) -> bool:
+        """The site may lack the doubtful entries of `log_end`. Returns whether they are kept. It blocks."""
+        try:
+            keep_last_requests(self.path, self.log_end)
+        except (
+            Exception
+        ) as error:  # They were most likely never acknowledged, so they must not stop the node.
+            _logger.error("cannot keep the requests at the end of this node's last log: %r", error)
+            return False
+        return True
 
     def forget_log_end(self) -> None:
         """The site's history has it."""

@@ -357,16 +357,16 @@ class Replicated:
 
         If the log has moved on from there, the copy that the node must take is checked instead.
         """
-        folder = self._folder
-        with contextlib.suppress(ArchiveDamaged, sqlite3.Error, OSError, Trimmed):
-            for entry in folder.log_end.doubtful[-1:]:
-                with contextlib.suppress(Trimmed):
-                    if entry[0] <= head and await _has_entry(log, fingerprint(*entry)):
-                        break
-                await asyncio.to_thread(folder.keep_last_requests)
+        folder, doubtful = self._folder, self._folder.log_end.doubtful
+        with contextlib.suppress(ArchiveDamaged, Trimmed):
+            if doubtful and doubtful[-1][0] <= head and await _has_entry(log, fingerprint(*doubtful[-1])):
+                doubtful = []
+        is_kept = not doubtful or await asyncio.to_thread(folder.keep_last_requests)
+        with contextlib.suppress(ArchiveDamaged, sqlite3.Error, Trimmed):
             if (last := await asyncio.to_thread(folder.last_entry)) and not await _has_entry(log, last):
                 raise folder.forked()
-            folder.forget_log_end()
+            if is_kept:
+                folder.forget_log_end()
 
     async def _is_among_copies(self) -> bool:
         """Whether what this node acknowledges could outlive its disk: the log is no use without its base.

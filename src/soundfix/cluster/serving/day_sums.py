@@ -22,7 +22,10 @@ from soundfix.store.retention import horizon_of
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.settings import VALUE_PREFIX
 
-_STOP_KEY = VALUE_PREFIX + "day-sums"  # All sum the reports below this id, which the first node sets.
+ROUND_VALUE = "day-sums"
+"""Names the id below which all nodes sum the reports. Writing it again makes them begin anew."""
+
+_STOP_KEY = VALUE_PREFIX + ROUND_VALUE
 _STEP_REPORTS = 2**16
 _LOOK_EVERY_S, _RESTING_LOOK_EVERY_S = 2.0, 60.0
 
@@ -30,6 +33,8 @@ Sums = dict[int, int]
 
 
 class _Shared(msgspec.Struct, frozen=True):
+    round: tuple[int, int]
+    """Sums from before a restore, or before a split was mended, may describe what no node has any more."""
     is_replica: bool
     sums: Sums
 
@@ -49,32 +54,36 @@ class DaySums:
         self._replica, self._ledger, self._agreement = replica, replica.ledger, agreement
 
     async def run(self, may_read: Callable[[], bool]) -> None:
-        """Return once it is known whether this node's history counts."""
-        is_fresh = False  # Sums from an earlier run may be those of an archive that has been replaced.
-        while self._num_replicas > 1:
+        """Work until this node is outvoted."""
+        shared = settled = None  # Sums from an earlier run may be those of an archive that has been replaced.
+        while self._num_replicas > 1 and not self._agreement.outvoted_by:
             await self._replica.rest.sleep(_LOOK_EVERY_S, _RESTING_LOOK_EVERY_S)
-            if not (horizon_of(self._ledger.settings).report_id and may_read()):
+            if settled == self._round() or not (horizon_of(self._ledger.settings).report_id and may_read()):
                 continue
+            await write_once(
+                self._replica, _STOP_KEY, msgspec.msgpack.encode(self._ledger.state.next_report_id)
+            )
             if self._name in (winners := self._winners()):
-                return
-            if not is_fresh:
-                await self._share(await self._read_sums())
-                is_fresh = True
+                settled = self._round()
+            elif shared != (present := self._round()):
+                await self._share(_Shared(present, self._agreement.is_replica, await self._read_sums()))
+                shared = present
             elif winners:
                 self._agreement.yield_to(winners)
-                return
+
+    def _round(self) -> tuple[int, int]:
+        return self._ledger.setting(_STOP_KEY).version, self._ledger.state.floor_cursor
 
     async def _read_sums(self) -> Sums:
         ledger, archiver, sums = self._ledger, self._replica.archiver, Sums()
-        await write_once(self._replica, _STOP_KEY, msgspec.msgpack.encode(ledger.state.next_report_id))
         await archiver.flush()
         stop_id = msgspec.msgpack.decode(ledger.setting(_STOP_KEY).value or b"", type=int)
         for first_id in range(horizon_of(ledger.settings).report_id, stop_id, _STEP_REPORTS):
             sums = await archiver.search(add_to_sums, sums, first_id, min(first_id + _STEP_REPORTS, stop_id))
         return sums
 
-    async def _share(self, sums: Sums) -> None:
-        value = msgspec.msgpack.encode(_Shared(self._agreement.is_replica, sums))
+    async def _share(self, shared: _Shared) -> None:
+        value = msgspec.msgpack.encode(shared)
         while self._ledger.setting(key := f"{_STOP_KEY}/{self._name}").value != value:
             with contextlib.suppress(Unavailable):
                 await write(self._replica, SERVICE_ITSELF, lambda: Change(key, value))
@@ -87,6 +96,7 @@ class DaySums:
         shared = {
             name: msgspec.msgpack.decode(value, type=_Shared) for name, value in values.items() if value
         }
+        shared = {name: each for name, each in shared.items() if each.round == self._round()}
         replicas = [name for name, each in shared.items() if each.is_replica]
         sides = [
             {name for name, each in shared.items() if self._agree(each.sums, shared[replica].sums)}
