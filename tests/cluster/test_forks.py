@@ -49,6 +49,8 @@ def test_the_waiting_replicas_name_a_worker_if_it_has_more_than_their_best_log(c
             await cluster.start("n1", archived=1)
             await cluster.start("n2", "n3")
             await until_waiting(cluster, "n2", "recover --from-archive n1")
+            if past_the_log:  # A round in which the worker is slow to answer names none.
+                await until_waiting(cluster, "n2", "backup FILE --name w --incomplete")
             named = "backup FILE --name w --incomplete" in cluster.backings["n2"].waiting_for
             assert named == bool(past_the_log)
 
