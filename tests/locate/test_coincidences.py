@@ -84,19 +84,20 @@ def test_stray_reports_of_another_kind_do_not_hide_a_shot():
     assert located(NEW, hear(GROVE, *SPOTS_M[0], 60.0, 20), strays) == (1, 1)
 
 
-def drips(kind):
-    """Each array makes a false report about every 20 s."""
-    rng, reports = np.random.default_rng(3), np.repeat(hear(GROVE, 0.0, 0.0, 10.0, 49), 4)
+def drips(kind, num_each, span_s, seed):
+    """Each array makes so many false reports."""
+    rng, reports = np.random.default_rng(seed), np.repeat(hear(GROVE, 0.0, 0.0, 10.0, 49), num_each)
     reports["kind"], reports["doa"] = kind, rng.permutation(reports["doa"])
-    shifts_s = rng.uniform(0, 80, len(reports))
+    shifts_s = rng.uniform(0, span_s, len(reports))
     for column in ("array_time_s", "received_s"):
         reports[column] += shifts_s
     return reports
 
 
-def test_light_noise_makes_no_bang_though_the_map_expects_calm():
-    assert located(NEW, drips(OTHER_KIND)) == (0, 0)
+@pytest.mark.parametrize("seed", range(12))
+def test_light_noise_makes_no_bang_though_the_map_expects_calm(seed):
+    assert not len(associate(numbered(drips(OTHER_KIND, 30, 1800, seed)), NEW, np.ones(49, bool)).sounds)
 
 
 def test_a_shot_is_located_in_light_noise_that_detectors_call_shots():
-    assert located(NEW, drips(GUNSHOT_KIND), hear(GROVE, *SPOTS_M[0], 60.0, 20)) == (1, 1)
+    assert located(NEW, drips(GUNSHOT_KIND, 4, 80, 3), hear(GROVE, *SPOTS_M[0], 60.0, 20)) == (1, 1)
