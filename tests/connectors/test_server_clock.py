@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from soundfix.connectors.server_clock import ServerClock
+from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
@@ -50,8 +50,22 @@ def test_an_uplink_that_waits_through_a_restart_keeps_its_age(tmp_path, monkeypa
 
 
 def test_a_clock_that_was_set_while_the_node_was_down_is_soon_learned():
-    clock = ServerClock(-5000.0)
+    clock = ServerClock({SERVER: -5000.0})
     assert [take(clock, now_s, error_s=-20) for now_s in range(0, 30, 5)][2:] == [0] * 4
+
+
+@pytest.mark.parametrize(("waited_s", "error_s"), [(5, 0), (20, 0), (0, -20)])
+def test_after_a_restart_the_arrays_still_tell_a_slow_link_from_a_clock_that_was_set(waited_s, error_s):
+    leads_s = {}
+    clock = ServerClock({}, lambda name, lead_s: leads_s.update({name: lead_s}))
+    for now_s in range(40):
+        take(clock, now_s, array=f"a{now_s}")
+    clock = ServerClock({name: lead_s for name, lead_s in leads_s.items() if lead_s is not None})
+    ages_s = [
+        take(clock, 100 + 5 * step, waited_s=waited_s, error_s=error_s, array=f"a{39 - step % 40}")
+        for step in range(80)
+    ]
+    assert ages_s[0 if waited_s else 40 :] == pytest.approx([waited_s] * (80 if waited_s else 40), abs=0.1)
 
 
 def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a"):

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import sqlite3
 import time
 from collections import Counter
@@ -81,7 +82,7 @@ class Hold:
         self._unremoved: dict[Uplink, None] = {}
         self._leads_s: dict[str, float] = {}
         self._written_leads_s: dict[str, float] = {}
-        """By sender: how far the wall clock is ahead of its stamps. Only that clock outlasts a reboot."""
+        """By sender and clock: how far the wall clock is ahead of that. Only it outlasts a reboot."""
         self._disk = ThreadPoolExecutor(1, "hold")
         self._progress: asyncio.Event | None = None
 
@@ -106,15 +107,18 @@ class Hold:
         """Return how many of one array's reports are held for a sender."""
         return self._by_array.get((sender, array), 0)
 
-    def lead_of(self, sender: str) -> float | None:
-        """Return what was last given to `note_lead`, perhaps before a restart."""
-        return self._leads_s[sender] - _booted_s() if sender in self._leads_s else None
+    def leads_of(self, sender: str) -> dict[str, float]:
+        """Return by clock what was last given to `note_lead`, perhaps before a restart."""
+        parts = ((key.partition("\n"), lead_s - _booted_s()) for key, lead_s in self._leads_s.items())
+        return {clock: lead_s for (own, _, clock), lead_s in parts if own == sender}
 
-    def note_lead(self, sender: str, lead_s: float) -> None:
-        """Keep how far the monotonic clock is ahead of the stamps of a sender's prompt uplinks."""
-        lead_s += _booted_s()
-        if sender not in self._leads_s or abs(lead_s - self._leads_s[sender]) > _LEAD_STEP_S:
-            self._leads_s[sender] = lead_s
+    def note_lead(self, sender: str, clock: str, lead_s: float | None) -> None:
+        """Keep how far the monotonic clock is ahead of one of a sender's clocks, or with None forget that."""
+        key = f"{sender}\n{clock}"
+        if lead_s is None:
+            self._leads_s.pop(key, None)
+        elif abs(lead_s + _booted_s() - self._leads_s.get(key, math.inf)) > _LEAD_STEP_S:
+            self._leads_s[key] = lead_s + _booted_s()
 
     def take(self, uplink: Uplink, *, is_copy: bool = False) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""

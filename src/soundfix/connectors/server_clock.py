@@ -6,11 +6,17 @@ no age is dated more slowly, but one with a false age is dated wrongly.
 """
 
 import math
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from soundfix.formats.frames import decode_frame
 from soundfix.model.report import MAX_ARRAYS
 
+SERVER, _UPTIME = "", "uptime"
+"""The names under which leads are kept, besides those of arrays."""
+_NUM_KEPT = 16
+_KEEP_EVERY_S = 600.0  # Each costs a write to the disk.
+_KEPT_REPORT_WITHIN_S = 3600.0
 _DRIFT = 100e-6  # seconds a second, between the server's clock and this machine's uptime
 _PROMPT_S = 1.0  # A shorter wait is within a radio's own spread, so no array can bear it out.
 _SHARE = 0.25  # An array's clock shows all of a wait, or none of it, to within this share.
@@ -43,44 +49,84 @@ class _Doubt:
 class ServerClock:
     """One sender's. Only the wait beyond its quickest uplink's is told, so a constant error does no harm."""
 
-    def __init__(self, least_s: float | None = None) -> None:
-        """`least_s` is from before a restart, and dates the queue that has built up since."""
-        self.least_s = math.inf if least_s is None else least_s
+    def __init__(
+        self, leads_s: Mapping[str, float] = {}, keep: Callable[[str, float | None], None] = lambda *_: None
+    ) -> None:
+        """`leads_s` is what `keep` was given before a restart. It dates the queue that has built up since."""
+        self._keep = keep
+        self.least_s = leads_s.get(SERVER, math.inf)
         """The least that uptime has been ahead of the server's stamp, with room for drift since."""
         self._noted_s, self._prompt_stamp_s = 0.0, -math.inf
         self._prompt: dict[str, tuple[bytes, float]] = {}
         """By array: its last frame that came promptly, and the uptime then."""
         self._doubt: _Doubt | None = None
+        self._kept = {name: lead_s for name, lead_s in leads_s.items() if name not in (SERVER, _UPTIME)}
+        """By boot and array, of a few: how far uptime was ahead of its own clock when it came promptly."""
+        self._kept_s, self._is_checked = -math.inf, False
+        # If this machine's clock may have been set, the arrays would seem late by just as much as the server.
+        if abs(leads_s.get(_UPTIME, math.inf)) > _PROMPT_S:
+            for name in list(self._kept):
+                self._forget(name)
 
     def waited_s(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         """Take an uplink that the server stamped with one time, and that came at another."""
+        wait_s = self._judge(stamped_s, uptime_s, array, frame)
+        self._keep(SERVER, self.least_s)
+        return wait_s
+
+    def _judge(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         ahead_s = uptime_s - stamped_s
         self.least_s = min(ahead_s, self.least_s + _DRIFT * (uptime_s - self._noted_s))
         self._noted_s, wait_s = uptime_s, ahead_s - self.least_s
         if wait_s < _PROMPT_S:
             if len(self._prompt) > MAX_ARRAYS:
                 self._prompt.clear()
+            is_new = array not in self._prompt
             self._prompt[array], self._prompt_stamp_s, self._doubt = (frame, uptime_s), stamped_s, None
+            self._is_checked = True
+            if uptime_s >= self._kept_s + _KEEP_EVERY_S * (len(self._prompt) > _NUM_KEPT or not is_new):
+                self._keep_witness(array, frame, uptime_s)
             return wait_s
         share = self._late_s(array, frame, uptime_s) / wait_s
         if abs(share - 1) < _SHARE:
-            self._doubt = None
+            self._doubt, self._is_checked = None, True
             return wait_s
         if (doubt := self._doubt) is None or not doubt.goes_on(wait_s, uptime_s):
             doubt = self._doubt = _Doubt(wait_s, uptime_s, stamped_s < self._prompt_stamp_s - _PROMPT_S)
         doubt.count += 1
         if abs(share) < _SHARE:
             doubt.deniers.add(array)
-        # Until an uplink has come promptly, either clock may have been set while the node was down.
-        if doubt.is_step(uptime_s, is_unchecked=not self._prompt):
+        # Either clock may have been set while the node was down. The kept arrays get some time to tell.
+        may_be_told = bool(self._kept) and uptime_s < doubt.since_s + _KEPT_REPORT_WITHIN_S
+        if doubt.is_step(uptime_s, is_unchecked=not (self._is_checked or may_be_told)):
             self.least_s = ahead_s
             return 0.0
         return 0.0 if doubt.deniers or doubt.went_back else wait_s
 
+    def _keep_witness(self, array: str, frame: bytes, uptime_s: float) -> None:
+        name, self._kept[name] = _lead_over(array, frame, uptime_s)
+        self._kept_s = uptime_s
+        if len(self._kept) > _NUM_KEPT:
+            self._forget(next(iter(self._kept)))
+        # All are given anew, since the wall clock, by which they are stored, may have been set.
+        for clock, lead_s in (self._kept | {_UPTIME: 0.0}).items():
+            self._keep(clock, lead_s)
+
+    def _forget(self, name: str) -> None:
+        del self._kept[name]
+        self._keep(name, None)
+
     def _late_s(self, array: str, frame: bytes, uptime_s: float) -> float:
         """Return how late a frame is by its array's own clock, or NaN if that is not known."""
         if array not in self._prompt:
-            return math.nan
+            name, lead_s = _lead_over(array, frame, uptime_s)
+            return lead_s - self._kept.get(name, math.nan)
         prompt_frame, prompt_s = self._prompt[array]
         old, new = decode_frame(array, prompt_frame)[-1], decode_frame(array, frame)[-1]
         return uptime_s - prompt_s - (new.time - old.time) if old.boot == new.boot else math.nan
+
+
+def _lead_over(array: str, frame: bytes, uptime_s: float) -> tuple[str, float]:
+    """Return the name of the clock that timed a frame, and how far uptime is ahead of it."""
+    last = decode_frame(array, frame)[-1]
+    return f"{last.boot} {array}", uptime_s - last.time

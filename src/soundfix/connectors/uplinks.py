@@ -102,9 +102,10 @@ class Uplinks:
         heard_s = time.monotonic()
         if found.stamped_s is not None:
             if (clock := self._clocks.get(sender.name)) is None:
-                clock = self._clocks[sender.name] = ServerClock(self.hold.lead_of(sender.name))
+                clock = self._clocks[sender.name] = ServerClock(
+                    self.hold.leads_of(sender.name), functools.partial(self.hold.note_lead, sender.name)
+                )
             heard_s -= clock.waited_s(found.stamped_s, heard_s, found.array, found.frame)
-            self.hold.note_lead(sender.name, clock.least_s)
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)

@@ -77,7 +77,8 @@ class UplinkFile:
             db.executemany("DELETE FROM heard WHERE block = ?", gone)
             db.executemany("INSERT OR IGNORE INTO uplinks VALUES (?)", (row[:1] for row in new))
             db.executemany("INSERT OR IGNORE INTO heard VALUES (?, ?)", new)
-            db.executemany("INSERT OR REPLACE INTO leads VALUES (?, ?)", leads_s.items())
+            db.execute("DELETE FROM leads")
+            db.executemany("INSERT INTO leads VALUES (?, ?)", leads_s.items())
 
     def close(self) -> None:
         """Release the file, until the next call."""
