@@ -1,5 +1,8 @@
 """Names that no sound links to any array should not change how a site is calibrated."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from soundfix.districts.cutting.planner import SitePlanner
@@ -20,3 +23,18 @@ def test_false_names_do_not_cut_a_small_site_into_districts(num_false):
         planner.observe(park.between(START_S + time_s - 2, START_S + time_s))
         plan = planner.replan(START_S + time_s, plan, SiteMap.of(GROVE)).plan or plan
     assert plan.default_home != NO_DISTRICT
+
+
+@pytest.mark.parametrize("site", [SiteMap(), SiteMap.of(GROVE)], ids=["no map", "mapped"])
+def test_once_false_names_have_lapsed_one_calibrator_has_every_true_array(site):
+    true, arrays = len(GROVE.arrays), range(len(GROVE.arrays) + 4200)
+    park = Park([f"a{n}" for n in arrays], None, None, numbered(heartbeats([1.0], arrays)))
+    planner, plan = SitePlanner(roster := park.roster(hints=False), park.run_searches), WHOLE_SITE
+    for time_s in range(2, 121, 2):
+        if time_s == 20:
+            site = replace(site, absent=np.arange(true, len(arrays)))
+        if time_s == 80:
+            roster.arrays.add("newcomer")
+        plan = planner.replan(START_S + time_s, plan, site).plan or plan
+    (district,) = plan.districts
+    assert plan.read(district, len(roster.arrays)).tolist() == [*range(true), len(arrays)]

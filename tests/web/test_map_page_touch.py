@@ -159,6 +159,23 @@ def test_sending_anyway_overrules_only_the_verdict_that_the_banner_named(node, v
     assert incident(node, line)["verdict"] == "confirmed"
 
 
+def test_a_verdict_that_is_sent_anyway_follows_a_take_back_that_was_tapped_before(node, visit):
+    line, page = opened(node, visit)
+    page.route(MARK, lambda route: route.abort())
+    page.tap("#verdicts [value=confirmed]")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    mark(node, line, "false", token="admin")
+    expect(page.locator("#unsent")).to_contain_text("marked it false meanwhile")
+    expect(page.locator("#take-back")).to_have_text("Take back False")
+    page.tap("#take-back")
+    expect(page.locator("#unsent")).to_contain_text("Not saved yet")
+    page.get_by_text("Send it anyway").tap()
+    expect(page.locator("#unsent .choices")).to_have_count(0)
+    page.unroute(MARK)
+    expect(page.locator("#unsent li")).to_have_count(0)
+    assert incident(node, line)["verdict"] == "confirmed"
+
+
 def test_another_ranger_s_mark_arrives_while_every_other_call_hangs(node, visit):
     line, page = opened(node, visit)
     expect(page.locator("#link")).to_have_text("Live")

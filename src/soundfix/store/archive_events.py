@@ -77,6 +77,11 @@ def restate(archive: Archive, line: Line) -> Line:
     return atlas_of(archive).restate(line)
 
 
+def restate_all(archive: Archive, lines: Iterable[Line]) -> list[Line]:
+    """Return some lines by the epoch in force."""
+    return list(map(atlas_of(archive).restate, lines))
+
+
 def read_incident(archive: Archive, incident: int) -> StoredIncident | None:
     """Return an incident as it stands, or None if no line has named it."""
     return read_incidents(archive, [incident]).get(incident)

@@ -16,7 +16,7 @@ from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
 from soundfix.web.filters import FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
-from soundfix.web.sections import own_sections, with_latitude
+from soundfix.web.sections import own_sections, with_latitudes
 
 MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
@@ -164,10 +164,11 @@ async def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, inde
     after, stream.cursor = stream.cursor, lines.last_cursor if lines else service.cursor
     first = stream.cursor + 1 - len(lines)
     rows = [row for row in index.shares(lines).get(stream.wanted, ()) if first + row > after]
-    if len(rows) > _MOST_SENT_LINES:
-        stream.cursor, rows = first + rows[_MOST_SENT_LINES - 1], rows[:_MOST_SENT_LINES]
+    # Restating more at once could leave the stream silent for longer than its client waits.
+    if len(rows) > (most := BATCH_LINES if stream.own_sections else _MOST_SENT_LINES):
+        stream.cursor, rows = first + rows[most - 1], rows[:most]
     published = lines.lines.take(rows).locations() if rows and stream.own_sections else ()
-    placed = [await with_latitude(service, line) for line in published]
+    placed = await with_latitudes(service, published)
     hub.check_tokens()
     if stream.ended:
         return 0

@@ -3,6 +3,8 @@
 Such a token is shown a sound only while that may be in one of its sections. Every route asks this module.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 import shapely
 from aiohttp import web
@@ -13,6 +15,7 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.archive_events import restate_all
 from soundfix.store.queries import Line
 from soundfix.web.calls import SERVICE, TOKEN, Calls
 
@@ -57,11 +60,14 @@ async def is_shown(request: web.Request, sound: Location | Incident) -> bool:
     return False
 
 
-async def with_latitude(service: Service, line: Location) -> Location:
-    """Return a line of the feed on today's map, if it was published in metres alone."""
-    if line.lat is not None or line.x is None:
-        return line
-    return (await service.restated(Line.of(int(line.cursor), line))).location
+async def with_latitudes(service: Service, lines: Sequence[Location]) -> list[Location]:
+    """Return lines of the feed, with those that were published in metres alone put on today's map."""
+    untied = [Line.of(int(line.cursor), line) for line in lines if line.lat is None and line.x is not None]
+    if not untied:
+        return list(lines)
+    await service.until_archived()
+    placed = {each.cursor: each.location for each in await service.epochs.read(restate_all, untied)}
+    return [placed.get(int(line.cursor), line) for line in lines]
 
 
 def stand_in(own: tuple[Section, ...], line: Location) -> bytes | None:

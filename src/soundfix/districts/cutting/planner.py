@@ -58,7 +58,7 @@ class SitePlanner:
         self._hints_in_use: Ints = np.zeros(0, np.int64)
         """By array: its last hint that agreed with its place, or else its first."""
         self._starts_until_s = math.inf
-        self._num_arrays = 0
+        self._num_arrays = self._num_present = 0
         self._last_number = 0
         self._due_s = -math.inf
         self._recut_s = math.inf
@@ -79,6 +79,7 @@ class SitePlanner:
     def replan(self, now_s: float, plan: Plan, site: SiteMap) -> Planned:
         """Look at the plan in force, given the site's newest map."""
         before, self._num_arrays = self._num_arrays, len(self._roster.arrays)
+        present_before, self._num_present = self._num_present, self._num_arrays - len(site.absent)
         is_whole = plan.default_home != NO_DISTRICT
         if now_s < self._due_s or (is_whole and self._is_small):
             return Planned(None)
@@ -86,10 +87,24 @@ class SitePlanner:
             return Planned(Plan())
         if self._num_arrays > _SETTLED_GROWTH * before:
             return Planned(None)
-        new, work_s = self._next_plan(now_s, plan, site)
+        if 0 < self._num_present <= self._options.most_uncut < self._num_arrays and len(plan.margins) <= 1:
+            # The names of a large site that has no map lapse in a long outage, and return by degrees.
+            is_filling = self._num_present > _SETTLED_GROWTH * present_before
+            new, work_s = plan if is_filling else self._as_one_district(plan, site), 0.0
+        else:
+            new, work_s = self._next_plan(now_s, plan, site)
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
         self._due_s = now_s + max(delay_s, _LOOK_EVERY_S if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
+
+    def _as_one_district(self, plan: Plan, site: SiteMap) -> Plan:
+        """Return the plan of a site that is small but for names that came to nothing."""
+        self._last_number = max([self._last_number, *plan.districts])
+        is_cut = bool(plan.margins) and plan.default_home == NO_DISTRICT
+        district = plan.districts[0] if is_cut else self._last_number + 1
+        home = np.full(self._num_arrays, district)
+        home[site.absent[~flagged(site, "was_placed", self._num_arrays)[site.absent]]] = NO_DISTRICT
+        return Plan(home, {district: np.zeros(0, np.int64)})
 
     def _next_plan(self, now_s: float, plan: Plan, site: SiteMap) -> tuple[Plan, float]:
         """Return the plan that should follow, and the work of any screen in seconds of one core."""

@@ -26,6 +26,7 @@ export function unsentMarks() {
     .sort((a, b) => a.number - b.number);
 }
 
+const nextNumber = () => (unsentMarks().at(-1)?.number ?? 0) + 1;
 const keep = (unsent) => localStorage.setItem(PREFIX + unsent.key, JSON.stringify(unsent));
 export const discard = (unsent) => localStorage.removeItem(PREFIX + unsent.key);
 
@@ -72,12 +73,11 @@ export class Sender {
 
   /** `wish` is the request's body, and `about` names the incident for the ranger, who was shown `verdicts`. */
   add(incident, about, wish, verdicts) {
-    const number = (unsentMarks().at(-1)?.number ?? 0) + 1;
     const isOwn = (mark) => this.#saved.has(nameOf(mark));
     const shown = wish.verdict === "seen" && !wish.take_back ? undefined : verdicts.filter((mark) => !isOwn(mark)).map(nameOf);
     const own = verdicts.filter(isOwn).map((mark) => mark.time);
     const made = { madeMs: Date.now(), madeS: nowS() };
-    keep({ key: randomKey(), number, ...made, incident, about, wish, shown, own, ...signature() });
+    keep({ key: randomKey(), number: nextNumber(), ...made, incident, about, wish, shown, own, ...signature() });
     this.send();
   }
 
@@ -91,7 +91,7 @@ export class Sender {
     const note = isOthers && wish.note ? `Written by ${by || "another ranger"}: ${wish.note}` : wish.note;
     // It may overrule only the verdict that the ranger was told of, and he was told of none for another token's.
     const known = isThisToken(unsent) && rival && { shown: [...shown, rival], isReleased: true };
-    const fresh = { key: randomKey(), held: undefined, rival: undefined };
+    const fresh = { key: randomKey(), number: nextNumber(), held: undefined, rival: undefined };
     keep({ ...unsent, ...fresh, ...known, wish: { ...wish, note }, ...signature() });
     discard(unsent);
     this.send();
