@@ -7,4 +7,6 @@
   only what the placing gives it, and the calibrator's node shows a fault. Parts are always placed.
 - **Option that lost:** A cap at all times. Demands are estimates, so it could leave districts uncalibrated for good on
   a whole site that would have run.
+- **Left:** A district that no node runs keeps the plan from changing. A deadline was weighed, and not built: the next
+  plan's seeds are cut from the newest epoch, which lacks that district's ground, so its arrays would lose their places.
 - **Test:** `tests/site/test_placing_on_few_machines.py`, and `tests/cluster/test_few_nodes.py`.

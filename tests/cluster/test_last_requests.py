@@ -4,6 +4,8 @@ import contextlib
 import json
 import time
 
+import pytest
+
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.giving_back import give_back
@@ -58,3 +60,18 @@ def test_a_report_whose_token_has_been_revoked_since_is_kept_as_withdrawn(monkey
         kept = StoredReport(array="a1", boot=1, seq=1, time=START_S, kind="heartbeat", token=token)
         cluster.call(node, give_back(node.service, [kept], is_doubtful=True))
         assert [each["withdrawn"] for each in stored_reports(cluster, node)] == [True]
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_change_is_repeated_only_while_its_caller_s_token_is_in_force(monkeypatch, tmp_path, is_revoked):
+    admin, gateway = map(hash_token, ("admin", "gateway"))
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.first_tokens = {admin: "admin", hash_token("other"): "admin", gateway: "device"}
+        cluster.start()
+        service = (node := cluster.nodes[0]).service
+        cluster.call(node, service.limit_token(token_id_of(gateway), max_unplaced=5))
+        if is_revoked:
+            assert cluster.call(node, service.revoke_token(token_id_of(admin)))
+        put = GuardedPut(TOKEN_PREFIX + gateway, 1, None, guards={TOKEN_PREFIX + admin: 1})
+        cluster.call(node, service.repeat(put))
+        assert ("device" in [token.role for token in cluster.call(node, service.tokens())]) == is_revoked

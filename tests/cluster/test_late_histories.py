@@ -86,20 +86,17 @@ def test_a_trial_alerts_nobody_until_it_is_restored_as_the_real_site(site, tmp_p
     check_trial(settings, settings.nodes[0])
 
 
-@pytest.mark.parametrize(("days", "kept_days"), [(None, None), (90, 90), (10, 30)])
-def test_a_late_history_s_cancellation_and_longer_limit_count(monkeypatch, tmp_path, days, kept_days):
+@pytest.mark.parametrize("change", [{"places": "forget"}, {"cancelled": True}])
+def test_a_late_history_forgets_places_but_undoes_nothing(monkeypatch, tmp_path, change):
     with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
         cluster.start()
         ledger, encode = cluster.nodes[0].service._replica.ledger, msgspec.msgpack.encode
         ask(cluster, lambda service: service.submit([report("oak")]))
-        ask(cluster, lambda service: write_once(service._replica, DAYS_KEY, encode(30)))
+        ask(cluster, lambda service: write_once(service._replica, DAYS_KEY, encode(45)))
         made = ask(cluster, lambda service: service.withdraw(None, "oak", 0.0, None, "Ada", places="keep"))
-        cancelled = msgspec.structs.replace(made, cancelled=True)
-        later = [
-            Setting(WITHDRAWAL_PREFIX + made.id, 2, encode(cancelled)),
-            Setting(DAYS_KEY, 2, days and encode(days)),
-        ]
-        ask(cluster, lambda service: service.take_away_as(ledger.state.cursor_base, later))
-        assert [each for each, _ in ask(cluster, lambda service: service.withdrawals())] == [cancelled]
+        theirs = msgspec.structs.replace(made, **change)
+        late = [Setting(WITHDRAWAL_PREFIX + made.id, 2, encode(theirs)), Setting(DAYS_KEY, 4, encode(365))]
+        ask(cluster, lambda service: service.take_away_as(ledger.state.cursor_base, late))
+        ((kept, _),) = ask(cluster, lambda service: service.withdrawals())
         cluster.run(1)
-        assert days_of(ledger.settings) == kept_days
+        assert (kept, days_of(ledger.settings)) == (made if theirs.cancelled else theirs, 45)

@@ -10,12 +10,14 @@ it has segments of four earlier days, and a chain of five backups in two folders
 import itertools
 import json
 import shutil
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 import pytest
 
+from soundfix.cluster.serving.census import LAPSE_S
 from tests.cluster.folders import RESTORE_REAL, soundfix
 from tests.cluster.sites import LOOPBACK_ONLY, eventually
 
@@ -77,6 +79,12 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
         tokens = json.loads(site.call(node, "/v1/tokens", "admin"))["tokens"]
         ids = {each["id"] for each in given["in_force"]}
         given["in_force"][0]["unplaced"] += not is_backup  # The array `last` came after that answer.
+        # A day after a site was recorded, its unplaced names lapse one by one.
+        for each in (each for each in given["in_force"] if each.get("unplaced")):
+            if time.time() > reports[-1]["received"] + LAPSE_S + 3600:
+                each["unplaced"] = 0
+            elif time.time() > reports[0]["received"] + LAPSE_S:
+                del each["unplaced"]
         assert_kept(given["in_force"], [each for each in tokens if each["id"] in ids])
         site.tokens["revoked"] = given["revoked"]
         with pytest.raises(urllib.error.HTTPError, match="401") as refusal:

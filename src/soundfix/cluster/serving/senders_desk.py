@@ -81,13 +81,20 @@ class SendersDesk(SettingsDesk):
 
         Its versions void it if it has landed, or if anything that it rests on has changed since.
         """
-        if put.key.startswith((VALUE_PREFIX, NOTICE_KEY)):
+        ledger, setting = self._replica.ledger, Setting(put.key, put.version + 1, put.value)
+        if put.key == DAYS_KEY:
+            # An operator who saw the request fail must not find reports deleted by it later.
+            if (days_of({DAYS_KEY: setting}) or math.inf) <= (days_of(ledger.settings) or math.inf):
+                return False
+        elif put.key.startswith((VALUE_PREFIX, NOTICE_KEY, RETENTION_PREFIX)):
             return False
-        # An operator who saw the request fail must not find reports deleted by it later.
-        if not put.key.startswith(RETENTION_PREFIX) and (await self._replica.commit(put)).taken:
+        if (await self._replica.commit(put)).taken:
             return True
-        site = self._replica.ledger.state.cursor_base
-        return bool(await self.take_away_as(site, [Setting(put.key, put.version + 1, put.value)]))
+        # A revocation must outlast a later change of that token's limits, if its caller may still ask for it.
+        is_allowed = all(ledger.setting(key).value for key in put.guards if key.startswith(TOKEN_PREFIX))
+        if not (is_allowed and put.key.startswith(TOKEN_PREFIX) and put.value is None):
+            return False
+        return bool(await self.take_away_as(ledger.state.cursor_base, [setting]))
 
     def _restriction(self, setting: Setting) -> Change | str:
         """Return what to write of another history's limit, withdrawal or retirement, or else its key."""
@@ -95,18 +102,15 @@ class SendersDesk(SettingsDesk):
         if key.startswith(TOKEN_PREFIX):
             ours, theirs = decode_token(own), decode_token(value)
             return Change(key, value) if ours and theirs and theirs.limited_s > ours.limited_s else key
-        is_later = setting.version > self._replica.ledger.setting(key).version
-        if key == DAYS_KEY:
-            days, own_days = (
-                days_of(each) or math.inf for each in ({key: setting}, self._replica.ledger.settings)
-            )
-            return Change(key, value) if is_later and days > own_days else key
         if value and key.startswith(WITHDRAWAL_PREFIX):
-            # The ids of that history's reports mean nothing here.
             known, withdrawal = self._read(key, Withdrawal), msgspec.msgpack.decode(value, type=Withdrawal)
-            withdrawal = msgspec.structs.replace(withdrawal, first_report=known.first_report if known else 0)
-            is_news = known is None or (is_later and not known.cancelled and withdrawal != known)
-            return Change(key, _encode(withdrawal)) if is_news else key
+            if known is None:
+                # The ids of that history's reports mean nothing here.
+                return Change(key, _encode(msgspec.structs.replace(withdrawal, first_report=0)))
+            # A cancellation is never taken, since an admin here may have withdrawn the same again since.
+            is_same = known.time == withdrawal.time and not (known.cancelled or withdrawal.cancelled)
+            if is_same and withdrawal.places == "forget" != known.places:
+                return Change(key, _encode(msgspec.structs.replace(known, places="forget")))
         is_taken_away = key.startswith((RETIREMENT_PREFIX, REPLACED_PREFIX))
         return Change(key, value) if value and not own and is_taken_away else key
 
