@@ -87,7 +87,6 @@ def test_first_lines_and_their_revisions_hold_in_a_replay(tmp_path, condition, s
     assert np.median(tally.majors_m) < 25
 
 
-@pytest.mark.xfail(strict=False, reason="A misplaced first volley can pass for a strong field of lag.")
 def test_a_first_volley_on_flat_arrays_teaches_no_false_lags(tmp_path):
     tally = run_trial(tmp_path, "flat", 202, 0, 3)
     assert tally.share("missed") <= 0.05 and np.median(tally.majors_m) < 40

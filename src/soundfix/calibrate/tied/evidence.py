@@ -37,6 +37,7 @@ STATION = extended(
     ("placed", "?"),  # it has a position, by its tie or by sounds
     ("num_direct", "i8"),
     ("doubted_s", "f8"),  # when a sound was last located only without its heading; or 0
+    ("disputed_m", "f8"),  # how far apart the shots of one volley that it heard were located; or 0
     (
         "taught_m2",
         "f8",

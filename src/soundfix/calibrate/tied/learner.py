@@ -135,7 +135,11 @@ class Learner:
             if (sure & ~surging).mean() > 1 / 2:
                 self._learn_noise(heard, calibration)
             self._absences.confirm(heard.trusted().reports["array"])
-        kept = lessons.worth_keeping(evidence, heard.sounds, trusted)
+        disputes_m = lessons.disputes_m(heard, trusted, calibration)
+        kept = lessons.worth_keeping(evidence, heard.sounds, trusted & (disputes_m == 0))
+        for row in np.flatnonzero(disputes_m):
+            hearers = evidence.present_of(heard.reports["array"][heard.matches["sound"] == row])
+            evidence.stations["disputed_m"][hearers] = disputes_m[row]
         has_changed = self._set_misplaced_aside(heard, kept, working_map, effort)
         has_changed |= self._set_deaf_aside(heard, kept, now_s)
         if not kept.any():

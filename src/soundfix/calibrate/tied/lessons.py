@@ -8,7 +8,7 @@ from soundfix.calibrate.tied.errors import LEAST_WEIGHT
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, SPOT_M, Evidence
 from soundfix.calibrate.tied.stations import present
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, ClockIndex, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s, has_heading
 from soundfix.model.tables import recast, renumbering
 
 LEAST_SUPPORT = 4
@@ -17,11 +17,36 @@ LEAST_SUPPORT = 4
 _SAME_VISIT_S = 600.0  # A second sound from one spot says nothing new within this time, as in a volley.
 _VOLLEY_S = 30.0  # Within this time, two sounds are of one spot unless they are `_SAME_SIGMAS` apart.
 _SAME_SIGMAS = 2.0
+_VOLLEY_HEARERS = 1.9  # A volley has fewer than so many times the hearers of its best shot.
+_RIVAL_SHARE = 0.7  # A sound with under this share of another's reports may be made of its echoes.
+_AIMED_SHARE = 1 / 3  # Bearings from this share of its hearers keep a sound from a false place.
 _MOST_SOUNDS = 40  # One lesson takes no more than these, which have the most reports.
 _EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough clock.
 _REACH_HALF_RANGES = 2.0  # No report comes from farther away.
 _MOST_CHANCE = 0.1  # An array's chance of a stray while a sound travels, beyond which none is guessed at.
 _SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard only what was in reach.
+
+
+def disputes_m(heard: Association, trusted: Mask, calibration: Calibration) -> Floats:
+    """Return, by sound, how far apart times alone have put the shots of its volley, or 0 if they agree.
+
+    Some of those places are wrong, and the sharpest is as likely to be as any other.
+    """
+    sounds, reports = heard.sounds, heard.reports
+    hearers = np.zeros((len(sounds) + 1, len(arrays := np.unique(reports["array"]))))
+    hearers[heard.matches["sound"], arrays.searchsorted(reports["array"])] = 1.0
+    together = trusted & (np.abs(np.subtract.outer(sounds["time_s"], sounds["time_s"])) < _VOLLEY_S)
+    # Where other arrays hear other sounds meanwhile, the site is busy, and two sounds need be no volley.
+    most = (together * sounds["support"]).max(axis=1, initial=0)
+    is_volley = (together @ hearers[:-1] > 0).sum(axis=1) < _VOLLEY_HEARERS * most
+    spots, spreads_m2 = sounds["position_m"][:, :2] @ [1, 1j], _spreads_m2(sounds)
+    doubts_m = SPOT_M + _SAME_SIGMAS * np.sqrt(np.add.outer(spreads_m2, spreads_m2))
+    strong = trusted & (sounds["support"] >= _RIVAL_SHARE * most)
+    apart_m = np.abs(spots[:, None] - spots)
+    rivals_m = strong * (apart_m * (together & strong & (apart_m > doubts_m))).max(axis=1, initial=0)
+    placements = calibration.placements[calibration.clocks["placement"][heard.matches["clock"]]]
+    is_unaimed = heard.mean(1.0 * has_heading(placements)) < _AIMED_SHARE
+    return np.asarray((is_volley & is_unaimed) * (together * rivals_m).max(axis=1, initial=0))
 
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
@@ -31,7 +56,7 @@ def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
     known = evidence.sounds[evidence.sounds["time_s"] > sounds["time_s"].min(initial=np.inf) - _SAME_VISIT_S]
     spots = np.append(known["position_m"], sounds["position_m"], axis=0)[:, :2] @ [1, 1j]
     times_s = np.append(known["time_s"], sounds["time_s"])
-    spreads_m2 = np.append(known["sigma_m"] ** 2, np.trace(sounds["covariance_m2"], axis1=1, axis2=2) / 2)
+    spreads_m2 = np.append(known["sigma_m"] ** 2, _spreads_m2(sounds))
     taken = list(range(len(known)))
     for row in sorted((np.flatnonzero(kept) + len(known)).tolist(), key=lambda row: spreads_m2[row]):
         # The shots of a volley may be located far apart while the map is vague.
@@ -57,7 +82,7 @@ def as_evidence(heard: Association, kept: Mask, regions: Table, usual_delay_s: f
     sounds, air = recast(found, SOUND), regions[found["region"]]
     sounds["time_s"] += usual_delay_s
     sounds["air_mps"] = np.column_stack([air["speed_mps"], air["wind_mps"]])
-    sounds["sigma_m"] = np.sqrt(np.trace(found["covariance_m2"], axis1=1, axis2=2) / 2)
+    sounds["sigma_m"] = np.sqrt(_spreads_m2(found))
     return sounds, renumbering(kept)[heard.matches["sound"]]
 
 
@@ -104,6 +129,10 @@ def _first_variances(sounds: Table, stations: Table) -> Floats:
     ranges_m = np.linalg.norm(sounds["position_m"] - stations["position_m"], axis=1) + 1.0
     per_unit = np.column_stack([sounds["air_mps"][:, 0], ranges_m, ranges_m])
     return np.asarray(np.square(sounds["sigma_m"][:, None] / per_unit))
+
+
+def _spreads_m2(located: Table) -> Floats:
+    return np.asarray(np.trace(located["covariance_m2"], axis1=1, axis2=2) / 2)
 
 
 def _points(sounds: Table) -> Floats:

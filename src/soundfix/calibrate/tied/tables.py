@@ -10,6 +10,7 @@ from soundfix.calibrate.tied.stations import present
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
 from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
+from soundfix.model.location import SIGMAS_95
 from soundfix.model.tables import recast, renumbering
 
 # Sounds take a station's own error out, and leave it that of the mean of about this many ties round it.
@@ -24,6 +25,7 @@ _UNTIED_BEND = 0.02
 _HOLDING = 3  # So many tied neighbours within the next distance hold a station in place.
 _HELD_M = 300.0
 _CONFIRMED_SIGHTINGS = 6  # Until so many bear it out, a place that rests on sounds alone is provisional.
+_SETTLING_SIGHTINGS = 2  # Until it has so many, a fix beside a station may be out by its `disputed_m`.
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
 
@@ -38,8 +40,10 @@ def placements_of(stations: Table, checks: Checks) -> Table:
         bias_m2 = shared_variance_m2(SIGMAS_68 * tied["fix_sigma_m"], tied["fix_sigma_m"] ** -2.0)
         shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
         shared_m2 += _bent_m2(placed)
-        placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2) + placed["fields_m2"]
-        placements["bending_covariance_m2"] = placed["fields_m2"]
+        disputed_m = placed["disputed_m"] * (placed["num_direct"] < _SETTLING_SIGHTINGS)
+        bending_m2 = placed["fields_m2"] + np.square(disputed_m / SIGMAS_95)[:, None, None] * np.eye(2)
+        placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2) + bending_m2
+        placements["bending_covariance_m2"] = bending_m2
     placements["provisional"] = ~placed["anchored"] & (placed["num_direct"] < _CONFIRMED_SIGHTINGS)
     placements["provisional"] |= checks.provisional[stations["placed"]]
     return placements
