@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from prometheus_client import CollectorRegistry
 
+from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.cluster.files.settings import AppriseSettings
 from soundfix.connectors import problems
 from soundfix.connectors.courier import AlertMetrics, Courier
@@ -20,7 +21,7 @@ from tests.connectors.test_outbox import DAY_S
 from tests.connectors.test_phones_end_right import REFUSED, Calls
 from tests.connectors.test_waking_the_right_ranger import geojson
 from tests.locate.forest import START_S
-from tests.open_bugs import open_bug, open_case
+from tests.open_bugs import open_bug
 from tests.site.stage import GROVE
 
 
@@ -67,9 +68,7 @@ def test_no_incident_stands_at_a_tool_that_a_restored_site_cannot_retract():
     assert list(last_news.values()) == ["retracted", "retracted"]
 
 
-@pytest.mark.parametrize(
-    "days", [0.9, open_case(1.1, reason="The day counts from the move, not its finding")]
-)
+@pytest.mark.parametrize("days", [0.9, 1.1])
 def test_a_move_is_a_problem_when_it_is_found_however_late(days):
     service = SimpleNamespace(
         now_s=lambda: START_S + days * DAY_S,
@@ -79,5 +78,6 @@ def test_a_move_is_a_problem_when_it_is_found_however_late(days):
     )
     changes = np.zeros(1, CHANGE)
     changes["what"], changes["time_s"] = Reason.MOVED, START_S
-    epochs = Overview.of(1, GROVE), Overview.of(2, replace(GROVE, changes=changes))
+    found = replace(GROVE, changes=changes, moves_found_s=moves_found_s(changes, GROVE, service.now_s()))
+    epochs = Overview.of(1, GROVE), Overview.of(2, found)
     assert [[sign.key for sign in problems._of_arrays(service, each)] for each in epochs] == [[], ["moved"]]

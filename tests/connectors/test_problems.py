@@ -158,7 +158,7 @@ def test_silent_moved_and_faulty_arrays_are_counted_and_never_named(tmp_path):
         wait_for(lambda: "devices" in titles(node))
         assert titles(node) == {
             "silent": "2 arrays silent",
-            "moved": "1 array moved or turned in the last day",
+            "moved": "1 array found moved or turned in the last day",
             "devices": "1 device losing reports: `soundfix device-faults` says why",
         }
 

@@ -40,7 +40,7 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
         "Nothing shows that sounds are heard{where}: {count} unconfirmed ({cause})",
     ),
     "silent": ("arrays", 900.0, "{count} silent{where}"),
-    "moved": ("arrays", 60.0, "{count} moved or turned in the last day{where}"),
+    "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
 _CAUSES = {"unlocated": "shots were heard that could not be located, so positions there may be wrong"}

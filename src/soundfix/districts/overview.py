@@ -30,7 +30,7 @@ BRIEF = np.dtype(
         ("frame", "i2"),  # or NO_ROW if it has none
         ("region", "i4"),  # its number
         ("position_m", "f4", 3),  # to a metre
-        ("moved_s", "u4"),  # when it was last moved or turned, or 0
+        ("moved_s", "u4"),  # when it was last found to have moved or turned, or 0
     ]
 )
 
@@ -85,7 +85,10 @@ def briefs_of(calibration: Calibration) -> Table:
     rows["frame"][placed] = calibration.regions["frame"][own["region"]]
     rows["region"][placed] = calibration.regions["number"][own["region"]]
     moves = changes[np.isin(changes["what"], (Reason.MOVED, Reason.TURNED)) & (changes["array"] < len(rows))]
-    np.maximum.at(rows["moved_s"], moves["array"], moves["time_s"].clip(0, 2**32 - 1).astype(np.uint32))
+    found_s = np.array(
+        [calibration.moves_found_s.get(*each) for each in moves[["number", "time_s"]].tolist()]
+    )
+    np.maximum.at(rows["moved_s"], moves["array"], found_s.clip(0, 2**32 - 1).astype(np.uint32))
     return rows
 
 

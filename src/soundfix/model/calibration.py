@@ -352,6 +352,8 @@ class Calibration:
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
     link_delays: Table = field(default_factory=lambda: np.zeros(0, LINK_DELAY))
+    moves_found_s: dict[int, float] = field(default_factory=dict)
+    """By its number in `changes`: when a move or a turn was first published, if that is known."""
     forgotten: tuple[str, ...] = ()
     """The ids of the withdrawals whose places have been forgotten."""
 

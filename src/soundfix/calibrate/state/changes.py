@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.model.calibration import CHANGE, NO_ROW, Reason
+from soundfix.model.calibration import CHANGE, NO_ROW, Calibration, Reason
 
 _KEPT_OF_A_KIND = 3  # enough to show a habit; the largest site's table then stays under 20 MB
 # Gusts and paths' biases make a good clock seem to step by up to this much. That is followed, not recorded.
@@ -78,6 +78,14 @@ class ChangeLog:
             what = int(Reason.MOVED if moved_m else Reason.TURNED)
             self._records[row] = (number, array, what, time_s, first_id, 0.0, moved_m, turned_rad)
             self._table = None
+
+
+def moves_found_s(changes: Table, published: Calibration, now_s: float) -> dict[int, float]:
+    """Return `Calibration.moves_found_s` for the epoch that follows a `published` one with these changes."""
+    moves = changes["number"][np.isin(changes["what"], (Reason.MOVED, Reason.TURNED))]
+    news = dict.fromkeys(np.setdiff1d(moves, published.changes["number"]).tolist(), now_s)
+    known = published.moves_found_s | news
+    return {number: known[number] for number in moves.tolist() if number in known}
 
 
 def _is_same_step(record: Any, time_s: float, first_id: int, step_s: float, again: bool) -> bool:

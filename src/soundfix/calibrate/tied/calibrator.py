@@ -16,6 +16,7 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.contest import Contest
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
@@ -116,7 +117,8 @@ class SiteCalibrator:
         if calibration:
             before, now = last_numbers(self._published), last_numbers(calibration)
             numbers = {letter: max(number, before.get(letter, 0)) for letter, number in now.items()}
-            calibration = self._published = replace(calibration, last_numbers=numbers)
+            found_s = moves_found_s(calibration.changes, self._published, float(now_s))
+            calibration = self._published = replace(calibration, last_numbers=numbers, moves_found_s=found_s)
         return replace(
             done,
             calibration=calibration,
