@@ -8,6 +8,7 @@ import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.review import unproven_boots
 from soundfix.districts.overview import briefs_of
 from soundfix.model.calibration import NO_ROW
 from soundfix.site.epochs.calibration_lines import calibration_lines
@@ -76,7 +77,8 @@ def test_a_move_and_a_turn_are_listed_as_changes_and_outlast_a_restart():
     places, when_s = [woods.places[moved] + 400, woods.places[turned]], START_S + woods.now_s
     woods.put([moved, turned], places, [woods.headings[moved], woods.headings[turned] + np.pi / 2])
     woods.wait(HOUR_S).volley(14)
-    numbers = woods.last.changes["number"].tolist()
+    numbers, found_s = woods.last.changes["number"].tolist(), briefs_of(woods.last)["moved_s"][moved]
+    assert found_s > when_s + HOUR_S
     for _ in range(2):
         lines = calibration_lines(1, 0.0, woods.last, woods.roster)
         (move,), (turn,) = lines[moved].changes, lines[turned].changes
@@ -84,6 +86,7 @@ def test_a_move_and_a_turn_are_listed_as_changes_and_outlast_a_restart():
         assert move.moved_m == pytest.approx(400, abs=25) and turn.turned_deg == pytest.approx(90, abs=8)
         assert set(np.flatnonzero(briefs_of(woods.last)["moved_s"])) == {moved, turned}
         assert woods.last.changes["number"].tolist() == numbers
+        assert briefs_of(woods.last)["moved_s"][moved] == found_s
         woods.restart()
         woods.wait(HOUR_S)
 
@@ -96,7 +99,18 @@ def test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside():
     assert [each for each, _ in woods.last.rejected_ties] == [array]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/limits.md: arrays that change spots")
+def test_one_shot_does_not_prove_the_places_of_arrays_that_were_rehung():
+    woods = taught(7)
+    woods.put(ALL, list(woods.places.values()), np.add(list(woods.headings.values()), 2.0))
+    woods.wait(2 * HOUR_S).fire(0j)
+    tied_map, array = woods.calibrator._tied_map, middlemost(woods)
+    assert woods.placement(array)["num_observations"] == 1
+    assert array in unproven_boots(tied_map._evidence, tied_map._receipts.runs)
+    for place in (300, 300j, -300, -300j):
+        woods.fire(place)
+    assert array not in unproven_boots(tied_map._evidence, tied_map._receipts.runs)
+
+
 def test_the_first_shots_after_arrays_changed_spots_are_not_misplaced():
     swap_the_west(woods := taught(2))
     lines = np.concatenate([woods.fire(place) for place in (-400 + 100j, -400 - 200j)])

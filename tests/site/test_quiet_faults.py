@@ -32,7 +32,7 @@ def replayed(tmp_path, monkeypatch):
     ("condition", "seed"),
     [
         ("fair", 2),
-        open_case("swapped", 2, reason="Nothing doubts the ties of arrays that change spots before any shot"),
+        open_case("swapped", 2, reason="The first shots can fit arrays that have each moved one spot along"),
         open_case("dropped-blasts", 1, reason="Lines of rifles miss where detectors drop the blast"),
     ],
 )
@@ -46,7 +46,6 @@ def test_a_shot_is_one_event_though_detectors_fire_twice(replayed):
     assert counts["events"] <= counts["shots"] + 1
 
 
-@open_bug("A map from ties does not look for shared names")
 def test_two_devices_under_one_name_are_noticed(replayed, tmp_path):
     replayed("namesakes", 2)
     lines = (tmp_path / "result" / "calibration.jsonl").read_text().splitlines()

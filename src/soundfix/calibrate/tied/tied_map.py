@@ -31,9 +31,17 @@ from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.retrials import Maps, Retrials
 from soundfix.calibrate.tied.review import unproven_boots
+from soundfix.calibrate.tied.shared_names import SharedNames
 from soundfix.calibrate.tied.tie_doubts import doubt_ties
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration, last_numbers
+from soundfix.model.calibration import (
+    NO_ROW,
+    UNKNOWN_HEADING_RAD,
+    Calibration,
+    Reason,
+    State,
+    last_numbers,
+)
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.noise import Noise
 from soundfix.model.report import HEARTBEAT_KIND, Roster
@@ -80,7 +88,7 @@ class TiedMap:
         self._evidence = Evidence(previous.noise if previous.frames and not afresh else _first_noise(roster))
         self._absences = Absences(previous)
         self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
-        self._bursts, self._retrials = Bursts(), Retrials()
+        self._bursts, self._retrials, self._shared_names = Bursts(), Retrials(), SharedNames()
         self._test_sounds: Sequence[KnownSound] = ()
         self._unread, self._waiting = list[Table](), set[int]()
         """The arrays that have begun a boot since the last epoch."""
@@ -109,6 +117,7 @@ class TiedMap:
         if len(reports):
             self._waiting.update(self._receipts.observe(reports))
             self._waiting.update(np.intersect1d(reports["array"], self._queued).tolist())
+            self._shared_names.observe(reports)
             self._learner.observe(read := self._hand.read_reports(reports))
             self._bursts.observe(read[read["kind"] != HEARTBEAT_KIND])
             self._unread.append(reports)
@@ -246,13 +255,20 @@ class TiedMap:
         checks = check_ties(evidence, receipts.true_clocks)
         num_regions = int(plan.tied["region"].max(initial=0)) + 1
         arrays = tables.arrays_of(evidence.stations, receipts, clocks, len(self._roster.arrays), checks)
+        # A shared name stays in use. One device stands at the tie, and fits leave the other's reports out.
+        shared = np.setdiff1d(self._shared_names.arrays, np.flatnonzero(arrays["state"] == State.SUSPECT))
+        arrays["reason"][shared] = Reason.SHARED_NAME
+        arrays["state"][shared[arrays["state"][shared] == State.CALIBRATED]] = State.UNCONFIRMED
         placements = tables.placements_of(evidence.stations, checks)
         doubted = doubted_headings(evidence, arrays["boot"], now_s) | contradicted_headings(evidence)
         doubts = doubt_ties(evidence.stations, doubted, now_s)
         placements["shared_covariance_m2"] += doubts.covariance_m2[evidence.stations["placed"]]
         doubted = doubted[evidence.stations["placed"]]
         self._absences.mark(placements)
-        placements["heading_sigma_rad"][doubted & ~placements["unproven"]] = UNKNOWN_HEADING_RAD
+        doubted &= ~placements["unproven"]
+        placements["heading_sigma_rad"][doubted] = UNKNOWN_HEADING_RAD
+        # An array that may face another way may also hang on another spot, so its tie is untested again.
+        placements["provisional"][doubted], placements["num_observations"][doubted] = True, 0
         return Calibration(
             tuple(replace(frame, unconfirmed=doubts.unconfirmed) for frame in plan.frames),
             tables.regions_of(evidence, num_regions, self._habits.told_speed()[0], now_s),
