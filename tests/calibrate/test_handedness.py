@@ -1,5 +1,7 @@
 """A map from ties notices that they are its mirror image, and is untied until they are put right."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -95,3 +97,26 @@ def test_left_handed_arrays_are_untied_until_the_operator_says_what_they_are():
     assert are_mirrored(drive.last.placements).all()
     unsaid = started(plain, ties, drive.last, 16 * GAP_S).until(16 * GAP_S + 5)
     assert_untied(plain, unsaid.epochs[0][1], ties)
+
+
+def test_arrays_that_all_hang_upside_down_are_named_as_a_cause_and_can_be_read_as_left_handed():
+    ties = survey(plain := quiet_plain())
+    for reports in plain._parts:
+        reports["doa"] *= [1, -1, -1]
+    assert_untied(plain, found := started(plain, ties).until(8 * GAP_S).last, ties)
+    assert all("upside down" in cause for _, cause in found.rejected_ties)
+    assert_tied(plain, started(plain, ties, found, 8 * GAP_S, left_handed=True).until(16 * GAP_S).last)
+
+
+def test_a_map_that_release_0_6_found_mirrored_is_carried_on():
+    right = survey(plain := quiet_plain())
+    signless = [replace(tie, lon=-tie.lon) for tie in right]
+    found = started(plain, signless).until(8 * GAP_S).last
+    cause = (
+        "the ties are the map's mirror image: their minus signs were dropped, or latitude and longitude are "
+        "swapped, or the setting for left-handed arrays is wrong"
+    )
+    rejected = tuple((array, cause) for array, _ in found.rejected_ties)
+    drive = started(plain, signless, dataclasses.replace(found, rejected_ties=rejected), 8 * GAP_S)
+    assert_untied(plain, drive.until(8 * GAP_S + 5).last, signless)
+    assert drive.last.frames == found.frames

@@ -13,9 +13,12 @@ from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 SWAPPED = "latitude and longitude look swapped"
 MIRRORED = (
     "the ties are the map's mirror image: their minus signs were dropped, or latitude and longitude are "
-    "swapped, or the setting for left-handed arrays is wrong"
+    "swapped, or the setting for left-handed arrays is wrong, or most arrays hang upside down"
 )
-"""The cause against each of such ties. No fit can tell those three apart."""
+"""The cause against each of such ties. On level ground, no fit can tell those four apart.
+
+Stored calibrations hold these words, or the beginning of them, so add to them only at the end.
+"""
 
 _SAME_SPOT_DEG = 0.002  # This is about 200 m, within which any two fixes of one array lie.
 _SITE_SPAN_DEG = 1.0  # Few sites reach further than this from their middle.

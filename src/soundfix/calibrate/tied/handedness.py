@@ -1,6 +1,7 @@
 """Notices that the ties are the mirror image of what the arrays hear, and then takes the map off the Earth.
 
 Either the ties have lost their minus signs or are swapped, or the arrays' axes are not of the stated hand.
+Arrays that hang upside down give the same bearings as those of the other hand.
 Times fit a mirror image just as well, so only the bearings show it, and nothing shows which is the cause.
 The ties still give the site's shape. The map is laid out again from their reflection, and published untied.
 """
@@ -45,7 +46,7 @@ class Handedness:
     def __init__(self, previous: Calibration, left_handed: bool) -> None:
         """`left_handed` is the operator's word on the arrays' axes."""
         self._left_handed, self._was_left_handed = left_handed, bool(are_mirrored(previous.placements).any())
-        self._was_mirrored = any(cause == MIRRORED for _, cause in previous.rejected_ties)
+        self._was_mirrored = any(_says_mirrored(cause) for _, cause in previous.rejected_ties)
         is_known = self._was_mirrored or self._was_left_handed
         self.is_mirrored = is_known and self._was_mirrored == (left_handed == self._was_left_handed)
         """Whether the ties are held to be the mirror image of the site."""
@@ -91,6 +92,11 @@ class Handedness:
         return self.read_ties(self._ties)
 
 
+def _says_mirrored(cause: str) -> bool:
+    """A calibration that an earlier release stored names fewer of the causes."""
+    return bool(cause) and MIRRORED.startswith(cause)
+
+
 def _middle_deg(lat_lons: list[tuple[float, float]]) -> Floats:
     return np.asarray(np.median(lat_lons or [(0.0, 0.0)], axis=0))
 
@@ -118,7 +124,7 @@ def _with_other_ties(calibration: Calibration) -> Calibration:
         for each in calibration.frames
     )
     # A tie in use has NO_ROW, which picks the last of these.
-    causes = ["" if cause == MIRRORED else cause for _, cause in calibration.rejected_ties] + [MIRRORED]
+    causes = ["" if _says_mirrored(cause) else cause for _, cause in calibration.rejected_ties] + [MIRRORED]
     ties = calibration.ties.copy()
     verdicts = [(array, causes[row]) for array, row in ties[["array", "rejection"]].tolist()]
     rejected = np.array([bool(cause) for _, cause in verdicts], bool)
