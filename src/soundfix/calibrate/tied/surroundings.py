@@ -44,6 +44,7 @@ _WHOLE_SHARE = 0.8
 _TIMELY_S = 0.4  # Vague clocks and a vague place put a far array's report out by up to this much.
 _RISING = 0.3  # Nor is the mean of those sines over a sound's hearers often so great.
 _MIXED_SHARE = 0.6
+_MOST_LABEL_CHANCE = 1e-5  # A storm offers thousands of tracks, and the locator favours those with one label.
 _SPEED_MPS = 340.0
 _STEEP = 0.64  # This is the sine of 40°, which no tilt of an array and slope of the ground often add up to.
 
@@ -124,10 +125,12 @@ class Surroundings:
         # A few reports of thunder may all be called shots, but not most of those of its time.
         near = np.abs(around["time_s"] - sounds["time_s"][:, None]) < _RUMBLE_S
         is_mixed = (near & around["is_shot"]).sum(axis=1) < _MIXED_SHARE * near.sum(axis=1)
+        stands_out = is_mixed & are_shots & _stand_out(num_shots, sounds["support"], near, around["is_shot"])
+        is_mixed &= ~stands_out
         aloft |= is_mixed & (heard.mean(np.where(tells, reports["doa"][:, 2], 0.0)) > _RISING)
         aloft |= np.isin(reaches, (_Reach.FROM_OUTSIDE, _Reach.PARTIAL)) & ~are_shots
         self._thunder_s = sounds["time_s"][aloft].max(initial=self._thunder_s)
-        is_far_heard = np.isin(reaches, (_Reach.LOUD, _Reach.FROM_OUTSIDE))
+        is_far_heard = np.isin(reaches, (_Reach.LOUD, _Reach.FROM_OUTSIDE)) & ~stands_out
         since_s = np.abs(sounds["time_s"] - self._thunder_s)
         # The later claps of a flash wake no array, since the first has done that. A busy site's arrays are
         # never silent, so nothing has woken those.
@@ -138,6 +141,16 @@ class Surroundings:
         # Mixed labels seldom give so many reports that agree.
         is_later_clap &= ~(are_shots & (sounds["support"] > _AMPLE_SUPPORT))
         return np.asarray(aloft | (is_far_heard & (since_s < _STORM_S)) | is_later_clap)
+
+
+def _stand_out(num_shots: Floats, support: Table, near: Mask, is_shot: Mask) -> Mask:
+    """Return the sounds that are called shots far too often to be part of the noise about them.
+
+    A gun among barking dogs is, and a clap among thunder is not. `near` is (sounds, reports).
+    """
+    num_others = (near.sum(axis=1) - support).clip(0)
+    share = (((near & is_shot).sum(axis=1) - num_shots).clip(0, num_others) + 1) / (num_others + 2)
+    return np.asarray(bdtrc(np.rint(num_shots) - 1, support, share) < _MOST_LABEL_CHANCE)
 
 
 def _rows(heard: Association, explained: Mask) -> Table:
