@@ -16,7 +16,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report, read_by_runs
 from soundfix.calibrate.clocks.repair.queues import LONGEST_HELD_S, REACH_M
-from soundfix.calibrate.resect.search import DRIFT_SIGMA
+from soundfix.calibrate.resect.search import DRIFT_SIGMA, pile_sizes
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
@@ -74,6 +74,7 @@ class LoneSounds:
         self._hear(reports, misread & (reports["received_s"] < now_s - _WAY_S), effort)
         self._release()
         self._cover(self._of_ended_runs(reports))
+        self._cover(_of_first_runs(reports, late_s + error_s, intake.leads.tolerance_s))
         live = reports[np.isin(reports["id"], list(self._sounds))]
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
@@ -242,6 +243,21 @@ class LoneSounds:
         _, sound, counts = np.unique(sounds[stepped], return_inverse=True, return_counts=True)
         live = live[stepped][counts[sound] >= _LEAST_MISREAD]
         return np.asarray(live[np.unique(live["array"], return_index=True)[1]])
+
+
+def _of_first_runs(reports: Table, late_s: Floats, tolerance_s: float) -> Table:
+    """Return the live reports between a reboot and a step back that came before the boot had a clock.
+
+    The boot's first clock dates them after their receipts. If it does so alike for many, none has waited.
+    """
+    if np.count_nonzero(early := late_s < -_WAY_S - tolerance_s) < _LEAST_SUPPORT:
+        return reports[:0]
+    order = np.argsort(reports["array"], kind="stable")
+    reports, late_s, early = reports.take(order), late_s[order], early[order]
+    before = np.maximum.accumulate(np.where(early, 0, np.arange(len(early))))
+    early &= (reports["array"][before] == reports["array"]) & (reports["boot"][before] != reports["boot"])
+    least = max(_LEAST_SUPPORT, _LEAST_SHARE * early.sum())
+    return np.asarray(reports[early][pile_sizes(late_s[early], tolerance_s) >= least])
 
 
 def _are_in_crowds(points: Floats, misread: Mask) -> Mask:

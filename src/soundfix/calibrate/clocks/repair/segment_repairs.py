@@ -36,7 +36,7 @@ class SegmentRepairs:
         provide_receipt_clocks(self._working_map, self._intake, now_s)
         self._past_runs.seek(now_s, effort)
         self._record_overlaps()
-        self._dater.date(now_s, effort, self.by_twins.ended_ids)
+        self._dater.date(now_s, effort)
         self.by_receipts.take(self._lone_sounds.check(now_s, effort))
 
     def _record_overlaps(self) -> None:

@@ -76,8 +76,6 @@ class TwinSteps:
         self._steps: dict[int, _Step] = {}
         """By frame."""
         self._has_news = False
-        self.ended_ids = np.zeros(0, np.int64)
-        """The ids of the clocks that it has ended."""
 
     def note(self, trusted: Association) -> None:
         """Take the trusted sounds that the tracker has settled."""
@@ -206,8 +204,6 @@ class TwinSteps:
     def _apply(self, step: _Step, arrays: Ints) -> None:
         working_map, first_id = self._working_map, self._intake.first_id_after(step.time_s)
         rows = self._intake.end_segments(arrays, step.time_s, first_id)
-        clock_ids = working_map.clocks["id"]
-        self.ended_ids = np.union1d(np.intersect1d(self.ended_ids, clock_ids), clock_ids[rows])
         working_map.step_clocks(rows, step.size_s, _STEP_SIGMA_S)
         # What these clocks have located since is a second copy, which would bear the old clocks out.
         area = Area.around(

@@ -112,7 +112,8 @@ class ClockSegments(ArrayRecords):
         """Move the border between two segments. Each time is on its own segment's clock."""
         self.end_clocks(old, until_s)
         self.clocks["from_array_time_s"][new], self.clocks["first_id"][new] = from_s, first_id
-        self.note_steps(self.clocks["array"][[new]], np.array([from_s]))
+        if self.clocks["until_array_time_s"][new] == np.inf:
+            self.note_steps(self.clocks["array"][[new]], np.array([from_s]))
 
     def confine_clocks(self) -> None:
         """Keep a new placement's clock from reading what its array reported from the place before."""
