@@ -124,7 +124,8 @@ class StepDater:
                 _divide(stretch, cut, moment_s, draft)
         for stretch, (cut, moment_s) in zip(group, found, strict=True):
             if len(ids := _divide(stretch, cut, moment_s, working_map)):
-                array, size_s = stretch.step[["array", "size_s"]].item()
+                array, size_s, found_s = stretch.step[["array", "size_s", "found_s"]].item()
+                self._found_s |= dict.fromkeys(working_map.clocks["id"][stretch.old_rows].tolist(), found_s)
                 working_map.changes.add(array, Reason.CLOCK_STEPPED, moment_s, ids.min(), size_s, again=True)
 
     def _best_cuts(self, group: list[Stretch], landmarks: Table) -> list[tuple[int, float]]:
@@ -172,7 +173,7 @@ def _divide(stretch: Stretch, cut: int, moment_s: float, working_map: WorkingMap
         # Live reports, and any that are yet to come, must still have a clock.
         from_s = min(from_s, max(float(new["from_array_time_s"]), until_s + step["size_s"]))
         first_id = int(reports["id"][cut:].min(initial=reports["id"].max() + 1))
-        working_map.redate_step(int(step["old"]), int(step["new"]), until_s, from_s, first_id)
+        working_map.redate_step(stretch.old_rows, int(step["new"]), until_s, from_s, first_id)
     return np.asarray(reports["id"][changed])
 
 

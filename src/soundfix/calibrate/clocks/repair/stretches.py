@@ -14,6 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boots import ended_clocks
+from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.repair.resector import guess_of
 from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.search import pair_lags
@@ -115,10 +116,11 @@ class Stretch:
     step: Table
     reports: Table
     rows: Ints
-    """The clock row that now reads each."""
+    """The clock row that now reads each. Any of the next is given as the step's old row."""
+    old_rows: Ints
+    """That row, and those before it that differ little from it. Their steps may have been found first."""
     after_s: float
-    before_s: float
-    """The old clock was still seen live at the first of these times, and the new one by the second."""
+    """The old clock was still seen live at this time."""
 
     @classmethod
     def of(
@@ -126,7 +128,10 @@ class Stretch:
     ) -> "Stretch":
         """Choose it from an array's reports, in order of id, and the clock rows that read them."""
         old, new, size_s = working_map.clocks[step["old"]], working_map.clocks[step["new"]], step["size_s"]
-        chosen = (reports["boot"] == old["boot"]) & (reports["id"] >= old["first_id"])
+        old_rows = _rows_like(old, abs(size_s) / 2, working_map)
+        rows = np.where(np.isin(rows, old_rows), step["old"], rows)
+        chosen = reports["id"] >= working_map.clocks["first_id"][old_rows].min()
+        chosen &= reports["boot"] == old["boot"]
         chosen &= (rows == step["old"]) | (rows == step["new"]) | (rows == NO_ROW)
         reports, rows, tolerance_s = reports[chosen], rows[chosen], intake.leads.tolerance_s
         old_late_s, new_late_s = (lateness_s(reports, clock, working_map) for clock in (old, new))
@@ -134,7 +139,7 @@ class Stretch:
         # What may have been made since the step was found is not in doubt.
         before_step = made_s > reports["received_s"] + _SLACK_S + _OTHER_STEP_SHARE * abs(size_s)
         chosen = (made_s < step["found_s"]) | before_step & (made_s + size_s < step["found_s"])
-        after_s, before_s = -np.inf, float(step["found_s"])
+        after_s = -np.inf
         if abs(size_s) > 2 * tolerance_s:
             live = (np.abs(new_late_s) < LATE_S / 2) & (np.abs(new_late_s) < np.abs(old_late_s))
             # The newest reports of a backlog are nearly live, but come before the first that is prompt.
@@ -151,7 +156,7 @@ class Stretch:
             chosen &= reports["array_time_s"] >= first["array_time_s"] + min(size_s, 0.0)
         reports, rows = reports[chosen], rows[chosen]
         order = np.argsort(reports["array_time_s" if size_s > -_SLACK_S else _order(reports)], kind="stable")
-        return cls(step, reports[order], rows[order], after_s, before_s)
+        return cls(step, reports[order], rows[order], old_rows, after_s)
 
     def times_s(self, working_map: WorkingMap) -> Floats:
         """Return (2, reports): their site times by the old clock and by the new."""
@@ -161,7 +166,8 @@ class Stretch:
     def span_s(self, working_map: WorkingMap) -> tuple[float, float]:
         """Return the site times between which the step is sought."""
         first_s = self.times_s(working_map)[:, :1].min(initial=self.step["moment_s"])
-        return min(float(first_s if self.after_s == -np.inf else self.after_s), self.before_s), self.before_s
+        found_s = float(self.step["found_s"])
+        return min(float(first_s if self.after_s == -np.inf else self.after_s), found_s), found_s
 
     def cuts(self, landmarks: Table, working_map: WorkingMap) -> Cuts:
         """Score each cut. `landmarks` are the sounds within earshot of its array."""
@@ -170,7 +176,7 @@ class Stretch:
         for_old = self._support(old, landmarks, working_map) - self._support(new, landmarks, working_map)
         old_s, new_s = self.times_s(working_map)
         from_s = np.maximum(np.append(self.span_s(working_map)[0], old_s), self.after_s - _SLACK_S)
-        until_s = np.append(new_s, old_s[-1:].max(initial=self.before_s))
+        until_s = np.append(new_s, old_s[-1:].max(initial=self.step["found_s"]))
         scores = np.append(0.0, np.cumsum(for_old)) - _DISORDER * (until_s < from_s - _SLACK_S)
         if size_s < -_SLACK_S:
             scores[1:-1] += _DISORDER * (np.diff(reports["array_time_s"]) < min(-_SLACK_S, size_s / 4))
@@ -188,6 +194,15 @@ class Stretch:
         overtaken = site_time_s(clock, self.reports["array_time_s"]) < self.after_s - LATE_S
         against = _EARLY * (late_s < -reach_s - radio.usual_s) + _OVERTAKEN * overtaken
         return np.asarray(np.round(_FITTING * fit) + _PROMPT * (np.abs(late_s) < reach_s) - against)
+
+
+def _rows_like(clock: Table, within_s: float, working_map: WorkingMap) -> Ints:
+    """Return the rows of a clock's boot and place that ended no later than it, and agree with it."""
+    rows = np.flatnonzero(working_map.clocks["placement"] == clock["placement"])
+    rows = rows[working_map.clocks["until_array_time_s"][rows] <= clock["until_array_time_s"]]
+    ends_s = (clocks := working_map.clocks[rows])["until_array_time_s"]
+    agree = np.abs(site_time_s(clocks, ends_s) - site_time_s(clock, ends_s)) <= within_s
+    return np.asarray(rows[agree & (clocks["boot"] == clock["boot"]) & ~cover_one_report(clocks)])
 
 
 def _order(reports: Table) -> str:

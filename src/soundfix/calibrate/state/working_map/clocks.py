@@ -108,9 +108,12 @@ class ClockSegments(ArrayRecords):
         """Give an end to some segments that are no array's present clock."""
         self.clocks["until_array_time_s"][rows] = array_times_s
 
-    def redate_step(self, old: int, new: int, until_s: float, from_s: float, first_id: int) -> None:
-        """Move the border between two segments. Each time is on its own segment's clock."""
-        self.end_clocks(old, until_s)
+    def redate_step(self, old: Ints, new: int, until_s: float, from_s: float, first_id: int) -> None:
+        """Move the border between some old segments and a new one. Each time is on its own side's clock."""
+        clocks = self.clocks[old]
+        ends_s = clocks["until_array_time_s"]
+        ends_s = np.where(ends_s == ends_s.max(), until_s, ends_s.clip(max=until_s))
+        self.end_clocks(old, ends_s.clip(clocks["from_array_time_s"]))
         self.clocks["from_array_time_s"][new], self.clocks["first_id"][new] = from_s, first_id
         if self.clocks["until_array_time_s"][new] == np.inf:
             self.note_steps(self.clocks["array"][[new]], np.array([from_s]))
