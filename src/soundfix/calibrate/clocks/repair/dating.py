@@ -109,7 +109,8 @@ class StepDater:
     def _date_group(self, group: list[Stretch], effort: Effort) -> None:
         """The witnesses' sounds give the first cuts. With those, the group's own reports locate the rest."""
         working_map, (reports, witnesses) = self._working_map, self._heard_meanwhile(group)
-        draft, heard, found = working_map, reports[np.isin(reports["array"], witnesses)], []
+        draft, heard = working_map, reports[np.isin(reports["array"], witnesses)]
+        found = list[tuple[int, float]]()
         for _ in range(_PASSES):
             association = Association.of(heard, draft, effort).trusted()
             landmarks, sounds = association.landmarks(draft), association.matches["sound"]

@@ -78,7 +78,7 @@ def list_steps(working_map: WorkingMap) -> Table:
     steps["moment_s"] = steps["found_s"] - overlaps_s.clip(0) / 2
     # A clock that was withdrawn by mistake is found again with no step, and leaves a gap.
     steps["size_s"] *= np.abs(steps["size_s"]) > _LEAST_STEP_S
-    return steps[(steps["size_s"] != 0) | (overlaps_s < -_LEAST_STEP_S)]
+    return np.asarray(steps[(steps["size_s"] != 0) | (overlaps_s < -_LEAST_STEP_S)])
 
 
 def lateness_s(reports: Table, clocks: Table, working_map: WorkingMap) -> Floats:
@@ -127,7 +127,8 @@ class Stretch:
         cls, step: Table, reports: Table, rows: Ints, working_map: WorkingMap, intake: Intake
     ) -> "Stretch":
         """Choose it from an array's reports, in order of id, and the clock rows that read them."""
-        old, new, size_s = working_map.clocks[step["old"]], working_map.clocks[step["new"]], step["size_s"]
+        old, new = working_map.clocks[step["old"]], working_map.clocks[step["new"]]
+        size_s = float(step["size_s"])
         old_rows = _rows_like(old, abs(size_s) / 2, working_map)
         rows = np.where(np.isin(rows, old_rows), step["old"], rows)
         chosen = reports["id"] >= working_map.clocks["first_id"][old_rows].min()
@@ -165,7 +166,7 @@ class Stretch:
 
     def span_s(self, working_map: WorkingMap) -> tuple[float, float]:
         """Return the site times between which the step is sought."""
-        first_s = self.times_s(working_map)[:, :1].min(initial=self.step["moment_s"])
+        first_s = self.times_s(working_map)[:, :1].min(initial=float(self.step["moment_s"]))
         found_s = float(self.step["found_s"])
         return min(float(first_s if self.after_s == -np.inf else self.after_s), found_s), found_s
 
