@@ -254,6 +254,25 @@ def test_a_part_that_cannot_keep_up_skips_ahead_and_is_marked_and_owes_the_gap(w
     assert "overloaded" not in {state.reason for state in run.regions[-1].values()}
 
 
+def test_a_standby_that_has_lately_skipped_reports_degrades_no_region_when_it_takes_over(world, true):
+    run, skips = begun(world, tiles(true, 2, 1)), []
+    run.stand_by(1)
+
+    def hand_over(site, reports):
+        if site is run.standbys.get(1):
+            skips.append(site._lateness._is_skipping)
+            count = 20 if 5 < run.now_s - world.header.start < 15 and not skips[-1] else 200
+            reports = run.history.reports_by_id(site.next_report_id, site.next_report_id + count)
+        site.receive(reports)
+
+    run.hand_over = hand_over
+    run.until(22)
+    run.lead(1)
+    run.until(26)
+    assert any(skips)
+    assert {state.state for each in run.regions for state in each.values() if state.frame} == {"healthy"}
+
+
 def skipped_s(lags_s):
     lateness = Lateness()
     return sum(lateness.must_skip(step / 10, step / 10 - lag_s) for step, lag_s in enumerate(lags_s)) / 10

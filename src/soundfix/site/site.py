@@ -294,6 +294,7 @@ class Site:
             self._tracks.begin_at(self._heard_s)
             if self._leader:
                 self._leader.skip(self.next_report_id)
+                self._lateness.note_gap(now_s)
         elif (proposals := self._locate(reports)) and self._leader:
             self._proposals += proposals
         if self._leader:

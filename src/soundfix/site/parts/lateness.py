@@ -25,6 +25,10 @@ class Lateness:
         self._look: tuple[float, float] | None = None
         """While it is behind: a recent time, and the lag then."""
 
+    def note_gap(self, now_s: float) -> None:
+        """Say that the core has skipped while it leads. What a standby skips is missing from no feed."""
+        self._skipped_s = now_s
+
     def has_skipped(self, now_s: float) -> bool:
         """Return whether sounds that it has lately skipped may still be missing from the feed."""
         return now_s < self._skipped_s + _MARKED_S
@@ -43,5 +47,4 @@ class Lateness:
                 self._is_skipping = gained_s / span_s * _CATCHING_UP_S < lag_s - self._least_s
             elif gained_s < _CAUGHT_UP_S:
                 self._is_skipping, self._least_s = False, lag_s
-        self._skipped_s = now_s if self._is_skipping else self._skipped_s
         return self._is_skipping
