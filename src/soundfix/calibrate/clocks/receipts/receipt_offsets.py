@@ -153,7 +153,7 @@ class Leads:
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too, once the working map has noted their boots."""
         self._know_arrays()
-        _follow(reports, self._working_map.arrays["boot"].copy(), self._rows, self.tolerance_s)
+        _follow(reports.copy(), self._working_map.arrays["boot"].copy(), self._rows, self.tolerance_s)
 
     def follow_steps(self, arrays: Ints, first_ids: Ints) -> None:
         """Say that these arrays' clocks have stepped, so that a lead which ended before is none of theirs."""
@@ -191,10 +191,15 @@ def steady_s(tolerance_s: float) -> float:
 
 @compiled
 def _follow(reports: Table, boots: Ints, rows: Table, tolerance_s: float) -> None:
+    """It changes the times of the reports that have ages."""
     for i in range(len(reports)):
         report, row = reports[i], rows[reports[i]["array"]]
         if report["boot"] != boots[report["array"]]:
             continue
+        # An array's own receipts must not fall, so what they leave of an age goes into the lead directly.
+        back_s = min(report["age_s"], max(report["received_s"] - row["received_s"], 0.0))
+        report["received_s"] -= back_s
+        report["array_time_s"] += report["age_s"] - back_s
         holds, gap_s = row["holds"], report["received_s"] - row["received_s"]
         top, rival, lead_s = holds[0], holds[1], report["array_time_s"] - report["received_s"]
         steady = _is_steady(top, tolerance_s)
