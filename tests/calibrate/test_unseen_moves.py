@@ -6,7 +6,6 @@ import pytest
 from tests.calibrate.test_map_evidence import ARRAYS, LATER_S, calibrated_plain, rehung_nearby
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rehung-on-nearby-trees.md")
 def test_the_ellipses_of_an_untied_sites_rehung_arrays_allow_for_all_having_moved_one_way():
     old, new = rehung_nearby(1, np.full(len(ARRAYS), 12.0))
     error_m = 12 - np.linalg.norm((new["position_m"] - old["position_m"])[:, :2].mean(axis=0))

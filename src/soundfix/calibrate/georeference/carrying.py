@@ -21,7 +21,10 @@ SHARED_MOVE_SIGMA_M = 22.0
 
 
 def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) -> Floats:
-    """Return each of a frame's placements' variance on each axis. `ties` are in use, and of these `rows`."""
+    """Return each of a frame's placements' variance on each axis. `ties` are in use, and of these `rows`.
+
+    With no ties, its users know the frame by where its arrays stood at first, which is as good as exact ties.
+    """
     places_m, weights = placements["position_m"][:, :2] @ [1, 1j], sigmas_m(ties) ** -2.0
     variance_m2 = np.zeros(len(placements))
     for time_s, old, new in rehangings(placements, gaps):
@@ -35,6 +38,7 @@ def carried_m2(placements: Table, gaps: Table, ties: Sequence[Tie], rows: Ints) 
         before = placements["until_s"] <= placements["until_s"][old].max()
         early = before[rows] | (taken_s(ties) <= time_s)
         one, other = (_information(places_m[rows], weights * side) for side in (early, ~early))
+        one = one if ties else np.ones(2)
         both = np.maximum(one + other, 1e-12)
         # A map is drawn aside by the other's share of the ties. Ties in both help to lay them together.
         share = np.where(before[:, None], other, one) / both

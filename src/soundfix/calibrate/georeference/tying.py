@@ -214,7 +214,8 @@ class Tying:
         verdicts = dict.fromkeys(indices if fit else (), "") | {indices[k]: cause for k, cause in refused}
         if fit is None:
             stated = Frame("", stretch_sigma=stretch_sigma, middle_m=_middle_m(own))
-            return _Axes(Sim3(), stated, distortion.untied_m2, shift_share, bending_share, verdicts)
+            carried = np.multiply.outer(carried_m2(own, working_map.gaps.table, (), rows[:0]), np.eye(2))
+            return _Axes(Sim3(), stated, distortion.untied_m2 + carried, shift_share, bending_share, verdicts)
         stated = Frame("", fit.origin_lat_lon, tie_scale=fit.scale, mirrored=fit.mirrored)
         stated = replace(stated, tie_tilt=(fit.tilt.real, fit.tilt.imag), ties_unchecked=fit.is_unchecked)
         added_m2 = fit.covariance_m2(own["position_m"]) + distortion.left_m2(share, tied=True)
