@@ -19,6 +19,7 @@
 - **Option that lost.** Ending the map when the linker's differs by more than its own sigmas. Here it differs by 15 m, at sigmas of 3 m. But in `mountains`, where nothing had moved, it differed by 18 m at 5 m,
   and once even won by its sounds' odds.
 - **Moves that are all one way** can be shown only by new ties. Until one is taken, the frame is `unconfirmed` and its ellipses are about 55 m, where they were 7 to 22 m.
-  An untied frame is not widened, since its axes are those of its present arrays. Seed 2 is in `old-ties-hold-rehung-site-too-tightly.md`.
+  An untied frame was at first not widened, but its users know it by where its arrays stood before. Its shared error now also becomes 54 m, until it is tied (`tests/calibrate/test_unseen_moves.py`).
+  A new name for the frame would have restated old events into the wrong axes. A site that is cut into districts is not covered. Seed 2 is in `old-ties-hold-rehung-site-too-tightly.md`.
 - **Tests.** `tests/calibrate/test_map_evidence.py`: `test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing`.
   `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` moves a tied site by 30 m.

@@ -1,0 +1,28 @@
+"""However a step was found, the reports round it end on the right side of it."""
+
+import numpy as np
+import pytest
+
+from tests.calibrate.driving import central, grove
+from tests.calibrate.outages import Troubles
+from tests.calibrate.test_mend import spoiled
+from tests.site import troubles as any_order
+from tests.site.test_any_order import faults_of
+
+
+@pytest.mark.parametrize(
+    ("arrays", "step_s"),
+    [(central(grove(), 25), 0.09), (central(grove(), 25), -0.14), (np.arange(0, 60, 3), 0.12)],
+)
+def test_the_reports_round_a_slight_step_end_with_their_own_clocks(arrays, step_s):
+    troubles = Troubles(grove()).step(240, step_s, arrays)
+    errors_s = troubles.errors_s(spoiled(troubles.reports, 360).last, 230, 260)
+    assert np.mean(np.abs(errors_s - np.nanmedian(errors_s)) < abs(step_s) / 2) > 0.985
+
+
+def test_no_shot_is_lost_between_a_reboot_to_a_lower_number_and_a_step_back():
+    assert not faults_of(any_order.draw(426))
+
+
+def test_a_later_outage_does_not_move_a_step_past_a_shot_that_came_live():
+    assert not faults_of(any_order.draw(9118))
