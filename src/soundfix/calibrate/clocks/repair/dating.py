@@ -185,7 +185,7 @@ def _are_alike(sizes_s: Floats, others_s: Floats) -> Mask:
 
 def _shared_moment_s(cuts: list[Cuts], kept_s: Floats) -> float:
     """Return when a group most likely stepped. `kept_s` are the moments that its arrays have now."""
-    middles_s = [(each.from_s + each.until_s)[each.scores == each.scores.max()] / 2 for each in cuts]
+    middles_s = [(each.from_s + each.until_s)[each.scores > each.scores.max() - 0.5] / 2 for each in cuts]
     moments_s = np.sort(np.concatenate([kept_s, *middles_s]))
     # Of equals the latest is taken, so a clock holds until something shows that it does not.
     moments_s = moments_s[:: -(len(moments_s) // _MOST_MOMENTS + 1)]

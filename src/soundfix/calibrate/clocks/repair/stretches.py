@@ -41,6 +41,7 @@ _DISORDER = 8.0
 _APART = 3.0
 _FAR_APART = 30.0  # A cut that is so many times too far from that moment is no likelier than any further one.
 _OVERTAKEN = 5.0  # In nats: a report that a live one overtook, which only a backlog that is draining allows.
+_UNCHANGED = 0.001  # In nats: a report keeps its clock if the other fits no better.
 _SLACK_S = 1.0  # Reports are sent a little out of order.
 _OTHER_STEP_SHARE = 0.1  # Of a step back. A report that is early by less is likelier of a further step.
 _FIT_SIGMA_S = 0.02  # Onsets, gusts and paths put a report so far from the time of a well located sound.
@@ -120,7 +121,8 @@ class Stretch:
     old_rows: Ints
     """That row, and those before it that differ little from it. Their steps may have been found first."""
     after_s: float
-    """The old clock was still seen live at this time."""
+    before_s: float
+    """The old clock was still seen live at the first of these times, and the new one by the second."""
 
     @classmethod
     def of(
@@ -140,7 +142,7 @@ class Stretch:
         # What may have been made since the step was found is not in doubt.
         before_step = made_s > reports["received_s"] + _SLACK_S + _OTHER_STEP_SHARE * abs(size_s)
         chosen = (made_s < step["found_s"]) | before_step & (made_s + size_s < step["found_s"])
-        after_s = -np.inf
+        after_s, before_s = -np.inf, float(step["found_s"])
         if abs(size_s) > 2 * tolerance_s:
             live = (np.abs(new_late_s) < LATE_S / 2) & (np.abs(new_late_s) < np.abs(old_late_s))
             # The newest reports of a backlog are nearly live, but come before the first that is prompt.
@@ -149,7 +151,9 @@ class Stretch:
             firsts = np.flatnonzero(counts[_PLAIN_REPORTS:] - counts[:-_PLAIN_REPORTS] == _PLAIN_REPORTS)[-1:]
             lead_s = old["offset_s"] - working_map.radio.usual_s
             after_s = intake.leads.last_live_s(int(step["array"]), lead_s, abs(size_s) / 2)
-            chosen &= ~live & (reports["received_s"] > after_s)
+            chosen &= reports["received_s"] > after_s
+            live &= chosen & (rows == step["new"])
+            chosen, before_s = chosen & ~live, float(made_s[live].min(initial=before_s))
         else:
             firsts = np.flatnonzero(prompt & (rows == step["old"]))[-_SLIGHT_REPORTS:][:1]
         for first in reports[firsts]:
@@ -157,7 +161,7 @@ class Stretch:
             chosen &= reports["array_time_s"] >= first["array_time_s"] + min(size_s, 0.0)
         reports, rows = reports[chosen], rows[chosen]
         order = np.argsort(reports["array_time_s" if size_s > -_SLACK_S else _order(reports)], kind="stable")
-        return cls(step, reports[order], rows[order], old_rows, after_s)
+        return cls(step, reports[order], rows[order], old_rows, after_s, before_s)
 
     def times_s(self, working_map: WorkingMap) -> Floats:
         """Return (2, reports): their site times by the old clock and by the new."""
@@ -175,9 +179,10 @@ class Stretch:
         reports, size_s = self.reports, self.step["size_s"]
         old, new = working_map.clocks[self.step["old"]], working_map.clocks[self.step["new"]]
         for_old = self._support(old, landmarks, working_map) - self._support(new, landmarks, working_map)
+        for_old += _UNCHANGED * np.where(self.rows == self.step["new"], -1, self.rows != NO_ROW)
         old_s, new_s = self.times_s(working_map)
         from_s = np.maximum(np.append(self.span_s(working_map)[0], old_s), self.after_s - _SLACK_S)
-        until_s = np.append(new_s, old_s[-1:].max(initial=self.step["found_s"]))
+        until_s = np.append(new_s, old_s[-1:].max(initial=self.before_s))
         scores = np.append(0.0, np.cumsum(for_old)) - _DISORDER * (until_s < from_s - _SLACK_S)
         if size_s < -_SLACK_S:
             scores[1:-1] += _DISORDER * (np.diff(reports["array_time_s"]) < min(-_SLACK_S, size_s / 4))
