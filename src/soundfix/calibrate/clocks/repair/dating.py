@@ -11,7 +11,6 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.receipts.one_report_clocks import read_by_runs
 from soundfix.calibrate.clocks.repair.stretches import (
     LATE_S,
-    SAME_MOMENT_S,
     Cuts,
     Stretch,
     lateness_s,
@@ -31,7 +30,6 @@ _LONGEST_WAIT_S = 30.0
 # Steps are alike if they differ by less than this share of their size, and by less than this.
 _SAME_STEP_SHARE = 0.5
 _SAME_STEP_S = 1.0
-_KEPT = 0.1  # In nats for each array: the moment that it already has, which stays unless reports refute it.
 _PASSES = 4  # Each reaches one earshot further into a district that has stepped.
 # A sound that fewer witnesses heard may be a copy made by wrong clocks, so it counts for less.
 _LEAST_WITNESSES = 2
@@ -111,7 +109,7 @@ class StepDater:
         working_map, (reports, witnesses) = self._working_map, self._heard_meanwhile(group)
         draft, heard = working_map, reports[np.isin(reports["array"], witnesses)]
         found = list[tuple[int, float]]()
-        for _ in range(_PASSES):
+        for _ in range(_PASSES if len(group) > 1 else 1):
             association = Association.of(heard, draft, effort).trusted()
             landmarks, sounds = association.landmarks(draft), association.matches["sound"]
             counts = np.bincount(sounds, np.isin(association.reports["array"], witnesses), len(landmarks))
@@ -138,7 +136,7 @@ class StepDater:
             ]
             frame = working_map.regions["frame"][placement["region"]]
             cuts.append(each.cuts(near[near["frame"] == frame], working_map))
-        moment_s = _shared_moment_s(cuts, np.array([each.step["moment_s"] for each in group]))
+        moment_s = _shared_moment_s(cuts)
         return [each.best(moment_s) for each in cuts]
 
     def _heard_meanwhile(self, group: list[Stretch]) -> tuple[Table, Ints]:
@@ -183,11 +181,10 @@ def _are_alike(sizes_s: Floats, others_s: Floats) -> Mask:
     return np.asarray(np.abs(sizes_s - others_s) <= reach_s)
 
 
-def _shared_moment_s(cuts: list[Cuts], kept_s: Floats) -> float:
-    """Return when a group most likely stepped. `kept_s` are the moments that its arrays have now."""
+def _shared_moment_s(cuts: list[Cuts]) -> float:
+    """Return when a group most likely stepped."""
     middles_s = [(each.from_s + each.until_s)[each.scores > each.scores.max() - 0.5] / 2 for each in cuts]
-    moments_s = np.sort(np.concatenate([kept_s, *middles_s]))
+    moments_s = np.sort(np.concatenate(middles_s))
     # Of equals the latest is taken, so a clock holds until something shows that it does not.
     moments_s = moments_s[:: -(len(moments_s) // _MOST_MOMENTS + 1)]
-    scores = _KEPT * np.sum(np.abs(moments_s[:, None] - kept_s) < SAME_MOMENT_S, axis=1)
-    return float(moments_s[np.argmax(sum((each.at(moments_s).max(axis=1) for each in cuts), scores))])
+    return float(moments_s[np.argmax(sum(each.at(moments_s).max(axis=1) for each in cuts))])

@@ -25,9 +25,8 @@ from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
 LATE_S = 8.0
 """A report that is this late is of a backlog."""
-SAME_MOMENT_S = 2.0
-"""Clocks that step together do so within this of their group's moment."""
 
+_SAME_MOMENT_S = 2.0  # Clocks that step together do so within this of their group's moment.
 _LEAST_STEP_S = 0.04  # A smaller one makes no second copy of a sound.
 # A stretch reaches back over so many prompt reports: in a row if receipts show its step, or else in all.
 _PLAIN_REPORTS = 5
@@ -99,9 +98,9 @@ class Cuts:
     def at(self, moments_s: Floats) -> Floats:
         """Return (moments, cuts): their scores, if the group stepped at each of these moments."""
         moments_s = moments_s[:, None]
-        apart = np.maximum(self.from_s - moments_s, moments_s - self.until_s) / SAME_MOMENT_S
+        apart = np.maximum(self.from_s - moments_s, moments_s - self.until_s) / _SAME_MOMENT_S
         # The further a cut may stray, the more reports it has among which to find one that fits by chance.
-        return np.asarray(self.scores - _APART * (apart > 1) - np.log(apart.clip(1, _FAR_APART)))
+        return np.asarray(self.scores - _APART * apart.clip(0, 1) ** 2 - np.log(apart.clip(1, _FAR_APART)))
 
     def best(self, moment_s: float) -> tuple[int, float]:
         """Return the best cut and its time, given the group's moment."""
