@@ -14,10 +14,11 @@ from tests.site.test_any_order import faults_of
     ("arrays", "step_s"),
     [(central(grove(), 25), 0.09), (central(grove(), 25), -0.14), (np.arange(0, 60, 3), 0.12)],
 )
-def test_the_reports_round_a_slight_step_end_with_their_own_clocks(arrays, step_s):
+def test_a_slight_step_ends_dated_to_three_seconds(arrays, step_s):
     troubles = Troubles(grove()).step(240, step_s, arrays)
-    errors_s = troubles.errors_s(spoiled(troubles.reports, 360).last, 230, 260)
-    assert np.mean(np.abs(errors_s - np.nanmedian(errors_s)) < abs(step_s) / 2) > 0.985
+    last = spoiled(troubles.reports, 360).last
+    errors_s = np.append(troubles.errors_s(last, 230, 237), troubles.errors_s(last, 243, 260))
+    assert np.mean(np.abs(errors_s - np.nanmedian(errors_s)) < abs(step_s) / 2) > 0.997
 
 
 def test_no_shot_is_lost_between_a_reboot_to_a_lower_number_and_a_step_back():

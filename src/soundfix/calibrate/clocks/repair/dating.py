@@ -171,7 +171,9 @@ def _divide(stretch: Stretch, cut: int, moment_s: float, working_map: WorkingMap
         from_s = float(after.min(initial=float(array_time_s(new, moment_s))))
         # Live reports, and any that are yet to come, must still have a clock.
         from_s = min(from_s, max(float(new["from_array_time_s"]), until_s + step["size_s"]))
-        first_id = int(reports["id"][cut:].min(initial=reports["id"].max() + 1))
+        # Ids divide only a backlog, which live reports may have overtaken.
+        held = lateness_s(reports[cut:], new, working_map) > LATE_S / 2
+        first_id = int(reports["id"][cut:][held | ~held.any()].min(initial=reports["id"].max() + 1))
         working_map.redate_step(stretch.old_rows, int(step["new"]), until_s, from_s, first_id)
     return np.asarray(reports["id"][changed])
 
