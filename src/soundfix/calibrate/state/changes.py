@@ -58,7 +58,7 @@ class ChangeLog:
             return
         rows = self._rows[_key(array, what)]
         same = [row for row in rows if _is_same_step(self._records[row], time_s, first_id, step_s, again)]
-        first_id = min([first_id, *(self._records[row][4] for row in same[-1:])])
+        first_id = min({first_id, *(self._records[row][4] for row in same[-1:])} - {NO_ROW}, default=NO_ROW)
         record = (self._next_number, array, int(what), time_s, first_id, step_s, 0.0, 0.0)
         if same:
             rows.append(rows.pop(rows.index(same[-1])))
@@ -90,8 +90,10 @@ def moves_found_s(changes: Table, published: Calibration, now_s: float) -> dict[
 
 def _is_same_step(record: Any, time_s: float, first_id: int, step_s: float, again: bool) -> bool:
     _, _, _, was_s, was_id, was_step_s, *_ = record
-    alike = NO_ROW not in (was_id, first_id) and abs(was_step_s - step_s) < _SAME_STEP_SHARE * abs(step_s)
-    return bool(alike and (again or was_id == first_id or abs(was_s - time_s) < _SAME_MOMENT_S))
+    at_once = NO_ROW not in (was_id, first_id) and (
+        was_id == first_id or abs(was_s - time_s) < _SAME_MOMENT_S
+    )
+    return bool((again or at_once) and abs(was_step_s - step_s) < _SAME_STEP_SHARE * abs(step_s))
 
 
 def _key(array: int, what: int) -> tuple[int, int]:
