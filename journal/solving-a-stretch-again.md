@@ -25,12 +25,20 @@ generators. The rest are of 0.6 or 1 s on `quiet`, where the spans are three tim
 | With further passes, a cost for straying far from the group's moment, and closed gaps | 36 | 595 | 34 |
 | **And a step may pass slighter ones that were found first** | 36 | 581 | 34 |
 
-NEWSEEDS
+Whole tied replays of a new seed, 9401, hardly changed. Cells are before and after. These, like the table, are from before some last changes to how ties between cuts are broken.
+
+| World | Misses, % | Recall, % | Semi-major, m | CPU, s |
+|---|---|---|---|---|
+| `steps` | 0.22, 0.22 | 99.92, 99.92 | 13.0, 13.0 | 56, 57 |
+| `leap` | 0.27, 0.26 | 99.97, 99.97 | 12.2, 12.1 | 47, 45 |
+| `steps`, second generator | 0.18, 0.19 | 99.87, 99.89 | 16.8, 16.8 | 42, 45 |
+| `leap`, second generator | 0.13, 0.13 | 99.94, 99.94 | 11.6, 11.6 | 39, 38 |
 
 ## Wrong guesses
 
 - **That the witnesses' sounds would do.** Inside a district they locate nothing. One echo that fitted the new clock by chance then drew a cut back by a minute.
 - **That each step lies between two neighbouring rows.** After an outage a solve split some clocks by 80 ms, just before their step of 20 s was found. Their backlogs then lay two rows back.
+- **That a detector's moment is a fair first guess.** It is the latest possible one. On a quiet site it drew a group's moment onto the first shot after the step, and left a backlog's reports of that shot on the old side.
 
 ## What is left
 
