@@ -24,3 +24,21 @@ step when five heartbeats in a row lie in one outer tenth of the law of delay.
 | Clocks that are set every six hours | 0, and 1 of 169 | 1, and 10 of 202 |
 
 It harms sites that are right today, so it is not in use.
+
+## Covering what cannot be found
+
+Sounds show a slight change, though not which arrays have it. So `tied/unsteadiness.py` widens every clock while recent sounds
+stand twice or have early reports. The halves of a shot then join, and its bearings count for more.
+
+| Signs that are used | Twins and missed lines in two worlds with one gateway 0.2 s slower |
+|---|---|
+| None | 6 and 20; 6 and 6 |
+| Reports that are three sigmas early | 6 and 20; 0 and 1 |
+| Those, and twins at a kept sound's spot | 2 and 5 in the first |
+| **Those, and many that are two sigmas early** | 0 and 5; 0 and 0 |
+
+The spread of all of a sound's errors was no use as a sign, since echoes give as much. In three weeks of right clocks, at most 4%
+of eight sounds' sightings were two sigmas early, and the limit is 5%.
+
+Shots right on the border between two links still miss, since their fits take up the gap: 11 of 20 against 12 in one world, and 4
+against 7 in another, by under 10 m beyond their ellipses. A restart forgets the twins, but not the early reports.

@@ -142,6 +142,29 @@ def test_sounds_show_a_link_that_has_turned_slightly_slower():
     assert woods.wait(6 * HOUR_S).shoot_between_halves().shoot_between_halves().crack_s() < 0.05
 
 
+def test_ellipses_hold_after_a_step_that_sounds_show_before_receipts_do():
+    woods = settled(4)
+    woods.volley(12)
+    woods.steps_s[woods.east] = 0.15
+    woods.wait(1)
+    lines = [woods.fire(woods.rng.uniform([-250, -500], [250, 500]) @ [1, 1j])[-1] for _ in range(8)]
+    assert all(error_m < major_m for error_m, major_m in lines)
+
+
+def test_a_shot_that_stands_twice_widens_the_clocks_until_twenty_have_not():
+    woods = settled(5)
+    woods.volley(12)
+    assert np.median(woods.last.clocks["offset_sigma_s"]) < 0.03
+    woods.sound(woods.now_s + 1, 0j)
+    woods.steps_s[woods.east] = 0.35
+    for after_s in (6, 11, 16):  # The locator blends the halves of some shots, and doubles others.
+        woods.sound(woods.now_s + after_s, 0j)
+    woods.steps_s[:] = 0.0
+    assert np.median(woods.wait(40, 5).wait(HOUR_S).last.clocks["offset_sigma_s"]) > 0.1
+    woods.volley(21)
+    assert np.median(woods.last.clocks["offset_sigma_s"]) < 0.03
+
+
 def test_heartbeats_with_whole_seconds_are_not_taken_for_exact():
     woods = WholeBeats(1)
     woods.false_reports(0.0, 48 * HOUR_S, 15 / 86_400)

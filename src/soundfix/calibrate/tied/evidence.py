@@ -57,6 +57,7 @@ SOUND = extended(
     ("fix_m", "f8", 2),  # where a crew says that it made the sound
     ("fix_sigma_m", "f8"),  # 0 unless it is a test sound
     ("sigma_m", "f8"),  # on each horizontal axis
+    ("twin_s", "f8"),  # the gap between the two halves of a sound at its spot that stood twice; or 0
     # What its sightings alone say of its air's excess over the told speed and calm: a value and a precision.
     ("air_seen_mps", "f8", 3),
     ("air_precision", "f8", 3),

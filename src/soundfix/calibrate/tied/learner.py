@@ -20,6 +20,7 @@ from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.review import find_changes, relocate, unproven_boots
 from soundfix.calibrate.tied.slips import UNAIMED_COST, Slips
 from soundfix.calibrate.tied.surroundings import Surroundings
+from soundfix.calibrate.tied.unsteadiness import note_twins
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Ints, Mask, Table
@@ -142,11 +143,12 @@ class Learner:
             evidence.stations["disputed_m"][hearers] = disputes_m[row]
         has_changed = self._set_misplaced_aside(heard, kept, working_map, effort)
         has_changed |= self._set_deaf_aside(heard, kept, now_s)
-        if not kept.any():
-            return has_changed or bool(trusted.any())
-        sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, self._receipts.usual_delay_s)
-        self._add(sounds, heard.reports, sound, free, association.sounds, effort)
-        return True
+        if kept.any():
+            delay_s = self._receipts.usual_delay_s
+            sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, delay_s)
+            self._add(sounds, heard.reports, sound, free, association.sounds, effort)
+        note_twins(evidence, heard.trusted())
+        return has_changed or bool(trusted.any())
 
     def use_test_sounds(self, calibration: Calibration, now_s: float, effort: Effort) -> bool:
         """Pin the test sounds that have been located, and seek the others. Return whether any is news."""

@@ -65,7 +65,7 @@ def _taught_m2(placed: Table) -> Floats:
     return np.asarray(_TAUGHT_MARGIN * own_m2 + _HEARERS_MARGIN * own_m2[near].mean(axis=1))
 
 
-def clocks_of(stations: Table, receipts: Receipts) -> Table:
+def clocks_of(stations: Table, receipts: Receipts, unsteadiness_s: float) -> Table:
     """Return a `CLOCK` row for each run in each placed station of its array that it may have overlapped."""
     runs, placed = receipts.runs, stations[stations["placed"]]
     starts, stops = (np.searchsorted(placed["array"], runs["array"], side) for side in ("left", "right"))
@@ -81,6 +81,7 @@ def clocks_of(stations: Table, receipts: Receipts) -> Table:
         write_lines(
             sharp, sharp["reference_array_time_s"], own["offsets_s"][live], own["offset_covariance_s2"][live]
         )
+        sharp["offset_sigma_s"] = np.hypot(sharp["offset_sigma_s"], unsteadiness_s)
         clocks[live] = sharp
         clocks["offset_s"] += receipts.usual_delay_s
         clocks[pairs["stored"]] = recast(pairs[pairs["stored"]], CLOCK)

@@ -33,6 +33,7 @@ from soundfix.calibrate.tied.retrials import Maps, Retrials
 from soundfix.calibrate.tied.review import unproven_boots
 from soundfix.calibrate.tied.shared_names import SharedNames
 from soundfix.calibrate.tied.tie_doubts import doubt_ties
+from soundfix.calibrate.tied.unsteadiness import unsteadiness_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import (
     NO_ROW,
@@ -249,7 +250,7 @@ class TiedMap:
     def _calibration(self, now_s: float, evidence: Evidence | None = None) -> Calibration:
         evidence, receipts, plan = evidence or self._evidence, self._receipts, self._plan
         clocks, (ties, rejected) = (
-            tables.clocks_of(evidence.stations, receipts),
+            tables.clocks_of(evidence.stations, receipts, unsteadiness_s(evidence)),
             plan.verdicts(evidence.stations),
         )
         checks = check_ties(evidence, receipts.true_clocks)
