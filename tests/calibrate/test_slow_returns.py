@@ -1,13 +1,11 @@
 """How long the slowest array takes to return after a reboot."""
 
 import numpy as np
-import pytest
 
 from bench import churn
 from tests.calibrate.driving import grove
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-return-after-a-reboot.md")
 def test_every_array_of_a_rebooted_district_has_its_clock_within_20_s():
     trial = churn.Trial(grove(2))
     churn.together(trial, share=0.4, reboot=True)

@@ -30,6 +30,11 @@ SAME_LAG_S = 0.025
 _FAINT_VOTE = 0.6  # of a sound from beyond the half range
 # Scores are log-likelihood ratios, in nats. A clock has about e^7 values to be lucky in.
 _CLOCK_SCORE = 19.0
+# Less is asked of a clock that is this near the rough one, if so many sounds came within so long. It had few
+# values to be lucky in, and the next sounds check it within seconds.
+_BUSY_CLOCK_SCORE = 14.0
+_NEAR_ROUGH_S = 0.5
+_BUSY_SOUNDS, _BUSY_S = 20, 30.0
 _CLOCK_MARGIN = 8.0
 _CLOCK_MATCHES = 2.8
 
@@ -67,7 +72,13 @@ def find_clock(case: Case, rough: Guess, held_blur: Floats) -> Fit | Refusal:
         piles[np.abs(lags_s - lag_s) < 3 * width_s] = 0
         fits.append(fit(case, rough._replace(offset_s=rough.offset_s + lag_s), prior, blur, held_blur))
     best = max(fits, key=lambda found: found.score, default=None)
-    if best is None or best.score < _CLOCK_SCORE or best.verdict.matched.sum() < _CLOCK_MATCHES:
+    if best is None or best.verdict.matched.sum() < _CLOCK_MATCHES:
+        return Refusal.NO_MATCH
+    found_s, rough_s = (guess.site_time_s(case.middle_array_time_s) for guess in (best.guess, rough))
+    is_busy = np.sum(np.abs(case.landmarks["time_s"] - found_s) < _BUSY_S / 2) >= _BUSY_SOUNDS
+    if best.score < (
+        _BUSY_CLOCK_SCORE if is_busy and abs(found_s - rough_s) < _NEAR_ROUGH_S else _CLOCK_SCORE
+    ):
         return Refusal.NO_MATCH
     if best.support + 1 < _MIN_HEARD_SHARE * best.expected:
         return Refusal.UNHEARD
