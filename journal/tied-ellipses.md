@@ -76,3 +76,18 @@ With the real fit on kept maps, 1,000 fresh draws of eight ties failed none on t
 
 **Not cured.** With eight ties, phones three times worse than they claim fail one site in ten. With four, so do phones twice as bad.
 `mixed` second 8002 has a semi-major of about 70 m, for errors of 7 m. It is three islands of flat arrays, with five, two and one of the ties. Two ties cannot rule out a hillside, and that island's ellipses are 130 m.
+
+## Has any allowance grown since 0.5.0?
+
+Another simulator's Fernmoor went from 14.7 to 16.3 m, and its churn from 16.9 to 21.3 m. We do not have its worlds. Ours, on the new seed 9201 with 200 to 400 arrays, show no such growth.
+The last four columns are the median array's parts of the shared error, as 95% radii in metres.
+
+| World | Semi-major, m: 0.5.0, now | Misses, % | Recall, % | Ties | Bending | Relief | Doubts, unfolding and rehanging |
+|---|---|---|---|---|---|---|---|
+| `fernmoor` | 11.1, 11.3 | 0.24, 0.16 | 99.97, 99.98 | 7.6 | 4.4 | 1.5 | 0 |
+| `churn` | 15.0, 14.9 | 0.35, 0.25 | 99.90, 99.90 | 10.4 | 4.4 | 1.1 | 0 |
+| second `fernmoor` | 12.3, 12.3 | 0.40, 0.31 | 99.98, 100 | 9.1 | 2.5 | 0.8 | 0 |
+| second `churn` | 11.5, 12.1 | 0.35, 0.29 | 99.97, 99.97 | 9.4 | 2.6 | 1.3 | 0 |
+| third, with hills of 40 m | 20.1, 19.6 | 0.21, 0.14 | 100, 100 | 14.5 | 2.4 | 4.1 | 0 |
+
+So on these worlds the allowances for faults already apply only where there is evidence, and the ties' own error is most of the rest. The other simulator's growth is not explained.

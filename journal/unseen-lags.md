@@ -50,3 +50,9 @@ The cost lasts. After all of a quiet site's arrays have rebooted, its bounds sta
 the world's own gaps could hide, worked out from its true clock changes, and keeps the limit of 6 s for the rest.
 Four worlds failed that at first. In three, early shots that were solved again took on a lag from later, which was mended. In the fourth a new core knew each clock only as of its last sound,
 days before. The test now counts that as a silence; storing each array's lead in the checkpoint would remove it.
+
+## Without the limit of 45 s
+
+The limit was taken away, so that the bounds reached back to each array's last delivery. They then held behind a link that turned a minute slower at a reboot.
+But in worlds 7332, 9108 and 9125, which have no slow link, the 90th percentile of the last lines' widths went from 46 s to 176, 113 and 401 s. The medians and the faults stayed as they were.
+Nothing but ages ever takes that allowance back, and each reboot of the whole site adds its gap. After one night's power cut, every later alert would say that its shot may be hours old. So the limit stays.
