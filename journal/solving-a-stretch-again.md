@@ -25,7 +25,9 @@ generators. The rest are of 0.6 or 1 s on `quiet`, where the spans are three tim
 | With further passes, a cost for straying far from the group's moment, and closed gaps | 36 | 595 | 34 |
 | **And a step may pass slighter ones that were found first** | 36 | 581 | 34 |
 
-Whole tied replays of a new seed, 9401, hardly changed. Cells are before and after. These, like the table, are from before some last changes to how ties between cuts are broken.
+On 24 new cases, the three counts went from 408, 3,031 and 227 to 53, 537 and 5. The calibrator took about two fifths more CPU time in those minutes, on a busy machine.
+
+Whole tied replays of a new seed, 9401, hardly changed. Cells are before and after. These, like the first table, are from before some last changes to how ties between cuts are broken.
 
 | World | Misses, % | Recall, % | Semi-major, m | CPU, s |
 |---|---|---|---|---|
