@@ -19,6 +19,8 @@ _VOLLEY_S = 30.0  # Within this time, two sounds are of one spot unless they are
 _SAME_SIGMAS = 2.0
 _VOLLEY_HEARERS = 1.9  # A volley has fewer than so many times the hearers of its best shot.
 _RIVAL_SHARE = 0.7  # A sound with under this share of another's reports may be made of its echoes.
+# Two shots of a volley have bearings with at least this cosine, at more than this share of their hearers.
+_SAME_SIDE, _SAME_SIDE_SHARE = 0.97, 0.6
 _AIMED_SHARE = 1 / 3  # Bearings from this share of its hearers keep a sound from a false place.
 _MOST_SOUNDS = 40  # One lesson takes no more than these, which have the most reports.
 _EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough clock.
@@ -43,10 +45,24 @@ def disputes_m(heard: Association, trusted: Mask, calibration: Calibration) -> F
     doubts_m = SPOT_M + _SAME_SIGMAS * np.sqrt(np.add.outer(spreads_m2, spreads_m2))
     strong = trusted & (sounds["support"] >= _RIVAL_SHARE * most)
     apart_m = np.abs(spots[:, None] - spots)
-    rivals_m = strong * (apart_m * (together & strong & (apart_m > doubts_m))).max(axis=1, initial=0)
+    are_rivals = together & strong & (apart_m > doubts_m) & together[is_volley].any(axis=0)[:, None]
+    are_rivals[are_rivals] = _come_from_one_side(heard, *np.nonzero(are_rivals))
+    rivals_m = strong * (apart_m * are_rivals).max(axis=1, initial=0)
     placements = calibration.placements[calibration.clocks["placement"][heard.matches["clock"]]]
     is_unaimed = heard.mean(1.0 * has_heading(placements)) < _AIMED_SHARE
     return np.asarray((is_volley & is_unaimed) * (together * rivals_m).max(axis=1, initial=0))
+
+
+def _come_from_one_side(heard: Association, ones: Ints, others: Ints) -> Mask:
+    """Return the pairs of sounds that most of their common hearers had from one side, unlike two guns."""
+    arrays, own = np.unique(heard.reports["array"], return_inverse=True)
+    x, y, _ = heard.reports["doa"].T
+    bearings_rad = np.full((len(heard.sounds) + 1, len(arrays)), np.nan)
+    bearings_rad[heard.matches["sound"], own] = np.arctan2(y, x) * (heard.reports["reliability"] > 0)
+    cosines = np.cos(bearings_rad[ones] - bearings_rad[others])
+    return np.asarray(
+        (cosines > _SAME_SIDE).sum(axis=1) > _SAME_SIDE_SHARE * np.isfinite(cosines).sum(axis=1)
+    )
 
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:

@@ -185,11 +185,13 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     as_many = bdtrc(count - 1, num_shots, share)
     if as_many > _IN_NOISE_CHANCE or others_before < _LEAST_NOISE:
         return None
+    # Where arrays have no places, only the number of its hearers gives thunder away.
+    as_close = _closeness(firsts["array"], places_m, neighbours)[0]
     more_others = others_during - others_before * share / (1 - share)
     late_share = float((so_far["made_s"] > firsts["made_s"][LEAST_HEARERS - 1] + _SPREADING_S).mean())
     if (
         count < _KNOWN_SHARE * (count + more_others)
-        or _closeness(firsts["array"], places_m, neighbours)[0] > _SCATTERED_CHANCE
+        or (2 * count > neighbours.sum() if math.isnan(as_close) else as_close > _SCATTERED_CHANCE)
         or _is_aloft(so_far, late_share, int(neighbours.sum()))
     ):
         return None
