@@ -4,8 +4,11 @@ import atexit
 import functools
 import itertools
 from collections.abc import Iterator
+from pathlib import Path
 
-from soundfix.cluster.files.settings import LOOPBACK
+from soundfix.cluster.files.folder import locked
+from soundfix.cluster.files.settings import LOOPBACK, HttpSettings, NodeSettings
+from soundfix.cluster.files.site_folder import count_replicas, create_settings
 from soundfix.cluster.ports import Ports
 
 _PER_SITE = 33
@@ -26,3 +29,19 @@ def _firsts() -> Iterator[int]:
 def ports_for_a_site() -> range:
     first = next(_firsts())
     return range(first, first + _PER_SITE)
+
+
+def lay_out(folder: Path, num_nodes: int) -> None:
+    """Give a new site ports of its own. Those that `up` picks are anyone's once it has stopped."""
+    free, keys = iter(ports_for_a_site()), ("port", "peer_port", "etcd_port", "etcd_peer_port")
+    nodes = [
+        NodeSettings(
+            name=f"n{number}",
+            dir=Path(f"n{number}"),
+            replica=number <= count_replicas(num_nodes, None),
+            **{key: next(free) for key in keys},
+        )
+        for number in range(1, num_nodes + 1)
+    ]
+    with locked(folder):
+        create_settings(folder, nodes, HttpSettings())

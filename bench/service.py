@@ -34,8 +34,7 @@ import uvloop
 from bench.crowd import follow_crowd
 from bench.live import AREA_M, Cluster
 from bench.park.calibrated import plant, shifted
-from soundfix.cluster.files.settings import LOOPBACK
-from soundfix.cluster.ports import Ports, private_ports
+from bench.ports import lay_out
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.parts.duty import HANDOVER_S
@@ -92,15 +91,10 @@ class Site:
     def __init__(self, folder, arguments, stack):
         self._stack, self._variant, self._cores = stack, arguments.variant, arguments.cores
         self._slow_ms = arguments.slow_disk_ms
+        lay_out(folder / "cluster", arguments.nodes)
         with contextlib.ExitStack() as laying_out:
             cluster = Cluster(folder, arguments.nodes, laying_out)
         self.nodes, self.token = cluster.nodes, cluster.tokens["admin"]
-        ports = stack.enter_context(Ports())
-        for node in self.nodes:
-            # Any other `soundfix up` on this machine would take the usual ports while a node is down.
-            port = ports.claim_first(LOOPBACK, private_ports())
-            node["command"][node["command"].index("--port") + 1] = str(port)
-            node["url"] = f"http://{LOOPBACK}:{port}"
         self._log = stack.enter_context((folder / "log").open("wb"))
 
     def _start(self, command):

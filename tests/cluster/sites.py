@@ -11,11 +11,9 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from bench.ports import ports_for_a_site
+from bench.ports import lay_out
 from bench.replicas import tools_path
-from soundfix.cluster.files.folder import locked
-from soundfix.cluster.files.settings import HttpSettings, NodeSettings, has_nodes
-from soundfix.cluster.files.site_folder import count_replicas, create_settings
+from soundfix.cluster.files.settings import has_nodes
 from tests.cluster.logs import DEADLINE_S
 
 ENVIRONMENT = {**os.environ, "PATH": tools_path()}
@@ -49,24 +47,9 @@ class Site:
         self.processes = []
 
     def up(self, *options):
-        """A new site gets ports of its own. Those that `up` picks are anyone's once it has stopped."""
         if not has_nodes(self.folder):
-            self._lay_out(int(options[options.index("--nodes") + 1]) if "--nodes" in options else 1)
+            lay_out(self.folder, int(options[options.index("--nodes") + 1]) if "--nodes" in options else 1)
         self.up_on_any_ports(*options)
-
-    def _lay_out(self, count):
-        free, keys = iter(ports_for_a_site()), ("port", "peer_port", "etcd_port", "etcd_peer_port")
-        nodes = [
-            NodeSettings(
-                name=f"n{number}",
-                dir=Path(f"n{number}"),
-                replica=number <= count_replicas(count, None),
-                **{key: next(free) for key in keys},
-            )
-            for number in range(1, count + 1)
-        ]
-        with locked(self.folder):
-            create_settings(self.folder, nodes, HttpSettings())
 
     def up_on_any_ports(self, *options):
         command = [sys.executable, "-m", "soundfix", "up", "--dir", str(self.folder), *options]

@@ -57,14 +57,18 @@ class Crew:
     def signal(self, number):
         """Signal every process of calibration."""
         children = [child for node in self.site.nodes for child in psutil.Process(node["pid"]).children()]
-        children = [child for child in children if child.status() != psutil.STATUS_ZOMBIE]
+        commands = {}
+        for child in children:
+            with contextlib.suppress(psutil.NoSuchProcess):  # A seat's process ends when the seat moves.
+                commands[child] = " ".join(child.cmdline())
         kinds = [
-            [child for child in children if module in " ".join(child.cmdline())]
+            [child for child, command in commands.items() if module in command]
             for module in (DISTRICTS, PLANNER, STITCHER)
         ]
         assert all(kinds)
         for child in itertools.chain(*kinds):
-            child.send_signal(number)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.send_signal(number)
 
 
 def test_a_growing_site_is_mapped_whichever_of_its_processes_fail(site):

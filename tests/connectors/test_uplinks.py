@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from bench.replicas import tools_path
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.settings import MqttSettings
+from soundfix.cluster.ports import Ports, private_ports
 from soundfix.connectors import hold, mqtt
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
@@ -170,9 +171,8 @@ def test_a_held_uplink_is_stored_as_withdrawn_if_its_token_is_revoked_meanwhile(
 
 
 class Broker:
-    def __init__(self, program, folder):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.port = probe.getsockname()[1]
+    def __init__(self, program, folder, port):
+        self.port = port
         self._settings = folder / "broker.conf"
         self._command = [program, "-c", self._settings]
         self.start()
@@ -181,6 +181,12 @@ class Broker:
         # Started as root, it would otherwise become a user who cannot read the test's folder.
         self._settings.write_text(f"user {getpass.getuser()}\nlistener {self.port} 127.0.0.1\n{rules}\n")
         self._process = subprocess.Popen(self._command, stderr=subprocess.DEVNULL)
+        wait_for(self._listens)
+
+    def _listens(self):
+        assert self._process.poll() is None, "the broker did not start"
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port)) == 0
 
     def stop(self):
         self._process.kill()
@@ -198,9 +204,10 @@ def broker(tmp_path):
     program = shutil.which("mosquitto", path=tools_path())
     if program is None:
         pytest.skip("mosquitto is not on PATH, and scripts/get-mosquitto has not fetched it")
-    running = Broker(program, tmp_path)
-    yield running
-    running.stop()
+    with Ports() as ports:
+        running = Broker(program, tmp_path, ports.claim_first("127.0.0.1", private_ports()))
+        yield running
+        running.stop()
 
 
 def until_connected(node, name="chirpstack", connected=1):

@@ -2,7 +2,7 @@ import json
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from soundfix.model.report import MAX_KINDS, OTHER_KIND, Roster, parse_reports, tabulate
@@ -84,8 +84,11 @@ VALUES = st.recursive(
         lambda changes: line(**changes)
     )
 )
+@example(b"\0")
+@example(b"\x1a\n")
 def test_whatever_is_accepted_is_sane(text):
     reports, _, rejected = parse_reports([text])
-    assert len(reports) + len(rejected) == bool(text.removeprefix(b"\xef\xbb\xbf").strip())
+    content = text.removeprefix(b"\xef\xbb\xbf").rstrip(b" \t\r\n\0\x1a").strip()
+    assert len(reports) + len(rejected) == bool(content)
     table = tabulate(reports, Roster())
     assert np.isfinite(table["doa"]).all() and np.isfinite(table["array_time_s"]).all()
