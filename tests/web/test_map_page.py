@@ -21,6 +21,11 @@ pytestmark = pytest.mark.skipif(
     not CHROMIUM, reason="needs Chromium on PATH, or its path in SOUNDFIX_CHROMIUM"
 )
 PHONE = {"viewport": {"width": 360, "height": 740}, "is_mobile": True, "has_touch": True}
+NOTE_OPEN_CALLS = """{
+    const send = fetch;
+    window.openCalls = new Set();
+    window.fetch = (...call) => (openCalls.add(call), send(...call).finally(() => openCalls.delete(call)));
+}"""
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +45,7 @@ def visit(browser):
         contexts.append(browser.new_context(timezone_id="UTC", **device))
         page = contexts[-1].new_page()
         page.set_default_timeout(1000 * DEADLINE_S)
+        page.add_init_script(NOTE_OPEN_CALLS)
         page.on("pageerror", faults.append)
         page.on("console", lambda message: "Content Security" in message.text and faults.append(message.text))
         own = (url, f"blob:{url}", *siblings)
@@ -53,6 +59,13 @@ def visit(browser):
     for context in contexts:
         context.close()
     assert faults == []
+
+
+def cut_off(page, calls):
+    """Make these calls fail. Wait for those on their way, which could still bring news of what comes next."""
+    page.route(calls, lambda route: route.abort())
+    urls = "[...openCalls].map(([url]) => new URL(url, location).href)"
+    wait_for(lambda: not any(map(calls.search, page.evaluate(urls))))
 
 
 def rows(page):

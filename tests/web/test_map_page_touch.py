@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from tests.web.maps import Axes, beat, calibration
 from tests.web.scripted import region
-from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
 from tests.web.test_map_page_edges import OPERATOR, notes
 from tests.web.test_map_page_truth import MARK, until, words
 from tests.web.test_marks_ties_and_kinds import incident, mark
@@ -74,7 +74,7 @@ def test_a_row_stays_under_the_finger_while_others_come_and_go(node, visit):
 
 def test_seen_leaves_a_verdict_that_the_page_had_not_shown(node, visit):
     line, page = opened(node, visit)
-    page.route(POLLS, lambda route: route.abort())
+    cut_off(page, POLLS)
     mark(node, line, "confirmed", token="admin")
     page.tap("#verdicts [value=seen]")
     until(page, lambda: len(words(node, line)) == 2)
@@ -85,7 +85,7 @@ def test_seen_leaves_a_verdict_that_the_page_had_not_shown(node, visit):
 
 def test_a_prompt_verdict_that_would_overrule_an_unseen_one_waits_and_its_note_is_kept(node, visit):
     line, page = opened(node, visit)
-    page.route(POLLS, lambda route: route.abort())
+    cut_off(page, POLLS)
     mark(node, line, "confirmed", token="admin")
     page.fill("#note", "a tyre burst")
     page.tap("#verdicts [value=false]")

@@ -11,7 +11,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import State
 from tests.web.maps import Axes, beat, calibration
 from tests.web.scripted import region, wait_for
-from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
 from tests.web.test_map_page_edges import OPERATOR, notes
 from tests.web.test_marks_ties_and_kinds import incident, mark, tied
 
@@ -92,7 +92,7 @@ def test_a_note_leaves_the_verdict_that_another_ranger_has_just_corrected(node, 
     line, page = opened(node, visit)
     mark(node, line, "false", token="admin")
     expect(page.locator("#facts")).to_contain_text("False")
-    page.route(re.compile(r"/v1/(marks\?|incidents/\w+$)"), lambda route: route.abort())
+    cut_off(page, re.compile(r"/v1/(marks\?|incidents/\w+$)"))
     mark(node, line, "confirmed", token="admin")
     page.fill("#note", "tracks")
     page.press("#note", "Enter")
@@ -114,7 +114,7 @@ def test_a_note_goes_with_the_verdict_that_is_tapped_next(node, visit, device):
 def test_an_earlier_mark_that_the_page_hears_of_late_does_not_override_its_own(node, visit):
     line, page = opened(node, visit)
     polls = re.compile(r"/v1/(marks\?|incidents/\w+$)")
-    page.route(polls, lambda route: route.abort())
+    cut_off(page, polls)
     mark(node, line, "false", token="admin")
     page.click("#verdicts [value=confirmed]")
     page.click("#unsent button:text('Send')")
@@ -373,7 +373,7 @@ def test_a_discarded_verdict_whose_first_try_lands_late_overrules_nobody(node, v
 def test_a_late_try_does_not_overrule_a_verdict_from_before_the_tap_that_the_page_had_not_shown(node, visit):
     line, page = opened(node, visit)
     tries = []
-    page.route(re.compile(r"/v1/(marks|incidents)"), lambda route: route.abort())
+    cut_off(page, re.compile(r"/v1/(marks|incidents)"))
     page.route(MARK, lambda route: (tries.append(route.request), route.abort()))
     mark(node, line, "confirmed", token="admin")
     page.click("#verdicts [value=false]")
@@ -413,7 +413,7 @@ def test_send_puts_a_verdict_in_force_though_its_first_try_had_landed(node, visi
 def test_a_ranger_s_own_seen_does_not_show_that_he_knew_of_the_verdict_before_it(node, visit):
     line, page = opened(node, visit)
     tries = []
-    page.route(re.compile(r"/v1/(marks|incidents)(?!.*/mark$)"), lambda route: route.abort())
+    cut_off(page, re.compile(r"/v1/(marks|incidents)(?!.*/mark$)"))
     mark(node, line, "confirmed", token="admin")
     page.click("#verdicts [value=seen]")
     expect(page.locator("#marks")).to_contain_text("Seen")

@@ -11,7 +11,7 @@ from soundfix.formats.exports import mark_words
 from soundfix.store.marks import Mark, verdict_of
 from soundfix.store.queries import StoredIncident
 from tests.web.scripted import region
-from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
 from tests.web.test_map_page_touch import POLLS, exported, opened
 from tests.web.test_map_page_truth import until, words
 from tests.web.test_marks_ties_and_kinds import incident, mark
@@ -86,7 +86,7 @@ def double_tap(page, button):
 
 def hold_two_verdicts(node, page, lines):
     expect(page.locator("#link")).to_have_text("Live")
-    page.route(POLLS, lambda route: route.abort())
+    cut_off(page, POLLS)
     for number, line in enumerate(lines, 1):
         mark(node, line, "confirmed", token="admin")
         page.tap(f"#list [data-id={line.incident}]")
@@ -127,7 +127,7 @@ def test_a_verdict_that_an_incident_has_taken_over_is_not_overruled_unseen(node,
     expect(page.locator("#link")).to_have_text("Live")
     other = visit(node.url)
     expect(rows(other)).to_have_count(2)
-    page.route(POLLS, lambda route: route.abort())
+    cut_off(page, POLLS)
     mark(node, former, "confirmed", token="admin")
     node.publish(node.line(revises=former, incident=heir.incident))
     expect(other.locator(f"#list [data-id={heir.incident}] .tag")).to_have_text(["confirmed"])
