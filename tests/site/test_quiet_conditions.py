@@ -26,6 +26,12 @@ def test_the_sample_as_a_whole_keeps_every_limit(tallies):
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
-@pytest.mark.parametrize(("name", "seed"), [("drifting-storm", 1002), ("thin-chorus", 1001), ("fair", 1001)])
-def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed):
-    assert run_trial(tmp_path, name, seed, 0, 1).failures == []
+@pytest.mark.parametrize(
+    ("name", "seed", "days"), [("drifting-storm", 3002, 1.5), ("thin-chorus", 1001, 1), ("fair", 1001, 1)]
+)
+def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed, days):
+    assert run_trial(tmp_path, name, seed, 0, days).failures == []
+
+
+def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):
+    assert run_trial(tmp_path, "drifting-storm", 1002, 0, 1).failures == []
