@@ -22,6 +22,8 @@
   The mean misfit of a sound's hearers was 0.24 (90% under 0.43) on 16 right `forest` worlds, and 0.45 (75% over 0.38) on six with every row slipped in order of place. The widening comes in from 0.36 to 0.5.
 - **Tried and removed:** The calibrator summed the misfits of the 16 nearest ties, and widened the map there. A slip in order of place is nearly a shift of the whole layout, so most sightings fit:
   the sum reached 0 to 5 nats on slipped worlds, and up to 2 on right ones. With both mechanisms, misses on the six slipped worlds were 25 of 81 lines. The widening's own share was not measured.
+- **Third fix:** With every row slipped, a quiet site's map could settle one spot along for good, about 260 m out with ellipses of 15 m. It kept the ties that happened to fit there.
+  `tied/tie_doubts.py` now covers a shift that would put the other arrays on ties, or one spacing once most ties are set aside. In three worlds that began at the 10th to 13th shot.
 - **Not built:** Widening every site's lines until the layout is proven would cover a slip. But the first two or three shots of every right site would then have ellipses of 600 m.
-- **Open:** The slip shows only after some tens of sounds, which is two days in a quiet forest. Until then its lines are marked, but a third or more of their ellipses miss.
+- **Open:** The slip shows only after ten or more sounds, which is a day or two in a quiet forest. Until then its lines are marked, but a third or more of their ellipses miss.
 - **Tests:** `tests/calibrate/test_slips.py`, where that of the first sounds is expected to fail, `tests/calibrate/test_untested_ties.py` and `tests/site/test_wrong_ties.py`.

@@ -130,6 +130,16 @@ def test_a_second_survey_that_shifts_the_map_is_covered_until_the_operator_expla
     assert not woods.last.frames[0].unconfirmed and covered_m(woods) < north_m
 
 
+@pytest.mark.parametrize("seed", [2, 5])
+def test_a_map_that_has_settled_one_spot_along_a_slipped_survey_is_covered(seed):
+    places = Woods(seed).places
+    rows = sorted(places, key=lambda array: (places[array].real // 275, places[array].imag))
+    wrong_m = {own: places[other] - places[own] for own, other in zip(rows, np.roll(rows, 1), strict=True)}
+    woods = Woods(seed, wrong_m=wrong_m).wait(3 * HOUR_S)
+    lines = np.concatenate([woods.fire() for _ in range(26)][14:])
+    assert len(lines) > 8 and not num_missed(lines) and woods.last.frames[0].unconfirmed
+
+
 def test_an_honest_second_survey_and_a_power_cut_widen_nothing():
     woods = Woods(5).wait(6 * HOUR_S)
     woods.volley(8)

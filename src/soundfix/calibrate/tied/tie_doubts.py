@@ -1,4 +1,4 @@
-"""Shifts of the whole map that no sound can show: surveys that disagree, and arrays rehung since their ties.
+"""Shifts of the whole map that no sound can show: surveys that disagree or have slipped, and rehung arrays.
 
 The rules are those of the map from sounds, in `georeference/eras.py` and `georeference/carrying.py`.
 """
@@ -18,6 +18,12 @@ _ALIKE_SIGMAS, _SHIFTED_SIGMAS = 3.0, 4.0
 _EARSHOT_M = 700.0  # Fixes within this distance of a shifted station may rest on it.
 _COVERED_SIGMAS = 1.5  # The other survey's place lies this far out, which leaves room for a fix's own error.
 _ACROSS_SHARE = 0.1  # Where both surveys are in use they bend the map, by this share of the shift.
+_TESTING_SIGHTINGS = 3
+_FEWEST_OFF, _OFF_SHARE = 5, 0.2  # Of a right survey's tested ties, about one in twenty is set aside.
+_ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
+_NEXT_SPOTS = 9
+_SPACING_RANK = 4  # Counting a tie itself, the next of its line is about this one in order of distance.
+_ALIKE_SHARE = 0.4  # The arrays at the ends of the survey's lines have slipped another way.
 _ONE_ROUND_S = 14 * 86_400.0  # Arrays that changed within this time were rehung together.
 
 
@@ -33,11 +39,14 @@ def doubt_ties(stations: Table, maybe_turned: Mask, now_s: float) -> TieDoubts:
     # A replay is given all its ties at the start.
     in_use = stations["anchored"] & (stations["from_s"] <= now_s)
     is_taken = in_use & (stations["taken_s"] <= now_s)
-    shifts_m = _survey_shifts_m(stations, is_taken) / _COVERED_SIGMAS
+    slips_m, adrift_m = _slips_m(stations)
+    shifts_m = (_survey_shifts_m(stations, is_taken) + slips_m) / _COVERED_SIGMAS
     rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
-    round_m2 = rehung_m2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+    round_m2 = (
+        rehung_m2 + (adrift_m / _COVERED_SIGMAS) ** 2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+    )
     covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
-    return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any()))
+    return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any() or adrift_m.any()))
 
 
 def _survey_shifts_m(stations: Table, is_taken: Mask) -> Floats:
@@ -60,6 +69,32 @@ def _survey_shifts_m(stations: Table, is_taken: Mask) -> Floats:
         apart_m, nearest = KDTree(both_m).query(stations["position_m"][:, :2])
         shifts_m = common_m[shifted][nearest % shifted.sum()] * (apart_m < _EARSHOT_M)[:, None]
     return shifts_m
+
+
+def _slips_m(stations: Table) -> tuple[Floats, Floats]:
+    """Return (n, 2): a shift that would put the stations which sounds have drawn off their ties on others.
+
+    If every name has slipped a row, the map fits the few ties that happen to lie one spot along, and sets the
+    rest aside. Its shape is then right, and matches the ties far better at another place.
+    Once most are set aside it may turn too, so second comes how far each may be out in any direction.
+    """
+    tested = stations[(stations["num_direct"] >= _TESTING_SIGHTINGS) & stations["placed"]]
+    tested = tested[(tested["until_s"] == np.inf) & ~np.isnan(tested["fix_m"][:, 0])]
+    off_m = tested["position_m"][~tested["anchored"], :2]
+    none_m = np.zeros((len(stations), 2)), np.zeros(len(stations))
+    if len(off_m) < (fewest := max(_FEWEST_OFF, _OFF_SHARE * len(tested))):
+        return none_m
+    ties = KDTree(np.unique(stations["fix_m"][~np.isnan(stations["fix_m"][:, 0]), :2], axis=0))
+    if len(off_m := off_m[ties.query(off_m)[0] > _ON_TIE_M]) < fewest:
+        return none_m
+    near = ties.query(off_m, range(1, min(_NEXT_SPOTS, ties.n) + 1))[1]
+    shifts = KDTree(np.vstack(list(ties.data[near] - off_m[:, None])))
+    alike = np.array(max(shifts.query_ball_point(shifts.data, _ON_TIE_M), key=len))
+    is_near = KDTree(off_m).query(stations["position_m"][:, :2])[0] < _EARSHOT_M
+    if len(alike) >= max(_FEWEST_OFF, _ALIKE_SHARE * len(off_m)):
+        return np.outer(is_near, shifts.data[alike].mean(axis=0)), none_m[1]
+    spacing_m = np.median(ties.query(ties.data, [min(_SPACING_RANK, ties.n)])[0])
+    return none_m[0], is_near * spacing_m * (2 * len(off_m) > len(tested))
 
 
 def _rehanging_m2(
