@@ -16,4 +16,6 @@ the sharpest is kept. That world now has no miss in 47 lines, and a median of 29
 **Tried and removed.** The same cover after any sound that the locator had widened took `far-rim` from 29 misses to 27 on four
 seeds. The calibrator's own association seldom widens those sounds.
 
+With true clocks the rule is not used. There it left four events resting on slipped rows in `tests/site/test_wrong_ties.py`.
+
 **Test.** `test_a_first_volley_on_flat_arrays_teaches_no_false_lags`.

@@ -136,7 +136,8 @@ class Learner:
             if (sure & ~surging).mean() > 1 / 2:
                 self._learn_noise(heard, calibration)
             self._absences.confirm(heard.trusted().reports["array"])
-        disputes_m = lessons.disputes_m(heard, trusted, calibration)
+        # Only vague clocks let the shots of a volley mix.
+        disputes_m = lessons.disputes_m(heard, trusted, calibration) * (not self._receipts.true_clocks)
         kept = lessons.worth_keeping(evidence, heard.sounds, trusted & (disputes_m == 0))
         for row in np.flatnonzero(disputes_m):
             hearers = evidence.present_of(heard.reports["array"][heard.matches["sound"] == row])
