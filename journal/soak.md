@@ -1,6 +1,6 @@
 # Whether a site's memory levels off
 
-It does not within two hours. A node's own process still grew by 43 MB an hour, and the cause has not been found.
+It does not within two hours. A node's own process still grew by 43 MB an hour, and [a later run](#tracing-it) traced part of that.
 
 ## The runs
 
@@ -30,3 +30,20 @@ The longest stalls at a fault were 0.85 and 0.63 s.
 The guess was that marks and the caches for look-ups explain it. The second run has neither and grows as fast, so they are not the whole cause.
 No allocations have been traced. So these runs cannot tell a leak from a bounded cache that is still filling, or from a fragmented heap.
 If the rate held, it would be 1.0 to 1.4 GB a day. Later commits have not been soaked.
+
+## Tracing it
+
+Two later runs had 500 arrays, six feed clients, the same faults, and `tracemalloc` in the third node. The first lasted 65 minutes.
+From its 36th minute to its 58th, that node grew by 37 MB, of which Python's allocations were 20 MB and the tracing's own 5 MB.
+
+| What grew | Size | Limit |
+|---|---|---|
+| [Pages that kept lines pinned](bugs/kept-lines-pin-their-pages.md) | 21 MB after 65 minutes, and the largest growth by then | 384 MB |
+| Unpacked blocks | Full within 37 minutes | 16 MB a reader |
+| Blocks' keys | 10 MB an hour | 16 MB a reader |
+| Maps of old epochs | 5 MB an hour | 62 MB a reader |
+| Marks, at two a second | About 2 MB an hour | None, but rangers make far fewer |
+| Free space in the C heap | 55 to 74 MB over those 22 minutes, not all of it resident | Not known |
+
+With the pages' fix, the second run had none pinned after 37 minutes. But it was only 3 MB smaller by then, so it does not show that a node levels off.
+Closed TLS connections that wait for a full collection were a wrong guess: a collection freed nothing. `malloc_trim` gave back 9 and 21 MB, and was not built in.

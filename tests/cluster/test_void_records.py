@@ -13,13 +13,15 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import ledger_after
+from soundfix.store.inapplicable import Inapplicable
+from soundfix.store.ledger import Ledger
 from soundfix.store.records import GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.retention import HORIZON_KEY
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.versions import FORMAT
 from tests.cluster.sites import eventually
-from tests.store.ledgers import Store, report
+from tests.store.ledgers import Store, location, report
 
 
 def test_a_node_goes_on_to_the_reports_behind_a_record_that_it_cannot_apply(site):
@@ -65,3 +67,25 @@ def test_no_record_is_blamed_that_another_machine_or_release_may_have_applied(tm
             )
         with pytest.raises(error):
             store.flush()
+
+
+def test_a_batch_of_lines_that_is_cut_short_is_passed_over(tmp_path):
+    async def follow(position):
+        yield [(position + n, encode_entry([encode_record(each)])) for n, each in enumerate(records, 1)]
+
+    def apply(passed_over):
+        ledger, archiver = Ledger(store.archive), Mock(until_room=AsyncMock())
+        replica = Replica("n1", Mock(follow=follow), Mock(), None, ledger, archiver, Mock())
+        replica.passed_over = passed_over
+        asyncio.run(replica.run())
+        return ledger.state
+
+    with contextlib.closing(Store(tmp_path / "archive")) as store:
+        feed = store.feed_of([location(store.state.cursor + 1)])
+        feed.origin, feed.steps[0] = 1, feed.steps[0][:-1]
+        records = feed, store.record_of([report()])
+        store.flush()
+        with pytest.raises(Inapplicable) as failure:
+            apply([])
+        state = apply([failure.value.record])
+        assert (state.cursor, state.next_report_id) == (store.state.cursor, 1)

@@ -9,6 +9,7 @@ import pytest
 from prometheus_client import CollectorRegistry
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.quorum import holders
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.tasks import running
 from soundfix.connectors import hold
@@ -103,3 +104,17 @@ def test_copies_leave_room_for_a_node_s_own_uplinks(tmp_path, monkeypatch):
 
     monkeypatch.setattr(hold, "ROOM_REPORTS", 10)
     check(tmp_path, 3, test)
+
+
+def test_an_uplink_that_got_too_few_copies_gets_more_as_nodes_return(tmp_path, monkeypatch):
+    async def test(network, uplink):
+        network.down, other = {"n3", "n4", "n5"}, uplink._replace(array="a2")
+        await asyncio.gather(network.post(uplink), network.post(other))
+        assert list(network.disks_with(uplink)) == ["n1", "n2"]
+        network.down = {"n3", "n5"}
+        await network.uplinks["n4"].hold.until(
+            lambda: all("n4" in network.disks_with(each) for each in (uplink, other))
+        )
+
+    monkeypatch.setattr(holders, "_LOOK_AGAIN_S", 0.1)
+    check(tmp_path, 5, test)

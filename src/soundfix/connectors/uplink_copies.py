@@ -4,6 +4,7 @@ A copy is held like any other uplink, until the log has its reports. The log cou
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import time
@@ -20,6 +21,7 @@ from soundfix.store.uplink_file import Uplink
 
 _BATCH_UPLINKS = 5000
 _RETRY_S = 0.2
+_TOP_UP_S = 2.0
 
 
 class _Copy(NamedTuple):
@@ -38,20 +40,43 @@ async def exchange_uplinks(uplinks: Uplinks, holders: Holders) -> None:
 
 
 async def _keep_sending(hold: Hold, holders: Holders) -> NoReturn:
+    short: dict[frozenset[str], list[Held]] = {}  # These have too few copies, and go by who holds those.
     try:
         while True:
             if not hold.uncopied:
                 hold.note_copies([], is_alone=False)
-                await hold.until(lambda: hold.uncopied)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_TOP_UP_S if short else None):
+                        await hold.until(lambda: hold.uncopied)
             # The newest go first, since radio servers are waiting to hear of those.
             batch = list(itertools.islice(reversed(hold.uncopied), 1 if hold.is_alone else _BATCH_UPLINKS))
-            if await holders.send(_encode(batch)):
-                hold.note_copies(batch, is_alone=False)
-            else:
-                hold.note_copies([], is_alone=True)
+            if not (sent := batch or _one_of(short)):
+                continue
+            names = await holders.send(_encode(sent))
+            hold.note_copies(batch if names else [], is_alone=not names)
+            if not names:
                 await asyncio.sleep(_RETRY_S)
+            elif batch and len(names) < holders.num_wanted:
+                short.setdefault(names, []).extend(batch)
+            for earlier in [each for each in short if names - each]:
+                hold.uncopied = dict.fromkeys(_unsettled(short.pop(earlier))) | hold.uncopied
+            if sum(map(len, short.values())) > 2 * hold.num_reports:
+                short = {each: _unsettled(group) for each, group in short.items()}
     finally:
         hold.note_copies([], is_alone=True)
+
+
+def _unsettled(uplinks: list[Held]) -> list[Held]:
+    return [held for held in uplinks if not held.settled]
+
+
+def _one_of(short: dict[frozenset[str], list[Held]]) -> list[Held]:
+    """Return one that is still held, to find out who takes copies now. If none is, forget them all."""
+    for held in itertools.chain.from_iterable(short.values()):
+        if not held.settled:
+            return [held]
+    short.clear()
+    return []
 
 
 def _encode(batch: list[Held]) -> bytes:

@@ -18,21 +18,21 @@ class Holders:
         self.receive: Callable[[bytes], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
         """Takes another node's copies, and returns whether this one's disk has them."""
         self._others = [node for node in settings.nodes if node.name != name]
-        self._num_wanted = max(len(settings.replicas) // 2, 1)
+        self.num_wanted = max(len(settings.replicas) // 2, 1)
         self._peers = peers
         self._chosen: list[NodeSettings] = []
         self._looked_s = -math.inf
 
-    async def send(self, copies: bytes) -> bool:
-        """Returns whether any other node's disk has them."""
+    async def send(self, copies: bytes) -> frozenset[str]:
+        """Returns the other nodes whose disks have them."""
         answers = await asyncio.gather(*(self._peers.give_uplinks(node, copies) for node in self._chosen))
         untried = [node for node in self._others if node not in self._chosen]
         self._chosen = [node for node, has_them in zip(self._chosen, answers, strict=True) if has_them]
         is_due = not (answers and all(answers)) or time.monotonic() > self._looked_s + _LOOK_AGAIN_S
-        if len(self._chosen) < self._num_wanted and is_due:
+        if len(self._chosen) < self.num_wanted and is_due:
             await self._choose_among(untried, copies)
             self._looked_s = time.monotonic()
-        return bool(self._chosen)
+        return frozenset(node.name for node in self._chosen)
 
     async def _choose_among(self, nodes: list[NodeSettings], copies: bytes) -> None:
         """The first to answer get the copies. If all got them, all would later send them to the log."""
@@ -42,7 +42,7 @@ class Holders:
 
         async with asyncio.TaskGroup() as group:
             waiting = {group.create_task(call(node)) for node in nodes}
-            while waiting and len(self._chosen) < self._num_wanted:
+            while waiting and len(self._chosen) < self.num_wanted:
                 done, _ = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
                 waiting.remove(first := done.pop())
                 if (node := first.result()) and await self._peers.give_uplinks(node, copies):
