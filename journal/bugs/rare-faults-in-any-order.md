@@ -42,11 +42,10 @@ On the way 2 lines are invented and 4 miss their bounds. The last revisions' bou
 
 ## Later worlds
 
-The first three are expected failures in `tests/site/test_any_order_unmended_worlds.py`.
+The first two are expected failures in `tests/site/test_any_order_unmended_worlds.py`.
 
 | Seed | How it shows | Cause |
 |---|---|---|
 | 7312 | One shot stands twice. | Its clocks are right to 10 ms. In a world of two withdrawals, second looks divide its reports between two events, and nothing merges them. No fix was tried. |
 | 7332 | One shot is 1.1 s early, within its bounds. | [Solving its stretch again](../solving-a-stretch-again.md#what-is-left) did not cure it. |
-| 9111 | 492 shots are misdated within their bounds, 6 are lost and 4 are doubled. | All clocks step back 1.6 s with no heartbeats, a minute before twelve quiet days. No step is found. The clocks' lines then misread the first minutes by seconds, and right events are located again by them. No fix was tried. |
 | 9101 | One line on the way misses its bounds. | It was not traced. |

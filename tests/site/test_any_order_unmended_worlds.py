@@ -14,7 +14,6 @@ from tests.site.test_any_order import faults_of
         open_case(
             7332, "misdated", reason="The first shot after a slight step of all clocks fits the old ones"
         ),
-        open_case(9111, "lost", reason="A slight step of all clocks passes for drift in a long silence"),
     ],
 )
 def test_every_shot_ends_once_and_at_its_time(seed, fault):

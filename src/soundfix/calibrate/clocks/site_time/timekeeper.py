@@ -37,6 +37,8 @@ class Timekeeper:
         self._checked: dict[int, tuple[float, int]] = {}
         """By frame: when its clocks were last checked, and the newest report's id then."""
         self._met_s: dict[int, float] = {}
+        self._measured_s: dict[int, float] = {}
+        """By frame: when the reports of its last check came. On a quiet site that may be days before it."""
         self._doubted_s: dict[int, float] = {}
         self._excused_s: dict[int, float] = {}
         """By frame: the lag that is put down to its link, and is not followed."""
@@ -47,10 +49,11 @@ class Timekeeper:
         for frame in working_map.frames():
             # A restarted calibrator has the last reports of a quiet site, however old they are.
             self._met_s.setdefault(frame, float(self._intake.reports["received_s"][:1].min(initial=now_s)))
-            checked_s = self._checked.get(frame, (self._met_s[frame], 0))[0]
+            since_s = self._measured_s.setdefault(frame, self._met_s[frame])
             is_guessed = working_map.are_unanchored()[working_map.frame_of_arrays() == frame].any()
             if (shift_s := self._gain_s(frame) or self._shift_due_s(frame, now_s)) is not None:
-                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + _MOST_SHARED_DRIFT * (now_s - checked_s)
+                drifted_s = _MOST_SHARED_DRIFT * (self._measured_s[frame] - since_s)
+                sudden = abs(shift_s) > _DOUBTFUL_LAG_S + drifted_s
                 if not (sudden or working_map.radio.shared_lags.is_gain(shift_s)):
                     self._shift(frame, shift_s, was_right=not is_guessed)
                 elif not self._follow(frame, shift_s):
@@ -118,6 +121,7 @@ class Timekeeper:
         working_map, intake = self._working_map, self._intake
         own = working_map.frame_of_arrays() == frame
         if working_map.are_unanchored()[own].any():
+            self._measured_s[frame] = now_s
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, working_map, intake)
@@ -135,6 +139,7 @@ class Timekeeper:
         if (shift_s := live_lag_s(own, reports, working_map, intake, few)) is None:
             return None
         self._checked[frame] = now_s, intake.last_id
+        self._measured_s[frame] = float(np.median(reports["received_s"][-_OVERDUE_REPORTS:]))
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * working_map.radio.sigma_s)
         if shift_s < _DOUBTFUL_LAG_S:
             self._excused_s.pop(frame, None)
