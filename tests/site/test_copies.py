@@ -11,6 +11,7 @@ from soundfix.model.tables import ranks
 from soundfix.site.backfill.copies import find_copies
 from soundfix.site.storage.history import Revision
 from tests.locate.forest import START_S, blinded, changed, hear, numbered
+from tests.open_bugs import open_bug, open_case
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
 
 
@@ -56,6 +57,30 @@ def test_two_shots_from_one_spot_stay_two_although_each_array_has_lost_one_repor
     reports = counted(first, second)
     lost_s = np.concatenate([first["array_time_s"][::3], np.delete(second["array_time_s"], np.s_[::3])])
     stage = Stage(held_until(numbered(reports[~np.isin(reports["array_time_s"], lost_s)]), 100))
+    stage.until(150)
+    assert stage.times_s() == [20, 21.2]
+
+
+def one_report_each():
+    """Two shots at one spot. Each array has lost one of its two reports, and has sent nothing else."""
+    first, second = (hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 21.2))
+    second["seq"] = 1
+    return numbered(np.delete(first, np.s_[::3]), second[::3])
+
+
+@pytest.mark.parametrize(("is_one_shot", "num_events"), [(False, 2), (True, 1)])
+def test_receipts_tell_two_shots_from_a_step_of_clocks(is_one_shot, num_events):
+    reports = one_report_each()
+    reports["received_s"] += np.random.default_rng(0).uniform(0, 0.3, 14) - 1.2 * is_one_shot * reports["seq"]
+    stage = Stage(reports)
+    stage.until(50)
+    found = find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(14)))
+    assert len(stage.standing()) - len(found) == num_events
+
+
+@open_bug("In a backlog, one shot and a step of a third of the clocks give the same reports")
+def test_two_shots_in_a_backlog_stay_two_although_no_counter_shows_the_lost_reports():
+    stage = Stage(held_until(one_report_each(), 100))
     stage.until(150)
     assert stage.times_s() == [20, 21.2]
 
@@ -143,8 +168,11 @@ def test_copies_that_are_seconds_apart_are_merged_if_their_clocks_are_so_vague(s
     assert len(stage.standing()) == 2 and 2 - len(found) == num_events
 
 
-def test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_long():
-    stage = Stage(held_until(two_guns(70), 100), calibration=DEAF)
+@pytest.mark.parametrize(
+    "calibration", [DEAF, open_case(GROVE, reason="Silence is excused only by a learned dead time")]
+)
+def test_both_of_two_close_guns_are_located_although_the_detectors_are_deaf_for_long(calibration):
+    stage = Stage(held_until(two_guns(70), 100), calibration=calibration)
     stage.until(150)
     assert stage.times_s() == [20, 20.1]
 

@@ -29,7 +29,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.second_look import Opener
-from soundfix.site.backfill.unreported import were_deaf, were_lost
+from soundfix.site.backfill.unreported import were_deaf, were_lost, were_received_apart
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.dealer import Bookmark
@@ -283,19 +283,25 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     most_share = _FAR_BOTH_SHARE if is_across_step else _BOTH_SHARE
     if _share_heard_twice(parts, history, is_across_step) >= most_share:
         return None
-    (earlier, first, epoch), (_, second, _) = sorted(parts, key=lambda part: part[0].time or 0.0)
     if is_across_step:
         # One may be read by the clocks that its own deliveries bear out.
         widths_s = [_width_s(line) for line, _, _ in parts]
         if 2 * min(widths_s) < max(widths_s):
             return int(widths_s[0] < widths_s[1])
-    elif _could_be_heard_apart(parts, apart_s) and (
-        were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch)
-    ):
+    elif _could_be_heard_apart(parts, apart_s) and _show_two_sounds(parts, apart_s, history):
         return None
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
+
+
+def _show_two_sounds(parts: list[_Part], apart_s: float, history: History) -> bool:
+    """Return whether two events are two sounds, although no array reported both."""
+    (earlier, first, epoch), (_, second, last) = sorted(parts, key=lambda part: part[0].time or 0.0)
+    if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
+        return True
+    # Between two epochs, a clock may have been mended.
+    return epoch is last and were_received_apart(first, second, apart_s, epoch)
 
 
 def _could_be_heard_apart(parts: list[_Part], apart_s: float) -> bool:

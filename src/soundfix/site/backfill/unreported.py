@@ -2,14 +2,15 @@
 
 Without such a cause the events are copies of one sound. Two causes leave a trace: a report that the radio
 lost leaves a gap in its array's counter, and a dead time silences exactly the arrays that heard the first.
+Whatever the cause, receipts may show that the clocks agree, and so that the sounds were made apart.
 """
 
 import math
 
 import numpy as np
 
-from soundfix.model.arrays import Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.location import Location
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
@@ -24,6 +25,10 @@ _LEAST_LOG_ODDS = 3.0
 _DEAD_MARGIN = 1.5
 # Among pairs of arrays, one that heard the first sound is the nearer in at least this share, if it was faint.
 _NEARER_SHARE = 0.9
+# Receipts rule out a step if they are this many sigmas from it, and within this share of it from none.
+_STEP_SIGMAS, _STEP_SHARE = 5.0, 0.25
+# Two gateways' usual delays may differ by this sigma, which no number of reports averages away.
+_GATEWAY_SIGMA_S = 0.05
 
 
 def were_lost(first: Table, second: Table, history: History) -> bool:
@@ -50,13 +55,34 @@ def were_lost(first: Table, second: Table, history: History) -> bool:
 
 def were_deaf(earlier: Location, first: Table, second: Table, apart_s: float, epoch: Epoch) -> bool:
     """Return whether a faint sound left its arrays deaf to a louder one, which only those beyond reported."""
-    calibration = epoch.calibration
-    if apart_s > _DEAD_MARGIN * calibration.noise.dead_s:
+    if apart_s > _DEAD_MARGIN * epoch.calibration.noise.dead_s:
         return False
-    rows = (epoch.clock_index.read(reports)[0] for reports in (first, second))
-    places_m = (
-        calibration.placements["position_m"][calibration.clocks["placement"][each[each != NO_ROW]]]
-        for each in rows
-    )
-    near_m, far_m = (np.linalg.norm(each - (earlier.x, earlier.y, earlier.z), axis=1) for each in places_m)
+    near_m, far_m = (_ranges_m(each, earlier, epoch) for each in (first, second))
     return bool(np.count_nonzero(near_m[:, None] < far_m) > _NEARER_SHARE * len(first) * len(second))
+
+
+def were_received_apart(first: Table, second: Table, apart_s: float, epoch: Epoch) -> bool:
+    """Return whether the reports of two events of one epoch took equally long to come.
+
+    Those of two copies are received together, so the earlier one's seem slower by the time between them.
+    A clock that was itself set by receipts shows nothing.
+    """
+    calibration, delays_s, variance = epoch.calibration, [], _GATEWAY_SIGMA_S**2
+    if any(frame.by_receipts for frame in calibration.frames):
+        return False
+    for reports in (first, second):
+        rows, times_s = epoch.clock_index.read(reports)
+        if (rows == NO_ROW).any() or calibration.clocks["rough"][rows].any():
+            return False
+        delays_s.append(reports["received_s"] - times_s)
+        variance += delays_s[-1].var(ddof=1) / len(reports)
+        variance += clock_sigma_s(calibration.clocks[rows], reports["array_time_s"]).max() ** 2
+    step_s = delays_s[0].mean() - delays_s[1].mean()
+    return bool(abs(step_s) < _STEP_SHARE * apart_s and apart_s - step_s > _STEP_SIGMAS * math.sqrt(variance))
+
+
+def _ranges_m(reports: Table, line: Location, epoch: Epoch) -> Floats:
+    """Return the distances to a line's position from those reports that the epoch can read."""
+    calibration, rows = epoch.calibration, epoch.clock_index.read(reports)[0]
+    places_m = calibration.placements["position_m"][calibration.clocks["placement"][rows[rows != NO_ROW]]]
+    return np.asarray(np.linalg.norm(places_m - (line.x, line.y, line.z), axis=1))
