@@ -345,6 +345,8 @@ def _density(spot: Record, known: Record, place: Record) -> float:
     if q > (APART_Q if sounding and known["is_rough"] else ROUGH_Q if place["is_rough"] else SAME_Q):
         return 0.0
     vague = sounding or (known["is_run"] and place["is_run"] and silent_s <= _UNHEARD_S)
+    # The first reports of a saw's next cut may pass for a bang, whose place is as vague.
+    vague |= known["is_run"] and place["is_rough"] and is_alike and place["kind"] == SAW_KIND and q <= SAME_Q
     if apart_m(place, known) > (_MAX_VAGUE_M if vague else _MAX_APART_M):
         return 0.0
     return 1 / (area_m2 * (1 + q / 4) ** 3 * (1 + silent_s / _SOUNDING_S) ** 2)
