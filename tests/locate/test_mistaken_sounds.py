@@ -35,7 +35,6 @@ def test_a_hovering_helicopter_that_detectors_call_a_saw_is_not_published_as_one
     assert "chainsaw" not in {line.kind for line in stage.standing()}
 
 
-@open_bug("Near echoes and far true times fit a wrong place, and no earlier shot suggests the right one")
 @pytest.mark.parametrize("seed", [4, 113, 353])
 def test_echoes_do_not_draw_a_whole_first_volley_aside(seed):
     rng = np.random.default_rng(seed)

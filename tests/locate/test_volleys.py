@@ -7,6 +7,7 @@ import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
+from soundfix.model.location import SIGMAS_95
 
 from .forest import (
     CHAINSAW,
@@ -19,6 +20,7 @@ from .forest import (
     hear,
     numbered,
     play,
+    sigmas2,
     standing,
 )
 
@@ -59,6 +61,16 @@ def test_echoes_seldom_draw_one_shot_of_a_volley_away_from_the_others():
                 errors_m.append(error_m(line, *spot_m))
     assert len(errors_m) > 0.95 * 3 * 150
     assert np.mean(np.array(errors_m) > 30) < 0.025
+
+
+def test_the_ellipses_of_a_first_volley_hold_it_among_echoes():
+    missed = []
+    for seed in range(300):
+        rng = np.random.default_rng(seed)
+        spot_m = rng.uniform(-800, 800, 2)
+        lines = standing(play(Locator(TOWN), volley(rng, spot_m, 0.0)))
+        missed += [sigmas2(line, *spot_m) > SIGMAS_95**2 for line in lines]
+    assert len(missed) > 0.95 * 3 * 300 and np.mean(missed) < 0.03
 
 
 def after_a_silence(rng, sigma_s):

@@ -7,6 +7,7 @@ import math
 
 from soundfix.locate.associate.evidence import count_aimed
 from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2
+from soundfix.locate.fit.beyond import ramp
 from soundfix.locate.fit.measure import compare, log_odds, robust_weights, time_density
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
@@ -16,6 +17,11 @@ FEWEST_AIMED = 2
 """With fewer directions than this no two rays cross, and a place rests on times alone."""
 # Strangers then bend a fit unseen. Its variance grows by this over the number of reports, which outvote them.
 _UNAIMED_EXCESS = 8.0
+# Near echoes and far true times fit a place out by this sigma. Such a fit explains its reports poorly:
+# two in five miss under the first log odds, and hardly any over the second.
+_DRAWN_M, _DRAWN_ODDS = 60.0, (10.0, 18.0)
+# That doubt comes in between these shares of reports that have an echo. A forest has fewer, and a town more.
+_ECHO_SHARES = (0.3, 0.5)
 # More onsets than this hardly agree by chance.
 _MOST_BY_CHANCE = 7
 # A run sounds for about this long before it is found.
@@ -24,6 +30,13 @@ _UNFOUND_S = 2.0
 _DAMPING_M = 500.0
 # A fix from a few directions is widened by this factor for their tails, and by this for a vehicle's motion.
 _TAILS, _MOTION_M = 2.0, 8.0
+
+
+@kernel
+def _drawn_by_echoes_m2(scene: Scene, line: Record) -> float:
+    """Return what a fix from times alone gains on each axis, where echoes are common or not yet counted."""
+    echoing = ramp(scene.laws["echo_share"], _ECHO_SHARES) if scene.laws["learned"] else 1.0
+    return _DRAWN_M**2 * echoing * (1 - ramp(line["odds"], _DRAWN_ODDS)) ** 2
 
 
 @kernel
@@ -44,7 +57,8 @@ def allow_for_run(
     if count_aimed(memory, line) < FEWEST_AIMED:
         # Nothing could place a run, and nothing but its time shows a member to be another sound's.
         factor = 1 + _UNAIMED_EXCESS / line["count"]
-        return factor * covariance[0], factor * covariance[1], factor * covariance[2]
+        drawn_m2 = _drawn_by_echoes_m2(scene, line)
+        return factor * covariance[0] + drawn_m2, factor * covariance[1], factor * covariance[2] + drawn_m2
     if line["count"] > _MOST_BY_CHANCE:
         return covariance
     laws = scene.laws
