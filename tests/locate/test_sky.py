@@ -1,6 +1,5 @@
 """Aircraft and lightning give no wrong place on the ground, and hide no shot."""
 
-import functools
 from dataclasses import replace
 
 import numpy as np
@@ -83,12 +82,10 @@ def test_none_of_200_more_helicopters_gets_a_line_as_it_comes_into_hearing():
         assert lines_of_helicopter(among_strays(seed, until_s=70)[0], BLURRED) == [], seed
 
 
-@pytest.mark.xfail(strict=True, reason="an aircraft's first rays are too low to tell it from a far vehicle")
 def test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle():
     assert lines_of_helicopter(among_strays(479, until_s=70)[0], BLURRED) == []
 
 
-@functools.cache
 def num_far_off_in_200_starts():
     far_off = 0
     for seed in range(30, 230):
@@ -99,11 +96,6 @@ def num_far_off_in_200_starts():
     return far_off
 
 
-def test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off():
-    assert num_far_off_in_200_starts() <= 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r10-aircraft-on-the-ground.md")
 def test_a_locator_that_starts_under_a_helicopter_never_puts_it_far_off():
     assert num_far_off_in_200_starts() == 0
 

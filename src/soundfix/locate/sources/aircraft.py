@@ -46,7 +46,7 @@ _MOST_ODDS = 40.0
 # Silence has yet to tell against a young track, so it needs up to these log odds more, or these in a chorus.
 _YOUNG_MARGIN, _CHORUS_MARGIN = 3.0, 4.0
 # An array reports an aircraft about this often. A locator that has listened for less has had no hint yet,
-# so it asks that margin of any bang that is not labelled a shot or a saw.
+# so it holds back any weak young bang that is not labelled a shot or a saw.
 _UNHINTED_S = 2.0
 
 
@@ -60,9 +60,9 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
         anchor = at(memory.heard, track["members"][k])
         if not anchor["aimed"]:
             continue
+        if young and anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
+            return math.inf
         num_rays, num_arrays = _gather_rays(scene, memory, track, anchor)
-        if anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
-            least = max(least, _YOUNG_MARGIN)
         least_m = _BEYOND * arrival(track, anchor)[0]
         for range_m in _RANGES_M:
             place_m = (

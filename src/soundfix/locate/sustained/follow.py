@@ -33,6 +33,7 @@ from soundfix.locate.sustained.seeds import LONG_S
 from soundfix.locate.sustained.volley import volley_odds
 from soundfix.locate.sustained.workspace import ALOFT, LAG_S, STILL
 from soundfix.model.arrays import Table
+from soundfix.model.report import OTHER_KIND
 
 # A run is sounding while its newest reports give it the first log odds. It is confirmed when they give it
 # the second, once it is as old as the last.
@@ -51,6 +52,8 @@ _STILL_IF_MOVED = math.log(0.05)
 _SLOW_AIRCRAFT_MPS, _LEAST_UNSEEN_S = 15.0, 10.0
 # Bearings whose mean has this length lie within about a quadrant.
 _PARALLEL_RESULTANT = 0.85
+# An aircraft that comes into hearing shows its speed or its height within this long. A saw waits less.
+_ARRIVING_S = 8.0
 
 
 @kernel
@@ -130,7 +133,8 @@ def _may_be_arriving(memory: Memory, run: Record) -> bool:
     for k in range(run["count"]):
         heard = at(memory.heard, run["members"][k])
         east, north = east + heard["east"], north + heard["north"]
-    young = memory.scratch["now_s"] < run["born_s"] + _CONFIRMED_S
+    wait_s = _ARRIVING_S if run["kind"] == OTHER_KIND else _CONFIRMED_S
+    young = memory.scratch["now_s"] < run["born_s"] + wait_s
     return bool(young and math.hypot(east, north) > _PARALLEL_RESULTANT * run["count"])
 
 
