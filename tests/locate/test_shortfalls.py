@@ -12,9 +12,10 @@ from bench.second_world.scenarios import SCENARIOS
 from bench.second_world.world import generate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
+from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.truth import load_world
 
-from .forest import START_S, drone, error_m, forest, numbered, play, standing
+from .forest import START_S, drone, error_m, forest, numbered, play, sigmas2, standing
 
 SITE = forest(side=9)
 
@@ -58,6 +59,22 @@ def test_two_saws_60_m_apart_are_each_located():
         lines = standing(play(Locator(SITE), numbered(first, second)))
         for x_m in (0, 60):
             assert any(error_m(line, x_m, 0) < 15 for line in lines if line.time_s > START_S + 20)
+
+
+@pytest.mark.parametrize("apart_m", [60, 80])
+def test_the_lines_of_two_close_saws_hold_at_least_one_of_them(apart_m):
+    missed = []
+    for seed in range(30):
+        rng = np.random.default_rng(seed)
+        one_m, turn_rad = np.append(rng.uniform(-500, 500, 2), 0), rng.uniform(0, 2 * np.pi)
+        other_m = one_m + apart_m * np.array([np.cos(turn_rad), np.sin(turn_rad), 0])
+        saws = drone(SITE, one_m, 0, 70, seed=seed), drone(SITE, other_m, 10, 70, seed=seed + 99)
+        missed += [
+            min(sigmas2(line, *one_m[:2]), sigmas2(line, *other_m[:2])) > SIGMAS_95**2
+            for line in standing(play(Locator(SITE), numbered(*saws)))
+            if line.time_s > START_S + 20
+        ]
+    assert len(missed) > 100 and np.mean(missed) <= 0.05
 
 
 @falls_short("each array reports a steady sound only every few seconds, and three rays can meet by chance")

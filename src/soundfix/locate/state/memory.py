@@ -19,6 +19,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import inlined
 from soundfix.model.report import REPORT
 from soundfix.model.tables import extended
+from soundfix.model.unpadded_times import FRACTIONS
 
 NOBODY = 0
 HORIZON_S = 12.0
@@ -105,6 +106,7 @@ RUN = extended(
     ("labels", "f8", FAMILIES),  # how many of its recent reports had each; an engine is often given several
     ("label_odds", "f8", FAMILIES),  # of each, against a chance report's
     ("kinds", "i4", FAMILIES),  # the newest label in each family
+    ("extent_odds", "f8", 3),  # log odds on each extent, from its earlier lines: see sustained/fit.py
     ("loudness", "f8"),  # a factor on its family's half range
     ("rate_hz", "f8"),  # how often an array that hears it well reports it
     ("began_s", "f8"),
@@ -147,6 +149,7 @@ LISTENER = in_lines(
         ("allowance", "f4"),  # reports that it may still send at once
         ("allowance_s", "f8"),
         ("shortest_gap_s", "f4"),  # between two of its reports lately: see detectors.py
+        ("fractions", FRACTIONS),  # of its times: see misprints.py
         ("creep", "f4"),  # a factor on the site's dead time
         ("beam_runs", "i8", BEAMS),  # the runs that it should hear, and how often it reports each
         ("beam_hz", "f4", BEAMS),
@@ -262,6 +265,8 @@ SCRATCH = np.dtype(
             "f8",
         ),  # fading counts of the reports of arrays that have shown whether they retrigger,
         ("proven_seen", "f8"),  # and of those that do
+        ("fractions", FRACTIONS),  # of all arrays' times: see misprints.py
+        ("has_misprints", "i8"),  # whether those, or any one array's, have lacked leading zeros
         ("marks", MARKS),
         ("rain_marks", MARKS),  # only its tallies of looks are used
         (

@@ -34,6 +34,10 @@ _REPEATING_SHARE = 0.7
 _STEADY_TONE_RAD = math.radians(1.5)
 # The sigmas of a run's extent, with their chances: one sawyer, or several whom directions cannot tell apart.
 _EXTENTS = ((3.0, 0.8), (12.0, 0.15), (25.0, 0.05))
+# At most this share of a lone saw's variance of direction is new in each report.
+_JUMPING_SHARE = 0.5
+# Each line keeps this share of the evidence on the extent, so an ellipse shrinks once one of two saws stops.
+_EXTENT_KEPT = 0.8
 _MAX_ITERATIONS = 6
 # A step shorter than this, in squared sigmas, is the last.
 _CONVERGED = 0.1
@@ -57,6 +61,8 @@ def begin(scene: Scene, memory: Memory, run: Record, x_m: float, y_m: float, sig
     known[2, 2] = run["ground_var"]
     for sort in range(3):
         run["sort_odds"][sort] = math.log(_SORT_SHARES[sort])
+    for index in range(len(_EXTENTS)):
+        run["extent_odds"][index] = 0.0
 
 
 @kernel
@@ -123,22 +129,56 @@ def fit_as(scene: Scene, memory: Memory, work: Record, run: Record, sort: int) -
 @kernel
 def _extent_var(scene: Scene, memory: Memory, work: Record, run: Record) -> float:
     """Return the expected square of a run's extent. Two saws side by side are one run that is wide."""
-    dof, total, weights = scene.laws["direction_dof"], 0.0, 0.0
-    for extent_m, chance in _EXTENTS:
-        odds = 0.0
+    total, weights = 0.0, 0.0
+    for index in range(len(_EXTENTS)):
+        (extent_m, chance), odds = _EXTENTS[index], run["extent_odds"][index]
         for k in range(run["count"]):
-            heard = at(memory.heard, run["members"][k])
-            place_for(run, heard)
-            seen = compare(scene.laws, run, heard)
-            least = seen.azimuth.variance + _STEADY_TONE_RAD**2
-            variance = least + (extent_m / seen.range_m) ** 2
-            misfit = (dof + seen.azimuth.residual**2 / least) / (dof + seen.azimuth.residual**2 / variance)
-            odds += ((dof + 1) * math.log(misfit) - math.log(variance / least)) / (
-                2 * math.sqrt(work["member_repeats"][k])
-            )
+            residual_rad, variance, range_m = _bearing_error(scene, memory, run, k)
+            worth = _odds_on_extent(scene, residual_rad, variance, extent_m / range_m)
+            odds += worth / math.sqrt(work["member_repeats"][k])
         weight = chance * math.exp(odds)
         total, weights = total + weight * extent_m**2, weights + weight
     return total / weights
+
+
+@kernel
+def learn_extent(scene: Scene, memory: Memory, line: Record) -> None:
+    """Add to a line's `extent_odds` how far each array's bearings jump from one report to the next.
+
+    A path's own error drops out of a jump, so unlike a misfit this is new evidence in every slot.
+    """
+    odds = line["extent_odds"]
+    for k in range(line["count"]):
+        array, before = at(memory.heard, line["members"][k])["array"], k - 1
+        while before >= 0 and at(memory.heard, line["members"][before])["array"] != array:
+            before -= 1
+        if before < 0:
+            continue
+        residual_rad, variance, range_m = _bearing_error(scene, memory, line, k)
+        jump_rad = (residual_rad - _bearing_error(scene, memory, line, before)[0]) / math.sqrt(2)
+        variance *= _JUMPING_SHARE
+        for index in range(1, len(_EXTENTS)):
+            odds[index] += _odds_on_extent(scene, jump_rad, variance, _EXTENTS[index][0] / range_m)
+            odds[index] -= _odds_on_extent(scene, jump_rad, variance, _EXTENTS[0][0] / range_m)
+    for index in range(len(_EXTENTS)):
+        odds[index] = max(_EXTENT_KEPT * odds[index], 0.0)
+
+
+@kernel
+def _bearing_error(scene: Scene, memory: Memory, run: Record, k: int) -> tuple[float, float, float]:
+    """Return a member's error of azimuth, its variance if the run is a point, and its range."""
+    heard = at(memory.heard, run["members"][k])
+    place_for(run, heard)
+    seen = compare(scene.laws, run, heard)
+    return seen.azimuth.residual, seen.azimuth.variance + _STEADY_TONE_RAD**2, seen.range_m
+
+
+@kernel
+def _odds_on_extent(scene: Scene, error_rad: float, least: float, extent_rad: float) -> float:
+    """Return the log odds that an error gives a source of this angular sigma, against a point's variance."""
+    dof, variance = scene.laws["direction_dof"], least + extent_rad**2
+    misfit = (dof + error_rad**2 / least) / (dof + error_rad**2 / variance)
+    return float((dof + 1) * math.log(misfit) - math.log(variance / least)) / 2
 
 
 @kernel

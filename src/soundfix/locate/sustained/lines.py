@@ -15,7 +15,7 @@ from soundfix.locate.proposal import Sort
 from soundfix.locate.state.memory import BEAMS, MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.sustained.crags import may_be_crag
-from soundfix.locate.sustained.fit import aloft_by_loudness, count_arrays, fit_as, move_to
+from soundfix.locate.sustained.fit import aloft_by_loudness, count_arrays, fit_as, learn_extent, move_to
 from soundfix.locate.sustained.listen import NEVER, listen
 from soundfix.locate.sustained.volley import volley_odds
 from soundfix.locate.sustained.workspace import ALOFT, LAG_S, MOVING, ON_TRIAL, STILL
@@ -144,7 +144,10 @@ def propose(
     if line["count"] < (_LEAST_UNDER_AIRCRAFT if overflown and run["number"] != NOBODY else _LEAST_REPORTS):
         return False
     move_to(line, (first_s + last_s) / 2)
+    learn_extent(scene, memory, line)
     covariance = fit_line(scene, memory, work, line, (first_s, last_s), _is_settled(run))
+    for index in range(len(run["extent_odds"])):
+        run["extent_odds"][index] = line["extent_odds"][index]
     if math.isnan(covariance[0]) or may_be_crag(scene, memory, work, run, line):
         return False
     if _is_vague(scene, work, line) and not _needs_vague_line(memory, line, overflown):
