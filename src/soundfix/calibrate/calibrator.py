@@ -18,6 +18,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
 from soundfix.calibrate.clocks.receipts.coarse import CoarseTimes
+from soundfix.calibrate.clocks.receipts.unpadded import UnpaddedTimes
 from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
 from soundfix.calibrate.epochs.publish import Publisher
 from soundfix.calibrate.link import MAX_SPAN_S
@@ -103,7 +104,7 @@ class Calibrator:
     ) -> None:
         working_map, evidence, workers = WorkingMap.resume(previous), SoundReservoir(), workers or InProcess()
         intake = self._intake = Intake(working_map)
-        self._working_map, self._coarse = working_map, CoarseTimes()
+        self._working_map, self._coarse, self._unpadded = working_map, CoarseTimes(), UnpaddedTimes()
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
         self._tracker = Tracker(working_map, intake, evidence, workers)
@@ -142,6 +143,7 @@ class Calibrator:
         reports = joined(reports[:num_past], news) if num_past else news
         reports = self._boot_habits.steadied(reports, self._working_map.radio.tolerance_s)
         self._reboots.silences.observe(reports)
+        self._unpadded.observe(reports)
         self._intake.observe(reports := self._coarse.muted(reports, self._working_map.arrays))
         return reports[num_past:]
 
@@ -200,9 +202,11 @@ class Calibrator:
         """Return `Round.unfit`, which needs no round."""
         arrays, names = self._working_map.arrays, self._roster.arrays.names
         muted, restless = self._coarse.are_muted(arrays), self._boot_habits.are_restless(len(arrays))
+        unpadded = self._unpadded.are_shown(len(arrays))
+        self._working_map.note_unfit(unpadded, Refusal.UNPADDED_TIMES)
         self._working_map.note_unfit(muted, Refusal.WHOLE_SECONDS)
         self._working_map.note_unfit(restless, Refusal.CLOCK_RESTARTS)
-        unfit = np.flatnonzero(muted | restless)
+        unfit = np.flatnonzero(muted | restless | unpadded)
         return tuple((names[array], Refusal(arrays["refusal"][array])) for array in unfit.tolist())
 
     def _skip_followed_past(self, previous: Calibration, now_s: float) -> None:

@@ -94,6 +94,8 @@ class Refusal(IntEnum):
     """Its times are cut to whole seconds."""
     CLOCK_RESTARTS = 9
     """Its clock starts again every few reports, as if at each wake from sleep."""
+    UNPADDED_TIMES = 10
+    """The fractions of its times lack their leading zeros, so one report in ten is of no use."""
 
 
 # One row for each array of the roster that the calibrator has seen, by the roster's index.

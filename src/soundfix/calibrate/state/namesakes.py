@@ -7,6 +7,9 @@ One that does is known by its counter and its times, which both fill a gap that 
 
 Two devices that were flashed and switched on alike have counters too near to be sorted. Then one counter
 goes over the values that the other has just used, in order, which also makes a name shared.
+
+One device that counts each kind of sound apart gives both signs. So within one boot they are believed only
+while the reports of one kind also contradict each other, as those of one counter and one clock cannot.
 """
 
 import numpy as np
@@ -43,6 +46,11 @@ _REUSED_SEQS = 12
 # A name is its device's own again when one stream has gone on alone for so many reports and so long.
 _ALONE_REPORTS = 60
 _ALONE_S = 600.0
+# So many kinds of sound are followed for each name. A further kind displaces one of them.
+_KINDS = 8
+# A wrap or a step of the clock is one contradiction. It takes two within about seven reports of a kind.
+_CONTRADICTIONS_KEPT = 0.9
+_TELLING_CONTRADICTIONS = 1.45
 
 _STREAM = np.dtype(
     [
@@ -54,8 +62,13 @@ _STREAM = np.dtype(
     align=True,
 )
 _MARK = np.dtype([("boot", "i8"), ("seq", "i8"), ("array_time_s", "f8"), ("lead_s", "f8")], align=True)
+_KIND = np.dtype(
+    [("kind", "i4"), ("contradictions", "f4"), ("boot", "i8"), ("seq", "i8"), ("array_time_s", "f8")],
+    align=True,
+)
 _NAME = np.dtype(
     [
+        ("kinds", _KIND, _KINDS),  # the last report of each kind
         ("live", _MARK),  # the last report that was not late
         ("gap", _MARK, 2),  # the last two such in a row that had many counts between them, and one clock
         ("streams", _STREAM, 2),
@@ -104,10 +117,11 @@ def _follow(reports: Table, names: Table) -> None:
         if _fills_gap(name, report):
             continue
         _note_live(name, report)
+        is_contradicted = _note_kind(name, report)
         streams, last, now_s = name["streams"], name["last"], report["received_s"]
         gap, other_gap = _gap(streams[last], report), _gap(streams[1 - last], report)
         if min(gap, other_gap) > _SEQS_ON and _is_straggler(name, report):
-            _note_reuse(name, report)
+            _note_reuse(name, report, is_contradicted)
             continue
         own = last if gap <= other_gap and gap <= _SEQS_ON else 1 - last
         stream, other = streams[own], streams[1 - own]
@@ -120,15 +134,29 @@ def _follow(reports: Table, names: Table) -> None:
             name["turned_s"], name["num_alone"] = now_s, 0
             turns = min(stream["num_turns"], other["num_turns"])
             span_s = _FAR_SPAN_S if abs(stream["lead_s"] - other["lead_s"]) > _LOST_S else _SPAN_S
-            apart = stream["boot"] != other["boot"] or abs(stream["seq"] - other["seq"]) > _APART_SEQS
+            apart = is_contradicted and abs(stream["seq"] - other["seq"]) > _APART_SEQS
+            apart |= stream["boot"] != other["boot"]
             name["shared"] |= apart and turns >= _TURNS and now_s - name["since_s"] > span_s
         stream["seq"] = max(stream["seq"], report["seq"])
         if name["num_alone"] == 0:
             name["turned_s"] = now_s
-        _note_reuse(name, report)
+        _note_reuse(name, report, is_contradicted)
         name["last"], name["num_alone"] = own, name["num_alone"] + 1
         if name["num_alone"] > _ALONE_REPORTS and now_s - name["turned_s"] > _ALONE_S:
             name["shared"], stream["num_turns"], other["num_turns"] = False, 0, 0
+
+
+@kernel
+def _note_kind(name: Table, report: Table) -> bool:
+    """Return whether the reports of this one's kind have lately been more than one counter's."""
+    last = name["kinds"][report["kind"] % _KINDS]
+    ahead, later_s = report["seq"] - last["seq"], report["array_time_s"] - last["array_time_s"]
+    last["contradictions"] *= _CONTRADICTIONS_KEPT
+    if last["kind"] == report["kind"] and last["boot"] == report["boot"]:
+        last["contradictions"] += ahead * later_s <= 0 or ahead < -_APART_SEQS
+    last["kind"], last["boot"], last["seq"] = report["kind"], report["boot"], report["seq"]
+    last["array_time_s"] = report["array_time_s"]
+    return bool(last["contradictions"] > _TELLING_CONTRADICTIONS)
 
 
 @kernel
@@ -166,7 +194,7 @@ def _is_straggler(name: Table, report: Table) -> bool:
 
 
 @kernel
-def _note_reuse(name: Table, report: Table) -> None:
+def _note_reuse(name: Table, report: Table, is_contradicted: bool) -> None:
     behind, lead_s = name["top_seq"] - report["seq"], report["array_time_s"] - report["received_s"]
     # A backlog from before a wrap goes over the same values too, but much later.
     if not -_USED_SEQS < behind < _USED_SEQS or abs(lead_s - name["top_lead_s"]) > _LOST_S:
@@ -178,7 +206,7 @@ def _note_reuse(name: Table, report: Table) -> None:
         in_order = 0 < report["seq"] - name["reused_seq"] <= _NEXT_SEQS
         name["num_reused"] = name["num_reused"] + name["risen"] if in_order else name["num_reused"] // 2
         name["reused_seq"], name["risen"] = report["seq"], False
-        if name["num_reused"] >= _REUSED_SEQS:
+        if is_contradicted and name["num_reused"] >= _REUSED_SEQS:
             name["shared"], name["turned_s"], name["num_alone"] = True, report["received_s"], 0
     else:
         name["used"] |= 1 << behind

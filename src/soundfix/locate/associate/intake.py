@@ -9,6 +9,7 @@ from soundfix.locate.associate.volleys import note_gap
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.clutter.clutter_rates import surge_share, weigh_chance
 from soundfix.locate.clutter.detectors import SAME_PULSE_S, learn_dead_time, mark_retriggers, settle_reports
+from soundfix.locate.clutter.misprints import may_be_misprinted, misprint_hz
 from soundfix.locate.clutter.strays import stray_focus
 from soundfix.locate.fit.measure import arrival, bearing_odds, note_direction
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -45,6 +46,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     scratch = memory.scratch
     if report["kind"] == HEARTBEAT_KIND:
         return NOBODY
+    is_doubted = may_be_misprinted(memory, report)
     if report["array"] < len(memory.listeners):
         memory.listeners[report["array"]]["unread"] = clock_row == NO_ROW
     if clock_row == NO_ROW:
@@ -77,6 +79,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     weigh_chance(scene, memory, heard)
     heard["echo_hz"] = heard["stray_focus"] * _expected_echoes_hz(scene, memory, heard)
     heard["repeat_hz"] = _expected_repeats_hz(memory, heard)
+    heard["misprint_hz"] = misprint_hz(scratch, report, time_s) if is_doubted else 0.0
     heard["lasting_hz"] = lasting_hz(scene, memory, heard, NOBODY)
     learn_dead_time(scene.laws, listener, time_s)
     mark_retriggers(scene, memory, heard)

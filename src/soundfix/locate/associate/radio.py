@@ -21,7 +21,7 @@ _USUAL_SHARE = 0.93
 @kernel
 def note_delay(scratch: Record, delay_s: float) -> None:
     counts = scratch["delay_counts"]
-    counts[min(max(int((delay_s - _EARLIEST_S) / _BIN_S), 0), DELAY_BINS - 1)] += 1.0
+    counts[_bin(delay_s)] += 1.0
     scratch["num_delays"] += 1
     if scratch["num_delays"] % _REFRESH and scratch["num_delays"] > _REFRESH:
         return
@@ -37,6 +37,20 @@ def note_delay(scratch: Record, delay_s: float) -> None:
             scratch["usual_delay_s"] = _EARLIEST_S + (index + 1) * _BIN_S
         within += counts[index]
         counts[index] = counts[index] * _KEEP if counts[index] > 1e-6 else 0.0
+
+
+@kernel
+def _bin(delay_s: float) -> int:
+    return min(max(int((delay_s - _EARLIEST_S) / _BIN_S), 0), DELAY_BINS - 1)
+
+
+@kernel
+def odds_on_longer_delay(scratch: Record, delay_s: float, longer_s: float) -> float:
+    """Return how many times commoner a delay is that is so much longer. A batch knows no delays."""
+    if not scratch["streaming"]:
+        return 1.0
+    counts = scratch["delay_counts"]
+    return float((counts[_bin(delay_s + longer_s)] + 1) / (counts[_bin(delay_s)] + 1))
 
 
 @kernel

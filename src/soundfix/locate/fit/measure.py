@@ -286,5 +286,5 @@ def log_odds(laws: Record, track: Record, heard: Record, seen: Comparison) -> fl
     other_hz = heard["clutter_hz"] + heard["echo_hz"]
     other_hz *= heard["cue_chance"] / cue_density(laws, heard, relative_range)
     # An unknown sound or a lasting source at the same spot would have the same cues.
-    other_hz += heard["repeat_hz"] + heard["lasting_hz"]
+    other_hz += heard["repeat_hz"] + heard["lasting_hz"] + heard["misprint_hz"]
     return math.log(direct_hz * direction_odds(laws, heard, seen) / other_hz + 1e-30)

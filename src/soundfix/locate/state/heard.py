@@ -55,13 +55,14 @@ HEARD = in_lines(
         ("surge_hz", "f4"),
         ("district_surge_hz", "f4"),
         ("surge_focus", "f4"),  # a factor on the surge for its label, direction and duration: see marks.py
-        ("work", "f4"),  # what its search cost its array: see budget.py
+        ("misprint_hz", "f4"),  # the rate of other sounds' reports with a misprinted time: see misprints.py
         ("placement", "i4"),
         ("region", "i4"),
         ("kind", "i4"),
         ("event", "i8"),  # the event that last listed it, and the line that did
         ("line", "i8"),
         # The fifth, which only a surge or a quiet site needs.
+        ("work", "f4"),  # what its search cost its array: see budget.py
         ("surge_cue", "f4"),
         ("surge_causes", "f4", 3),
         ("perched", "f4"),  # the chance that it is from a perch and not from anywhere, at even odds

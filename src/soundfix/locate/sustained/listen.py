@@ -62,7 +62,7 @@ def is_loose(heard: Record, serial: int, frame: int) -> bool:
 
 @kernel
 def chance_hz(laws: Record, heard: Record) -> float:
-    return _CHANCE_MARGIN * (_clutter_hz(laws, heard) + float(heard["echo_hz"]))
+    return _CHANCE_MARGIN * (_clutter_hz(laws, heard) + float(heard["echo_hz"] + heard["misprint_hz"]))
 
 
 @kernel

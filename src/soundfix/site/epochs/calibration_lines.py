@@ -111,7 +111,7 @@ def calibration_lines(
             state=State(state).name.lower(),
             reason=Reason(reason).name.lower() if reason else None,
             refusal=Refusal(refusal).name.lower()
-            if refusal and (reason or refusal == Refusal.CLOCK_RESTARTS)
+            if refusal and (reason or refusal in (Refusal.CLOCK_RESTARTS, Refusal.UNPADDED_TIMES))
             else None,
             tie_rejected=rejected_ties.get(array),
         )

@@ -120,6 +120,9 @@ const searched = () => byId("array-search").value.trim();
 function whyOf({ array, state, reason, refusal }, { silent, all_quiet: allQuiet }) {
   if (refusal === "whole_seconds") return "Its times are whole seconds, which cannot place it. Have it send milliseconds.";
   if (refusal === "clock_restarts") return "Its clock starts afresh too often to be learned. Keep it running between wakes.";
+  if (refusal === "unpadded_times" && !reason && !Object.hasOwn(silent, array)) {
+    return "The fractions of its times lack leading zeros, so one report in ten is lost. Have it print them.";
+  }
   if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
   const advice = allQuiet
     ? "No array is reporting. Check the gateways, unless the forest is just quiet."

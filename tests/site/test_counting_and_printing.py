@@ -1,0 +1,71 @@
+"""Firmware that counts each kind of sound apart, or drops a time's leading zeros, stays in use."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from bench.locator import figures, judge, learned_calibration, stream
+from soundfix.calibrate.clocks.receipts.unpadded import UnpaddedTimes
+from soundfix.calibrate.unfit import describe_unfit
+from soundfix.locate.options import LocatorOptions
+from soundfix.model.calibration import Refusal, State
+from soundfix.model.report import MAX_KINDS
+from soundfix.model.tables import ranks
+from tests.calibrate.driving import Drive, grove
+from tests.calibrate.test_changes import shared_names
+
+
+def counted_by_kind(reports):
+    reports, order = reports.copy(), np.argsort(reports["array_time_s"])
+    reports["seq"][order] = ranks((MAX_KINDS * reports["array"] + reports["kind"])[order])
+    return reports
+
+
+@pytest.mark.parametrize("modulus", [256, 2**16])
+def test_a_counter_for_each_kind_of_sound_is_no_second_device(modulus):
+    reports = counted_by_kind(grove().reports)
+    reports["seq"] = (reports["seq"] + 200) % modulus
+    assert shared_names(reports) == []
+
+
+def test_two_devices_with_one_name_are_found_although_each_counts_by_kind():
+    reports = counted_by_kind(grove().reports)
+    second = reports["array"] == 30
+    reports["array"][second], reports["boot"] = 17, 0
+    reports["seq"][second] += 500
+    assert shared_names(reports) == [17]
+
+
+def unpadded(reports, digits, every):
+    """As `printf("%d.%d")` gives the times of some arrays."""
+    reports, rows = reports.copy(), reports["array"] % every == 0
+    parts = (f"{time_s:.{digits}f}".split(".") for time_s in reports["array_time_s"][rows])
+    reports["array_time_s"][rows] = [float(f"{whole}.{int(fraction)}") for whole, fraction in parts]
+    return reports
+
+
+@pytest.mark.parametrize("digits", [3, 6])
+def test_times_without_their_leading_zeros_make_no_ghosts_or_twins(digits):
+    world = replace(grove(), reports=unpadded(grove().reports, digits, 1))
+    row = figures(world, judge(world, stream(world, learned_calibration(world), LocatorOptions())[0]))
+    assert row["ghost"] <= 0.2 and row["twin"] <= 0.5
+    assert row["recall3"] >= 99 and row["miss"] <= 5
+
+
+def test_arrays_that_drop_leading_zeros_are_named_and_stay_calibrated():
+    world = grove()
+    drive = Drive(world, unpadded(world.reports, 6, 2)).until(410)
+    arrays = drive.last.arrays
+    named = np.flatnonzero(arrays["refusal"] == Refusal.UNPADDED_TIMES)
+    assert len(named) >= 20 and not (named % 2).any()
+    assert (arrays["state"][named] == State.CALIBRATED).all()
+    assert "leading zeros" in describe_unfit(drive.calibrator.name_unfit())[0]
+
+
+@pytest.mark.parametrize("step_s", [1e-6, 1 / 8000, 1e-3, 0.01, 0.1, 0.25, 1.0])
+def test_times_that_are_only_rounded_are_not_named(step_s):
+    reports, times = grove().reports.copy(), UnpaddedTimes()
+    reports["array_time_s"] = (reports["array_time_s"] / step_s).round() * step_s
+    times.observe(reports)
+    assert not times.are_shown(60).any()
