@@ -36,3 +36,15 @@ On the true map, about one first line in 100,000 is still a chance triple. In tw
 All three had log odds of 3 to 4.1. One true sound in a hundred has under 5, so holding all such lines would set the p99 wait of every site. That was not built.
 
 [Lines of two shots](lines-of-two-shots.md) are about as common, and this rule does not stop them: they are revisions, or have log odds over 20.
+
+## Holding weak lines of three reports
+
+This was then built and measured on the true map, with seed 54101 and 100 arrays. Recall stayed within 0.05%, and no final ellipses grew.
+
+| Held under these log odds, for so long | Triples in 3,000 bursts | Ghosts on `islands` | in `crowds` | The p99 wait on `fernmoor`, both generators |
+|---|---|---|---|---|
+| Not held | 15 | 0.24% | 0.65% | 0 and 127 ms |
+| 8, for 0.12 s | 14 | 0.19% | 0.65% | 120 and 131 ms |
+| 14, for 0.96 s | 4 | 0.14% | 0.55% | 480 and 610 ms |
+
+A short hold does next to nothing. A long one breaks the promised 150 ms threefold and still leaves triples. Neither was kept.

@@ -13,3 +13,13 @@
   An array with no other report or heartbeat within a minute shows no skip.
 - **Test.** `test_a_second_look_does_not_swap_a_faint_sounds_reports_into_a_loud_one` in `tests/site/test_arbiter.py`. In `tests/site/test_copies.py`,
   `test_a_gunshot_is_no_copy_of_a_sound_of_another_kind` and the three after it.
+
+## Merging only on proof of a step
+
+Copies are received together, so the earlier one's reports seem slower by the time between the two. Where both events' reports took equally long, the clocks agree, and the
+events now stay two whatever the counters say (`were_received_apart`). `test_receipts_tell_two_shots_from_a_step_of_clocks` has both cases.
+
+A backlog has no such receipts, and these two histories give the same reports. In one, a gun fires once, and five of fourteen clocks are 1.2 s ahead. In the other it fires twice, 1.2 s apart,
+and those five arrays lose their first report and the other nine their second. With no neighbouring report a counter shows nothing, since it may start anywhere. At any rate of loss,
+every array loses exactly one of two at most once in 16,000 pairs, so they are merged. That case is a test again, expected to fail. So is that of two close guns
+before the dead time is learned, where the second is never published and so nothing is merged.

@@ -13,3 +13,12 @@
 The open ones are choices of the association, with clocks that were as good as they claimed. No fix was tried in the clocks or the backfill.
 
 - **Tests.** `tests/site/test_any_order_rare_worlds.py`. Seed 7129 is expected to fail, and so are the cases of 7184 and 7628 in `tests/locate/test_close_shots.py`.
+
+## Passing over second reports only at arrays with that habit
+
+We let an array's quick second report be used if its last 30 reports had none. In 1,600 shots of the hand-made forest, all 20 second shots at 15 m and 1 ms were then found, against none.
+But where the detectors instead fired twice on 20 of the shots, as they may on the loudest, all 20 stood twice, against none. In eight worlds of both generators no figure changed.
+A rare habit cannot be learned before it does harm, and the lost shot is within 20 m of a published one, so it was not kept.
+At one spot the two are the same input: two guns 30 ms apart, or one gun and detectors that fire again after 30 ms. Farther apart the gaps vary with the bearing, and a test for that was not built.
+
+Sharing out two sounds' reports jointly (`locate/associate/overlap.py`) needs three of each, and the mixed lines have two. Nothing more was tried for those.

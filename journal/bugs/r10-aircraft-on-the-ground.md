@@ -34,3 +34,14 @@
   `test_a_locator_that_starts_under_a_helicopter_seldom_puts_it_far_off`. Expected to fail:
   `test_a_helicopter_that_comes_into_hearing_never_passes_for_a_vehicle` and
   `test_a_locator_that_starts_under_a_helicopter_never_puts_it_far_off`.
+
+## Waiting for the aircraft to show itself
+
+Both of those tests now pass, so the one that allowed four far misses is gone.
+
+| Option | Result |
+|---|---|
+| Retract a run's first line if it is aloft and moving within 30 s | The line of approach 479 stood. |
+| A run labelled `other` whose rays are parallel waits 8 s, not 3 s | Kept. That approach gets no line. A vehicle that comes from outside the site is published up to 5 s later. |
+| A margin of 9 log odds, not 3, in a locator's first 2 s | One of the two far misses in 600 starts was left. |
+| A weak bang labelled `other` then waits its 0.9 s in any case | Kept. |

@@ -19,3 +19,6 @@
 - **Test.** In `tests/locate/test_shortfalls.py`:
   `test_nine_sounds_in_ten_are_found_in_rain_among_other_troubles`, which is expected to fail, and
   `test_99_sounds_in_100_are_found_on_a_site_of_islands`.
+
+[A second search of the leftovers](r39-crowd.md#a-second-search-of-the-leftovers) found 5 of 112 lost sounds for 4 ghosts, or 23 for 195.
+[Holding weak lines](chance-triples.md#holding-weak-lines-of-three-reports) cuts the ghosts of islands, but breaks the promised wait.

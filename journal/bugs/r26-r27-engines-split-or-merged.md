@@ -14,3 +14,25 @@
 - **Test.** Expected to fail: `tests/site/test_grouping.py`,
   `test_a_vehicle_that_was_out_of_hearing_for_a_minute_carries_on_its_incident`, and `tests/locate/test_shortfalls.py`,
   `test_two_saws_60_m_apart_are_each_located`.
+
+## An ellipse for two close saws
+
+An array that hears two saws points at each in turn. Its path's error drops out of that jump, so the evidence adds up from slot to slot, which a misfit's does not.
+A run now keeps those odds on its extent (`learn_extent`). Cells are from 25 pairs on the hand-made site, before and after.
+
+| Apart | Lines that hold neither | that hold both | Semi-major | Lines |
+|---|---|---|---|---|
+| One saw | 0, 0 | | 25, 25 m | 175, 175 |
+| 40 m | 0, 0 | 76, 95% | 27, 39 m | 175, 168 |
+| 60 m | 13.8, 1.6% | 32, 67% | 32, 41 m | 196, 123 |
+| 80 m | 9.3%, 0 | 26, 17% | 35, 30 m | 268, 156 |
+| 100 m | 2.1%, 0 | 9, 2% | 29, 28 m | 331, 288 |
+
+A widened run is often vague, and so has a line only every 30 s. Taking all of a direction's variance for new in each report, and not half, left 7.4% at 60 m.
+On `saws` 54101 of both generators, misses, ghosts and recall did not change, and runs' ellipses grew by 2 and 4%.
+The two saws are still one incident, and no split was built. The test is `test_the_lines_of_two_close_saws_hold_at_least_one_of_them`.
+
+## A vehicle that is out of hearing
+
+One vehicle goes unheard for a minute, and is heard again 600 m on. Or it stops, and a second starts there a minute later. Reports carry nothing of an engine's own, so both give the same ones.
+Two incidents hide no alert in either history.

@@ -30,3 +30,9 @@
   covering from a chance of 2% each left 3 of the 5, and would cost every site.
 - **Test.** `tests/locate/test_cracks.py`: `test_lines_made_of_cracks_alone_hold_the_muzzle`, the two on a fast bullet, and,
   expected to fail, `test_lines_made_of_the_only_three_cracks_of_a_sites_first_bullet_hold_the_muzzle`.
+
+## Covering a first bullet in full
+
+Three reports that fit both a bang and a bullet's cracks are the same input in both histories, so only a wider ellipse for both can help. Covering a reading from a chance of 0.5%, and not 5%,
+took that test's misses from 24% to none. But on `fernmoor` 54101, which has no rifles, the 90th percentile of first ellipses grew from 52 to 71 m and from 92 to 123 m on the two generators,
+and the 99th from 400 to 840 m and from 570 to 980 m. On `rifles` the 90th grew from 142 to 362 m, for misses of 1.48% in place of 1.54%. Recall and ghosts were the same. It was not kept.

@@ -20,3 +20,17 @@ Each world has 110 s at Fernmoor's rate, and then 30 s at eighteen times that. C
 | 200, 26001 | 94.8, 94.3% | 0.77, 0.63% | 0.32, 0.33% | 1.7, 1.3% | 27, 25 m |
 
 When the crowd covers only thirty arrays of 600, the site's recall is 99.5%, with 0.2% ghosts.
+
+## A second search of the leftovers
+
+We took away every report that a located sound explains, and searched the rest afresh, where far fewer meet by chance. These are the second generator's worlds 54101, with 100 arrays on the true map.
+Cells give the lost sounds that were found, and then the new ghosts.
+
+| World | Recall, ghosts | Lost | At log odds 0 | At −1 | At 3, with silence not counted |
+|---|---|---|---|---|---|
+| `crowds` | 96.4%, 0.65% | 381 | 64, 26 | 67, 32 | 123, 172 |
+| `mixed` | 95.8%, 0.64% | 99 | 3, 1 | 5, 1 | 17, 69 |
+| `islands` | 99.65%, 0.24% | 13 | 2, 3 | 2, 3 | 6, 126 |
+
+At best a crowd's recall would be 97.0%, with 0.9% ghosts, so both would still miss their targets. Faint sounds gain almost nothing. A `delayed` line for each find would be a false alert as often.
+It was not kept. Marking a crowded region `degraded` was not tried.

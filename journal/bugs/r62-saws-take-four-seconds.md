@@ -11,3 +11,5 @@
   saws in ten.
 - **Test.** Expected to fail: `tests/locate/test_shortfalls.py`,
   `test_a_running_saw_is_located_within_two_seconds_of_its_start`.
+
+For seven saws in ten, at most two arrays' reports have come after 2 s. Two false reports whose rays cross are the same input, so a `delayed` line by then would also be given for every such pair.
