@@ -45,3 +45,5 @@ Both of those tests now pass, so the one that allowed four far misses is gone.
 | A run labelled `other` whose rays are parallel waits 8 s, not 3 s | Kept. That approach gets no line. A vehicle that comes from outside the site is published up to 5 s later. |
 | A margin of 9 log odds, not 3, in a locator's first 2 s | One of the two far misses in 600 starts was left. |
 | A weak bang labelled `other` then waits its 0.9 s in any case | Kept. |
+
+Over arrays that cannot measure elevation, three new worlds of `sky` with 100 sources aloft still gave them four lines on the true map, and all four missed. Widening lines in a storm was not tried.

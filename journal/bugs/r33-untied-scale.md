@@ -16,3 +16,4 @@
 | `mixed` 401 to 438 (two over 5% before) | at most 1.9% | at most 3.3% | 20 to 37 m | 99.3% or more |
 
 Eight of those `mixed` worlds still have over 0.5% of ghosts, and seeds 430 and 438 have 3.1 and 3.7%. That is no fault of scale, and was not traced.
+They no longer show it: `python -m bench.other_physics mixed` now gives those two 0.16 and 0.26%. The change that cured them was not sought, and the other six were not run again.
