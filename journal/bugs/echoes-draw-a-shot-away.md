@@ -18,6 +18,6 @@
 ## The first volley
 
 In 400 first volleys of the hand-made town, 41% of the lines under log odds 10 missed, 8% of those up to 18, and under 1% of the rest. So a fix from times alone now gains a sigma of 60 m,
-which fades out between those odds. That applies where over 30% of reports have an echo, and until the site has learned its laws. Misses fell from 6.6% to 2.0%.
+which fades out between those odds. That applies to arrays with no directions, where over 30% of reports have an echo, as a new map from ties assumes. Misses fell from 6.6% to 2.0%.
 The fixes are no nearer, and in 2 volleys of the 400 every line still misses, where 3 did. Widening in full up to odds of 18 gave 1.3%, but gave 38% of lines an ellipse of 150 m.
 The tests are `test_the_ellipses_of_a_first_volley_hold_it_among_echoes` and `test_echoes_do_not_draw_a_whole_first_volley_aside`.

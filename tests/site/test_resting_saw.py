@@ -7,7 +7,6 @@ import pytest
 
 from soundfix.model.report import Names, Roster
 from tests.locate.forest import START_S, drone, numbered
-from tests.open_bugs import open_case
 from tests.site.parted import begun, tiles
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
@@ -23,7 +22,7 @@ def test_a_cut_that_is_not_located_at_once_joins_the_saw_s_incident():
     assert len({line.incident for line in stage.standing()}) == 1
 
 
-@pytest.mark.parametrize("standbys", [(0, 1), open_case((), reason="Cold cores open a second incident")])
+@pytest.mark.parametrize("standbys", [(0, 1), ()])
 def test_a_resting_saw_keeps_its_incident_when_its_parts_move(monkeypatch, standbys):
     monkeypatch.setattr("tests.site.test_site.true_calibration", lambda _: GROVE)
     reports = two_cuts()

@@ -33,9 +33,12 @@ _TAILS, _MOTION_M = 2.0, 8.0
 
 
 @kernel
-def _drawn_by_echoes_m2(scene: Scene, line: Record) -> float:
-    """Return what a fix from times alone gains on each axis, where echoes are common or not yet counted."""
-    echoing = ramp(scene.laws["echo_share"], _ECHO_SHARES) if scene.laws["learned"] else 1.0
+def _drawn_by_echoes_m2(scene: Scene, memory: Memory, line: Record) -> float:
+    """Return what a fix gains on each axis where echoes are common, and arrays send no directions."""
+    blind = 0
+    for k in range(line["count"]):
+        blind += at(memory.reports, line["members"][k])["reliability"] == 0
+    echoing = ramp(scene.laws["echo_share"], _ECHO_SHARES) if 2 * blind > line["count"] else 0.0
     return _DRAWN_M**2 * echoing * (1 - ramp(line["odds"], _DRAWN_ODDS)) ** 2
 
 
@@ -57,7 +60,7 @@ def allow_for_run(
     if count_aimed(memory, line) < FEWEST_AIMED:
         # Nothing could place a run, and nothing but its time shows a member to be another sound's.
         factor = 1 + _UNAIMED_EXCESS / line["count"]
-        drawn_m2 = _drawn_by_echoes_m2(scene, line)
+        drawn_m2 = _drawn_by_echoes_m2(scene, memory, line)
         return factor * covariance[0] + drawn_m2, factor * covariance[1], factor * covariance[2] + drawn_m2
     if line["count"] > _MOST_BY_CHANCE:
         return covariance
