@@ -62,10 +62,10 @@ HEARD = in_lines(
         ("event", "i8"),  # the event that last listed it, and the line that did
         ("line", "i8"),
         # The fifth, which only a surge or a quiet site needs.
-        ("work", "f4"),  # what its search cost its array: see budget.py
         ("surge_cue", "f4"),
         ("surge_causes", "f4", 3),
         ("perched", "f4"),  # the chance that it is from a perch and not from anywhere, at even odds
+        ("work", "f4"),  # what its search cost its array: see budget.py
         ("gap_s", "f4"),  # since its array's last report from the same direction: see volleys.py
     ]
 )
