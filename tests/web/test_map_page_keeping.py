@@ -153,6 +153,20 @@ def test_a_sound_that_proves_to_be_in_another_section_is_not_called_withdrawn(di
     expect(page.locator("#count")).to_have_text("0 incidents")
 
 
+def test_a_late_summary_does_not_make_a_sound_of_another_section_unknown(node, visit):
+    status = visit(node.url).evaluate("""async () => {
+        const store = new (await import("/static/store.js")).Store();
+        const summary = { incident: "i1", status: "located", cursor: "1", events: 1, last_event: "e1" };
+        const line = { incident: "i1", status: "retracted", cursor: "2", event: "e1", revision: 2 };
+        store.addSummary(summary);
+        store.addLine({ ...line, elsewhere: true });
+        store.addSummary(summary, true);
+        store.dropSummary("i1");
+        return store.unplaced.get("i1").status;
+    }""")
+    assert status == "elsewhere"
+
+
 def test_a_position_carries_every_caution_wherever_it_is_shown(node, visit):
     page = live(visit(node.url, **PHONE))
     listed = page.evaluate("import('/static/cautions.js').then(({ CAUTIONS }) => CAUTIONS)")

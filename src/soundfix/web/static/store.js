@@ -70,6 +70,8 @@ export class Store {
   /** The incident whose summary is on its way, and may be overtaken by a line. */
   asking = null;
   #incidentOf = new Map();
+  /** The incidents that the feed has put in another section. A summary that was on its way cannot undo that. */
+  #elsewhere = new Set();
   #marks = new Map();
   /** By incident, one that may have taken over its sounds, and with them its marks. */
   #heirs = new Map();
@@ -156,7 +158,7 @@ export class Store {
 
   /** The service does not know the incident, or does not show it to this token. */
   dropSummary(id) {
-    this.addSummary({ incident: id, status: this.unplaced.get(id)?.status === "elsewhere" ? "elsewhere" : "unknown" });
+    this.addSummary({ incident: id, status: this.#elsewhere.has(id) ? "elsewhere" : "unknown" });
   }
 
   addLine(line) {
@@ -181,8 +183,12 @@ export class Store {
       this.#incidentOf.set(line.event, after.id);
       this.#settle(after);
       this.unplaced.delete(after.id);
+      this.#elsewhere.delete(after.id);
     }
-    if (line.elsewhere && formerId && !this.incidents.has(formerId)) this.unplaced.set(formerId, { status: "elsewhere" });
+    if (line.elsewhere && formerId && !this.incidents.has(formerId)) {
+      this.#elsewhere.add(formerId);
+      this.unplaced.set(formerId, { status: "elsewhere" });
+    }
   }
 
   /** Forget what was last heard before this time, but for the incident `kept`. Return the rest, newest first. */
