@@ -28,6 +28,7 @@ A run now keeps those odds on its extent (`learn_extent`). Cells are from 25 pai
 | 80 m | 9.3%, 0 | 26, 17% | 35, 30 m | 268, 156 |
 | 100 m | 2.1%, 0 | 9, 2% | 29, 28 m | 331, 288 |
 
+So few pairs scatter widely: on 80 others at 60 m, 4.7% held neither before and 0.2% after, and 25% and 56% held both.
 A widened run is often vague, and so has a line only every 30 s. Taking all of a direction's variance for new in each report, and not half, left 7.4% at 60 m.
 On `saws` 54101 of both generators, misses, ghosts and recall did not change, and runs' ellipses grew by 2 and 4%.
 The two saws are still one incident, and no split was built. The test is `test_the_lines_of_two_close_saws_hold_at_least_one_of_them`.

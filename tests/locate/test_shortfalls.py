@@ -64,7 +64,7 @@ def test_two_saws_60_m_apart_are_each_located():
 @pytest.mark.parametrize("apart_m", [60, 80])
 def test_the_lines_of_two_close_saws_hold_at_least_one_of_them(apart_m):
     missed = []
-    for seed in range(30):
+    for seed in range(80):
         rng = np.random.default_rng(seed)
         one_m, turn_rad = np.append(rng.uniform(-500, 500, 2), 0), rng.uniform(0, 2 * np.pi)
         other_m = one_m + apart_m * np.array([np.cos(turn_rad), np.sin(turn_rad), 0])
@@ -74,7 +74,7 @@ def test_the_lines_of_two_close_saws_hold_at_least_one_of_them(apart_m):
             for line in standing(play(Locator(SITE), numbered(*saws)))
             if line.time_s > START_S + 20
         ]
-    assert len(missed) > 100 and np.mean(missed) <= 0.05
+    assert len(missed) > 100 and np.mean(missed) <= 0.02
 
 
 @falls_short("each array reports a steady sound only every few seconds, and three rays can meet by chance")

@@ -49,7 +49,7 @@ def unpadded(reports, digits, every):
 def test_times_without_their_leading_zeros_make_no_ghosts_or_twins(digits):
     world = replace(grove(), reports=unpadded(grove().reports, digits, 1))
     row = figures(world, judge(world, stream(world, learned_calibration(world), LocatorOptions())[0]))
-    assert row["ghost"] <= 0.2 and row["twin"] <= 0.5
+    assert row["ghost"] <= 0.1 and row["twin"] <= 0.3
     assert row["recall3"] >= 99 and row["miss"] <= 5
 
 
