@@ -1,0 +1,59 @@
+"""On a quiet site whose dead time is not yet known, each array may report only one of two shots."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from soundfix.site.backfill.copies import find_copies
+from tests.locate.forest import START_S, changed, hear, numbered
+from tests.locate.test_coincidences import QUIET
+from tests.open_bugs import open_bug
+from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
+
+VAGUE = changed(QUIET, "clocks", offset_sigma_s=0.04)
+
+
+def count_copies(reports, newer=VAGUE):
+    """The earlier event is solved by a `newer` calibration, as after a second look."""
+    stage = Stage(reports)
+    stage.until(25)
+    first, second = sorted(stage.history.events_between(START_S, START_S + 50), key=lambda x: x.location.time)
+    events = [
+        replace(each, location=replace(each.location, solved_epoch=number))
+        for number, each in ((2, first), (1, second))
+    ]
+    stage.history.events_between = lambda *_: events
+    stage.history.calibrations = lambda number, _: iter([(number, newer if number == 2 else VAGUE)])
+    return len(find_copies(lambda: stage.history, newer, START_S, START_S + 50, set(range(len(reports)))))
+
+
+def parted(gap_s):
+    reports = hear(GROVE, *SPOTS_M[0], 20, count=14)
+    for column in ("array_time_s", "received_s"):
+        reports[column][::3] += gap_s
+    return numbered(reports), reports["array"][::3]
+
+
+@pytest.mark.parametrize("gap_s", [0.4, 0.9])
+def test_two_shots_stay_two(gap_s):
+    assert count_copies(parted(gap_s)[0]) == 0
+
+
+def test_copies_are_merged_if_receipts_show_a_step():
+    reports, arrays = parted(1.2)
+    reports["received_s"] -= 1.2 * np.isin(reports["array"], arrays)
+    assert count_copies(reports) == 1
+
+
+def test_copies_are_merged_if_the_newer_clocks_bring_them_together():
+    reports, arrays = parted(0.9)
+    offsets_s = VAGUE.clocks["offset_s"] + 0.9 * np.isin(VAGUE.clocks["array"], arrays)
+    assert count_copies(reports, changed(VAGUE, "clocks", offset_s=offsets_s)) == 1
+
+
+@open_bug("Until the dead time is learned, the silence of the deaf arrays counts against it")
+def test_a_shot_that_only_the_far_arrays_were_awake_for_is_located():
+    first, second = (hear(GROVE, *SPOTS_M[0], time_s, 18) for time_s in (20, 20.6))
+    stage = Stage(heartbeats([0.0, 15.0, 30.0]), first[:14], second[14:], calibration=VAGUE)
+    stage.until(50)
+    assert stage.times_s() == [20, 20.6]
