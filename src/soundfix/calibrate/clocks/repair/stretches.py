@@ -100,7 +100,7 @@ class Cuts:
         moments_s = moments_s[:, None]
         apart = np.maximum(self.from_s - moments_s, moments_s - self.until_s) / _SAME_MOMENT_S
         # The further a cut may stray, the more reports it has among which to find one that fits by chance.
-        return np.asarray(self.scores - _APART * apart.clip(0, 1) ** 2 - np.log(apart.clip(1, _FAR_APART)))
+        return np.asarray(self.scores - _APART * (apart > 1) - np.log(apart.clip(1, _FAR_APART)))
 
     def best(self, moment_s: float) -> tuple[int, float]:
         """Return the best cut and its time, given the group's moment."""
