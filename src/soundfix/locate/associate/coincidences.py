@@ -14,9 +14,12 @@ import math
 from soundfix.locate.associate.evidence import LAST_HEARD, count_aimed
 from soundfix.locate.associate.volleys import (
     VAGUE_SIGMA_M,
+    differ_in_level,
     is_in_step,
+    is_later_round,
     is_next_shot,
     is_on_quiet_site,
+    is_shot_among_arrays,
     may_be_two_shots,
 )
 from soundfix.locate.fit.measure import arrival
@@ -33,7 +36,6 @@ _AROUND_S = 6.0  # The reports of this long before a sound and after it show wha
 # The district is noisy if so many of the arrays out of earshot have reported, and this share of them.
 _FEWEST_OUTSIDERS, _OUTSIDERS_SHARE = 3, 0.2
 _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on thunder's.
-_AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
 # The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
 # read the horizon higher, so a plain shot is doubted from the second, or the third if it is surrounded.
 _ALOFT_SINES = (0.33, 0.43, 0.64)
@@ -43,6 +45,7 @@ _PASSING_S = 1.5  # A shot's cracks and first echoes come within this time of it
 _FEWEST_AROUND, _ONE_SIDED = 7, 0.6
 _BEGUN_S = 1.0  # A noise that made a track had begun at least this long before it.
 _ODDS_IN_NOISE = 7.0  # A spell of noise offers hundreds of tracks, and seldom has a shot in it.
+_MISLABELLED_SHARE = 0.25  # A noise with fewer reports like a shot seldom makes a whole track of them.
 _TAIL_S = 1.0  # A bullet's crack, or a detector that fires again, may give a second report within this.
 
 
@@ -100,6 +103,7 @@ def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> 
         for place in heard_between(listener, time_s - _AROUND_S, time_s + _AROUND_S):
             other = at(memory.heard, listener["heard"][place % RECENT])
             is_own = abs(other["time_s"] - due_s) < passing_s or _has_source(memory, track, other)
+            is_own = is_own or is_later_round(memory, other)
             is_echo = other["echo_hz"] > other["clutter_hz"] or other["retrigger"] > 0
             if (other["family"] == track["family"]) == are_alike and not (is_own or is_echo):
                 count, num_since = count + 1, num_since + (other["time_s"] > time_s - _BEGUN_S)
@@ -120,7 +124,7 @@ def _has_source(memory: Memory, track: Record, heard: Record) -> bool:
 @kernel
 def _is_plain_shot(memory: Memory, track: Record) -> bool:
     """Return whether a track lies among its arrays, and they agree that it is a shot."""
-    return bool(track["nearest_m"] < _AMONG * track["half_range_m"] and _is_called_shot(memory, track))
+    return bool(is_shot_among_arrays(track) and _has_one_label(memory, track))
 
 
 @kernel
@@ -165,8 +169,9 @@ def _goes_on(memory: Memory, track: Record) -> bool:
     """Return whether most members' arrays have heard more from the same direction, earlier or later.
 
     A volley does not count. Its other shots come after the same time at most of those arrays.
+    Nor does a noise with another label or level count against a shot, such as a dog that barks at it.
     """
-    count = 0
+    count = num_more = num_alike = 0
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
         listener, time_s, has_more = memory.listeners[heard["array"]], heard["time_s"], False
@@ -175,9 +180,12 @@ def _goes_on(memory: Memory, track: Record) -> bool:
             if may_be_two_shots(heard, other):
                 if is_in_step(memory, track, other["time_s"] - time_s):
                     return False
-                has_more |= abs(other["time_s"] - time_s) > _TAIL_S
+                if abs(other["time_s"] - time_s) > _TAIL_S:
+                    has_more, num_more = True, num_more + 1
+                    num_alike += other["kind"] == track["kind"] and not differ_in_level(heard, other)
         count += has_more
-    return bool(2 * count > track["count"])
+    stands_out = num_alike < _MISLABELLED_SHARE * num_more and _is_plain_shot(memory, track)
+    return bool(2 * count > track["count"] and not stands_out)
 
 
 @kernel

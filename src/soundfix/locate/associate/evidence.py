@@ -7,6 +7,7 @@ delivered a report by now and have not.
 import math
 
 from soundfix.locate.associate.radio import share_delivered
+from soundfix.locate.associate.volleys import is_shot_among_arrays
 from soundfix.locate.clutter.rain import count_missing, is_in_rain
 from soundfix.locate.clutter.singers import chorus
 from soundfix.locate.fit.compared import compared
@@ -29,6 +30,7 @@ from soundfix.locate.state.memory import (
 )
 from soundfix.locate.state.scene import REACH, Scene, find_near, label_odds
 from soundfix.model.arrays import Ints
+from soundfix.model.report import GUNSHOT_KIND
 
 LAST_HEARD = 1.8
 """Nearly every array that reports a sound is within this many half ranges."""
@@ -207,6 +209,13 @@ def shared_members(memory: Memory, track: Record, serial: int) -> int:
 
 
 @kernel
+def could_be_image(track: Record, other: Record) -> bool:
+    """Return whether a track is faint enough to be another's echo. A plain shot is no echo of a bark."""
+    is_shot = is_shot_among_arrays(track) and track["count"] >= _KNOWN_REPORTS
+    return bool(other["count"] >= track["count"] and (other["kind"] == GUNSHOT_KIND or not is_shot))
+
+
+@kernel
 def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     """Return the rate of images of known sounds at the track's place and time.
 
@@ -218,7 +227,7 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     for place in places:
         serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
-        if other["serial"] != serial or other["number"] == NOBODY or other["count"] < track["count"]:
+        if other["serial"] != serial or other["number"] == NOBODY or not could_be_image(track, other):
             continue
         if 2 * shared_members(memory, track, serial) >= min(other["count"], track["count"]):
             continue

@@ -12,6 +12,7 @@ import math
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
+from soundfix.model.report import GUNSHOT_KIND
 
 VAGUE_SIGMA_M = 110.0
 """Sound travels about this far between two quick shots. A fix with a greater sigma cannot tell them apart."""
@@ -19,6 +20,12 @@ _UNJUDGED = 0.0  # the gap of a report or a track on a site that does not need t
 _BUSIEST_HZ_PER_KM2 = 0.02  # Among more sounds than this, a report's predecessor is often a stranger.
 _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bullet's crack.
 _LONGEST_GAP_S = 3.0
+_RAPID_GAP_S = 0.35  # Automatic fire has shorter gaps than this, even where an array misses a round.
+_CADENCE_REPORTS = 8  # Other reports with the same gap are sought among so many of the last.
+_AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
+_ALOFT_SINE = 0.5  # Few arrays are so tilted that a gun seems higher than this, as near thunder does.
+_ROUNDS_DB = 6.0  # A burst's rounds are this alike in level, which claps and the tails of sounds are not.
+_UNLIKE_DB = 20.0  # One array hears the shots of one gun far more alike in level than this.
 _SAME_WAY = 0.9  # Two directions from one source have at least this cosine, which is 26°.
 _GAP_SLACK_S = 0.015  # Beyond the noise of the onsets, a shooter may take a step or two.
 _SLIPPED_SHARE = 1 / 3  # Fewer members that seem to be of other shots may be echoes, and are outvoted.
@@ -51,15 +58,54 @@ def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
 
 
 @kernel
+def is_later_round(memory: Memory, heard: Record) -> bool:
+    """Return whether a report follows another as in rapid fire, and so is no sign of any other noise."""
+    if heard["kind"] != GUNSHOT_KIND or heard["toward_z"] > _ALOFT_SINE or not _keeps_cadence(memory, heard):
+        return False
+    listener = memory.listeners[heard["array"]]
+    for place in heard_between(listener, heard["time_s"] - _RAPID_GAP_S, heard["time_s"]):
+        other = at(memory.heard, listener["heard"][place % RECENT])
+        is_unlike = other["kind"] != GUNSHOT_KIND or abs(heard["cues"][1] - other["cues"][1]) > _ROUNDS_DB
+        if not is_unlike and may_be_two_shots(heard, other):
+            return True
+    return False
+
+
+@kernel
+def _keeps_cadence(memory: Memory, heard: Record) -> bool:
+    """Return whether a report has a short gap that another has just had, as thunder's seldom do."""
+    count = 0
+    if _UNJUDGED < heard["gap_s"] < _RAPID_GAP_S:
+        for serial in range(heard["serial"] - _CADENCE_REPORTS, heard["serial"]):
+            other = at(memory.heard, serial)
+            count += other["kind"] == GUNSHOT_KIND and abs(other["gap_s"] - heard["gap_s"]) < _GAP_SLACK_S
+    return count > 0
+
+
+@kernel
+def is_shot_among_arrays(track: Record) -> bool:
+    """Return whether a track is labelled a shot, and lies where no front from afar would put it."""
+    return bool(track["kind"] == GUNSHOT_KIND and track["nearest_m"] < _AMONG * track["half_range_m"])
+
+
+@kernel
 def _around(listener: Record, heard: Record) -> range:
     return heard_between(listener, heard["time_s"] - _LONGEST_GAP_S, heard["time_s"] + _LONGEST_GAP_S)
 
 
 @kernel
 def may_be_two_shots(heard: Record, other: Record) -> bool:
-    """Return whether two reports of one array come from one direction, and are not of one shot."""
+    """Return whether two reports of one array may be of one source, and are not of one shot."""
+    if heard["kind"] != other["kind"] and differ_in_level(heard, other):
+        return False
     cosine = heard["east"] * other["east"] + heard["north"] * other["north"]
     return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and cosine > _SAME_WAY)
+
+
+@kernel
+def differ_in_level(heard: Record, other: Record) -> bool:
+    """Return whether two reports of one array have levels that one gun would not give."""
+    return bool(abs(heard["cues"][1] - other["cues"][1]) > _UNLIKE_DB)
 
 
 @kernel

@@ -10,6 +10,7 @@ import math
 
 from soundfix.locate.associate.activity import pool_activity, stretch_cues
 from soundfix.locate.associate.budget import refund
+from soundfix.locate.associate.volleys import is_later_round
 from soundfix.locate.clutter.clutter_features import is_raining, learn_marks, weigh_marks
 from soundfix.locate.fit.measure import cue_density
 from soundfix.locate.kernels.ahead import fetch_listeners
@@ -86,7 +87,13 @@ def surge_share(heard: Record) -> float:
 
 @kernel
 def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
-    """Count a new report that no track wants, as far as echoes and lasting sources do not explain it."""
+    """Count a new report that no track wants, as far as echoes and lasting sources do not explain it.
+
+    On vague clocks a track needs half a dozen arrays. By then the nearest have reported many rounds of an
+    automatic weapon, which would pass for a surge and drown the first.
+    """
+    if is_later_round(memory, heard):
+        return
     listener, clutter_hz = memory.listeners[heard["array"]], heard["clutter_hz"]
     heard["stray"] = clutter_hz / (clutter_hz + heard["echo_hz"] + heard["lasting_hz"])
     _count(memory, heard, heard["stray"])

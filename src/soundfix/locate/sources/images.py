@@ -8,7 +8,7 @@ sounds that does happen, so a busy site weighs images only by their odds: see ev
 
 import math
 
-from soundfix.locate.associate.evidence import neighbours, shared_members
+from soundfix.locate.associate.evidence import could_be_image, neighbours, shared_members
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -33,7 +33,7 @@ def is_image(scene: Scene, memory: Memory, track: Record) -> bool:
         other = at(memory.tracks, serial)
         if (
             other["serial"] != serial
-            or other["count"] < track["count"]
+            or not could_be_image(track, other)
             or shared_members(memory, track, serial)
         ):
             continue

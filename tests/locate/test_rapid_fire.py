@@ -1,0 +1,31 @@
+"""Automatic fire on a new site, whose clocks are as vague as the rounds are far apart."""
+
+import numpy as np
+import pytest
+
+from soundfix.locate.locator import Locator
+from soundfix.model.location import SIGMAS_95
+from tests.locate.forest import changed, hear, numbered, play, sigmas2, standing
+from tests.locate.test_coincidences import NEW
+from tests.site.stage import GROVE
+
+CLOCK_SIGMA_S, NUM_BURSTS = 0.05, 40
+
+
+def burst(rng, spot_m, gap_s, num_rounds):
+    offsets_s = GROVE.clocks["offset_s"] + rng.normal(0, CLOCK_SIGMA_S, len(GROVE.clocks))
+    true, chances = changed(GROVE, "clocks", offset_s=offsets_s), 0.95 / (1 + np.exp(np.arange(20) / 2 - 7))
+    rounds = (hear(true, *spot_m, 60 + k * gap_s + rng.normal(0, 0.001), 20) for k in range(num_rounds))
+    return numbered(*(each[rng.random(20) < chances] for each in rounds))
+
+
+@pytest.mark.parametrize(("gap_s", "num_rounds"), [(0.1, 3), (0.1, 10), (0.07, 6), (0.15, 10), (0.1, 30)])
+def test_a_burst_is_located_and_its_ellipses_hold_the_gun(gap_s, num_rounds):
+    known, num_located, missed = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), 0, []
+    for seed in range(NUM_BURSTS):
+        rng = np.random.default_rng(seed)
+        spot_m = rng.uniform(-500, 500, 2)
+        lines = standing(play(Locator(known), burst(rng, spot_m, gap_s, num_rounds)))
+        num_located += bool(lines)
+        missed += [sigmas2(line, *spot_m) > SIGMAS_95**2 for line in lines]
+    assert num_located >= 0.95 * NUM_BURSTS and np.mean(missed) <= 0.05
