@@ -4,6 +4,6 @@
 - **How it showed:** With a dead time of 1 s, two right events of 15 reports were retracted hours later, and merged into a six-report event of the shot between them. Four worlds had 20 retractions, and lost 16 of 85 shots.
 - **Cause:** No array had reported both of two shots, so they passed for copies by two groups of clocks. Only a learned dead time could excuse that, and after four volleys it still stood at 0.6 s.
 - **Fix:** Where clocks follow receipts, events that are further apart than their errors allow stay apart. They are merged only if the receipts show a step, or the newer clocks bring them together.
-  Those worlds now have no retraction.
+  Those worlds now have two retractions. Both merge a right event of three reports into the shot beside it, which was not traced.
 - **Open:** 9 of the 85 shots still get no event of their own, since the silence of the deaf arrays counts against the few that heard them. Reports that waited in a queue are judged as before.
 - **Test:** `tests/site/test_deaf_volleys.py`.
