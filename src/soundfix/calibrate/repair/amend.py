@@ -11,6 +11,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.boots import last_ended_clocks
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
+from soundfix.calibrate.clocks.repair.receipt_clocks import record_steps
 from soundfix.calibrate.mapping.frontier import from_landmarks_m2
 from soundfix.calibrate.repair.diagnose import DRIFT_CHANGE
 from soundfix.calibrate.repair.resector import blur_of, guess_of
@@ -76,6 +77,7 @@ class Amender:
             if working_map.clocks["placement"][ended] == working_map.arrays["placement"][array]:
                 working_map.continue_clocks(np.array([ended]), clock)
                 return
+            record_steps(clock, working_map)
         working_map.start_clocks(clock)
 
     def settle_first(self, array: int, searches: Iterable[tuple[int, Fit | Refusal]]) -> None:

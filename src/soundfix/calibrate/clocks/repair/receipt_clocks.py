@@ -52,7 +52,7 @@ def provide_receipt_clocks(working_map: WorkingMap, intake: Intake, now_s: float
     due = np.flatnonzero(rebooted & ~undecided & (holds["first_received_s"] < now_s - _WAIT_S))
     if len(clocks := clocks_by_receipt(due, working_map, intake)):
         _begin_after_steps(clocks, held[~unfit], working_map)
-        _record_steps(clocks[~np.isin(clocks["array"], held["array"])], working_map, intake)
+        record_steps(clocks[~np.isin(clocks["array"], held["array"])], working_map)
         errors_s, ahead = _errors_s(clocks, held[~unfit], intake)
         # Of two readings that are each a guess, the later may be of a report that was held up.
         believed = ahead | intake.leads.steady[clocks["array"]]
@@ -103,13 +103,13 @@ def _begin_after_steps(clocks: Table, held: Table, working_map: WorkingMap) -> N
     clocks["first_id"] = first_ids[clocks["array"]]
 
 
-def _record_steps(clocks: Table, working_map: WorkingMap, intake: Intake) -> None:
-    """List the steps that some first receipt clocks show, which has the events since then put right."""
+def record_steps(clocks: Table, working_map: WorkingMap) -> None:
+    """List the plain steps that some new clocks show, which has the events since then put right."""
     for clock, row in zip(clocks, last_ended_clocks(working_map)[clocks["array"]].tolist(), strict=True):
         if row != NO_ROW:
             end_s, array = working_map.clocks["until_array_time_s"][row], int(clock["array"])
             at_s = float(site_time_s(working_map.clocks[row], end_s))
-            if abs(step_s := float(array_time_s(clock, at_s) - end_s)) > 2 * intake.leads.tolerance_s:
+            if abs(step_s := float(array_time_s(clock, at_s) - end_s)) > 2 * working_map.radio.tolerance_s:
                 working_map.changes.add(
                     array, Reason.CLOCK_STEPPED, at_s, int(working_map.arrays["since_id"][array]), step_s
                 )
