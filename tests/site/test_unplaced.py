@@ -8,6 +8,7 @@ import pytest
 
 from soundfix.model import earth
 from soundfix.model.calibration import Calibration, Frame
+from soundfix.model.report import OTHER_KIND
 from soundfix.model.tie import Tie
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.site.feed.incidents import summarise
@@ -216,6 +217,15 @@ def thunder(time_s, from_m):
 def test_thunder_is_not_taken_for_a_shot(calibration, from_m):
     stage = stage_of(thunder(60.0, from_m), calibration=calibration)
     stage.until(150)
+    assert not stage.standing("delayed")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_far_thunder_that_is_mostly_called_shots_is_no_shot_in_a_drizzle(seed):
+    drips, clap = strays(1.3, 10, 110, seed), thunder(60.0, (4000.0, 1000.0 * seed, 600.0))
+    drips["kind"] = clap["kind"][np.random.default_rng(seed).random(49) > 0.7] = OTHER_KIND
+    stage = stage_of(drips, clap, origin=ORIGIN)
+    stage.until(150, step_s=1.0)
     assert not stage.standing("delayed")
 
 

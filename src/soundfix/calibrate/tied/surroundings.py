@@ -75,7 +75,7 @@ class Surroundings:
 
     def __init__(self) -> None:
         self._heard = np.zeros(0, _HEARD)
-        self._thunder_s = self.begun_s = -np.inf
+        self._thunder_s = self._miscalled_s = self.begun_s = -np.inf
         """When it began to listen. It knows of no silence before that."""
 
     def note(self, heard: Association, believed: Association) -> None:
@@ -103,17 +103,20 @@ class Surroundings:
         by_chance = surging & (_chances(heard, strays_hz, placements) > _MOST_CHANCE)
         return ~by_chance & ~self._are_aloft(heard, around, calibration, until_s), surging
 
+    def _onsets(self, rows: Table) -> Table:
+        is_known = np.abs(rows["time_s"] - self.begun_s) > SILENCE_S
+        return np.asarray(rows[is_known & are_onsets(rows["array"], rows["time_s"])])
+
     def _are_aloft(self, heard: Association, around: Table, calibration: Calibration, until_s: float) -> Mask:
         sounds, reports = heard.sounds, heard.reports
         placements = calibration.placements[calibration.placements["until_s"] == np.inf]
-        onsets = around[are_onsets(around["array"], around["time_s"])]
-        onsets = onsets[np.abs(onsets["time_s"] - self.begun_s) > SILENCE_S]
+        onsets, shot_onsets = self._onsets(around), self._onsets(around[around["is_shot"]])
         num_shots = heard.mean(1.0 * (reports["kind"] == GUNSHOT_KIND)) * sounds["support"]
         are_shots = num_shots > _SHOT_SHARE * (sounds["support"] + 1)
         ranges_m = calibration.noise.half_range_m[sounds["kind"]] * np.where(are_shots, _LOUD_SHOT, 1.0)
         reaches = np.array(
             [
-                _reach(*each, onsets, around, placements, until_s)
+                _reach(*each, onsets, shot_onsets, around, placements, until_s)
                 for each in zip(sounds, ranges_m, are_shots, strict=True)
             ]
         )
@@ -126,6 +129,14 @@ class Surroundings:
         near = np.abs(around["time_s"] - sounds["time_s"][:, None]) < _RUMBLE_S
         is_mixed = (near & around["is_shot"]).sum(axis=1) < _MIXED_SHARE * near.sum(axis=1)
         stands_out = is_mixed & are_shots & _stand_out(num_shots, sounds["support"], near, around["is_shot"])
+        # Thunder may stand out from a drizzle too, but its front fits only a place at the site's edge.
+        stands_out &= [
+            _is_among((placements["position_m"] - each)[:, :2] @ [1, 1j]) for each in sounds["position_m"]
+        ]
+        # Nor do labels tell anything in a storm whose thunder is called shots.
+        is_miscalled = aloft & (num_shots > _AMPLE_SUPPORT / 2) & (2 * num_shots > sounds["support"])
+        self._miscalled_s = sounds["time_s"][is_miscalled].max(initial=self._miscalled_s)
+        stands_out &= np.abs(sounds["time_s"] - self._miscalled_s) > _STORM_S
         is_mixed &= ~stands_out
         aloft |= is_mixed & (heard.mean(np.where(tells, reports["doa"][:, 2], 0.0)) > _RISING)
         aloft |= np.isin(reaches, (_Reach.FROM_OUTSIDE, _Reach.PARTIAL)) & ~are_shots
@@ -138,8 +149,6 @@ class Surroundings:
         np.maximum.at(woke_s, onsets["array"], onsets["time_s"])
         are_woken = heard.matches["site_time_s"] - woke_s[reports["array"]] < _RUMBLE_S + _AROUND_S
         is_later_clap = is_mixed & (since_s < _AROUND_S) & (heard.mean(1.0 * are_woken) > 1 / 2)
-        # Mixed labels seldom give so many reports that agree.
-        is_later_clap &= ~(are_shots & (sounds["support"] > _AMPLE_SUPPORT))
         return np.asarray(aloft | (is_far_heard & (since_s < _STORM_S)) | is_later_clap)
 
 
@@ -151,6 +160,12 @@ def _stand_out(num_shots: Floats, support: Table, near: Mask, is_shot: Mask) -> 
     num_others = (near.sum(axis=1) - support).clip(0)
     share = (((near & is_shot).sum(axis=1) - num_shots).clip(0, num_others) + 1) / (num_others + 2)
     return np.asarray(bdtrc(np.rint(num_shots) - 1, support, share) < _MOST_LABEL_CHANCE)
+
+
+def _is_among(paths_m: Table) -> bool:
+    """Return whether there are arrays on all sides of a place, given the complex paths to them."""
+    bearings_rad = np.sort(np.angle(paths_m))
+    return bool(np.diff(bearings_rad, append=bearings_rad[0] + 2 * np.pi).max() < np.pi / 2)
 
 
 def _rows(heard: Association, explained: Mask) -> Table:
@@ -187,6 +202,7 @@ def _reach(
     half_range_m: float,
     is_shot: bool,
     onsets: Table,
+    shot_onsets: Table,
     around: Table,
     placements: Table,
     until_s: float,
@@ -195,11 +211,12 @@ def _reach(
 
     If it is a shot among the arrays, reports with other labels are of something else.
     """
-    onsets, around = (each[np.abs(each["time_s"] - sound["time_s"]) < _RUMBLE_S] for each in (onsets, around))
     paths_m = (placements["position_m"] - sound["position_m"])[:, :2] @ [1, 1j]
     ranges = np.abs(paths_m) / half_range_m
     if is_shot and ranges.min() < _AMONG_HALF_RANGES:
-        onsets, around = onsets[onsets["is_shot"]], around[around["is_shot"]]
+        # An array that a drip has woken may still have heard it.
+        onsets, around = shot_onsets, around[around["is_shot"]]
+    onsets, around = (each[np.abs(each["time_s"] - sound["time_s"]) < _RUMBLE_S] for each in (onsets, around))
     far = (ranges > _EARSHOT_HALF_RANGES[0]) & (ranges < _EARSHOT_HALF_RANGES[1])
     due_s = sound["time_s"] + np.abs(paths_m) / _SPEED_MPS
     far &= (due_s < until_s) | np.isin(placements["array"], onsets["array"])
@@ -213,9 +230,7 @@ def _reach(
     late_s = np.where(own, np.abs(around["time_s"] - due_s[far][rows, None]), np.inf).min(axis=1)
     if np.median(late_s) > _TIMELY_S:
         return _Reach.FROM_AFAR
-    bearings_rad = np.sort(np.angle(paths_m))
-    is_among = np.diff(bearings_rad, append=bearings_rad[0] + 2 * np.pi).max() < np.pi / 2
-    if not is_among:
+    if not _is_among(paths_m):
         return _Reach.FROM_OUTSIDE if onsets["is_shot"][woken].mean() >= _SHOT_SHARE else _Reach.FROM_AFAR
     is_whole = np.quantile(late_s, _WHOLE_SHARE) < _TIMELY_S
     return _Reach.LOUD if is_whole else _Reach.PARTIAL

@@ -98,7 +98,11 @@ class Search:
         They are all that were made between two times, in order. `places_m` is (arrays, 3), NaN if unknown.
         """
         found = self._lone_burst(heard, first, places_m, since_s, now_s)
-        return found or _shot_in_noise(heard, first, places_m, since_s)
+        # What stands out from the noise without the help of labels is judged by all of its hearers.
+        is_judged = (
+            now_s <= heard["waits_until_s"][first] or abs(heard["made_s"][first] - self._aloft_s) < VOLLEY_S
+        )
+        return found if found or is_judged else _shot_in_noise(heard, first, places_m, since_s)
 
     def _lone_burst(
         self, heard: Table, first: int, places_m: Floats, since_s: float, now_s: float
