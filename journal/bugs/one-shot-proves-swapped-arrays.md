@@ -7,14 +7,14 @@ An independent test of answers (by a model) found it. In one world 22 of 24 shot
 of all doubt. The others were then set aside, and placed again round those, so half the map was shifted. Arrays that no sound
 had ever borne out were never doubted. Nor was a fix widened for its misfit, since its arrays' ties had once been tested.
 
-**Fix.** An array that was rehung stays in doubt until three spots fit it. So does one that rebooted before its first sound, if
-its fellows rebooted one after another and not together. An array whose heading is in doubt is provisional again. That world
-now ends with 1 miss of 24, by 26 m. Six worlds with an early swap went from 82 misses in 457 lines to 12 in 523.
+**Fix.** When rebooted arrays are set aside because few of them fit at all, the rehung arrays that under three spots have fitted
+go with them. An array whose heading is in doubt is provisional again.
 
-**Cost.** After an honest early round, a sound whose times misfit teaches nothing, so hard sites learn more slowly. In two worlds
-each, level ground had no miss, mountains went from 5 to 8, and far radios from 17 to 21, with two shots unlocated.
+**Tried and removed.** Judging every burst of such arrays made a round of moves by 25 m cost 24 of 39 shots, against 1, as a second
+independent test found. Judging the arrays of a round before their first sound took early swaps from 18% of misses to 2%. But it
+withheld lessons after honest rounds, where misses rose from 1 to 15 in one world and from 5 to 8 in another.
 
-**Open.** A line of five or six reports can fit the shifted layout too well to be widened, until the second burst.
+**Open.** After a swap before the first shot, about a sixth of the lines miss.
 
 **Tests.** `test_one_shot_does_not_prove_the_places_of_arrays_that_were_rehung` and
 `test_the_first_shots_after_arrays_changed_spots_are_not_misplaced`. The expected failure is `swapped` in `tests/site/test_quiet_faults.py`.

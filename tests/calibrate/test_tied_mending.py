@@ -8,7 +8,7 @@ import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
-from soundfix.calibrate.tied.review import unproven_boots
+from soundfix.calibrate.tied.review import barely_heard_boots
 from soundfix.districts.overview import briefs_of
 from soundfix.model.calibration import NO_ROW
 from soundfix.site.epochs.calibration_lines import calibration_lines
@@ -105,10 +105,10 @@ def test_one_shot_does_not_prove_the_places_of_arrays_that_were_rehung():
     woods.wait(2 * HOUR_S).fire(0j)
     tied_map, array = woods.calibrator._tied_map, middlemost(woods)
     assert woods.placement(array)["num_observations"] == 1
-    assert array in unproven_boots(tied_map._evidence, tied_map._receipts.runs)
+    assert array in barely_heard_boots(tied_map._evidence, tied_map._receipts.runs)
     for place in (300, 300j, -300, -300j):
         woods.fire(place)
-    assert array not in unproven_boots(tied_map._evidence, tied_map._receipts.runs)
+    assert array not in barely_heard_boots(tied_map._evidence, tied_map._receipts.runs)
 
 
 def test_the_first_shots_after_arrays_changed_spots_are_not_misplaced():

@@ -58,7 +58,9 @@ def _come_from_one_side(heard: Association, ones: Ints, others: Ints) -> Mask:
     arrays, own = np.unique(heard.reports["array"], return_inverse=True)
     x, y, _ = heard.reports["doa"].T
     bearings_rad = np.full((len(heard.sounds) + 1, len(arrays)), np.nan)
-    bearings_rad[heard.matches["sound"], own] = np.arctan2(y, x) * (heard.reports["reliability"] > 0)
+    bearings_rad[heard.matches["sound"], own] = np.where(
+        heard.reports["reliability"] > 0, np.arctan2(y, x), np.nan
+    )
     cosines = np.cos(bearings_rad[ones] - bearings_rad[others])
     return np.asarray(
         (cosines > _SAME_SIDE).sum(axis=1) > _SAME_SIDE_SHARE * np.isfinite(cosines).sum(axis=1)

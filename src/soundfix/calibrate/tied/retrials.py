@@ -61,6 +61,8 @@ class Verdict:
     """The arrays whose headings kept a sound from being located."""
     moved: set[int] = field(default_factory=set)
     """Those that have rebooted, and whose times have since fitted no map."""
+    are_far: bool = False
+    """Few of those fitted at all, so they did not just move to the next tree."""
     lost: list[Burst] = field(default_factory=list)
     """If there are any, the ties alone locate these and the map does not, so it must start again."""
     unfit_ids: list[int] = field(default_factory=list)
@@ -144,6 +146,7 @@ class Retrials:
             self._suspects.update(unproven.tolist())
             if is_second:
                 verdict.moved |= self._suspects.intersection(rebooted.tolist())
+                verdict.are_far |= nats == -np.inf
         return False
 
 

@@ -19,8 +19,6 @@ _SEARCH_VOTES = 4e6  # A search costs about as much as so many votes.
 _AHEAD_S = 5.0  # A change is dated this much earlier, since site time and a young clock's line are rough.
 _PROVING_SPOTS = 3
 _SAME_BOOT_S = 60.0  # Later fits of its clock change the date of a boot by far less than this.
-# Arrays report within the first time of each other after a power cut. A crew's round takes about the second.
-_ONE_CUT_S, _ROUND_S = 900.0, 4 * 3600.0
 
 
 def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[int, float]]:
@@ -56,13 +54,8 @@ def _num_new_misfits(evidence: Evidence, seen: Table, fitting: Ints) -> int:
     return int((alike[:, fitting].any(axis=1) | ~np.tril(alike[:, first:], -1).any(axis=1)).sum())
 
 
-def unproven_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
-    """Return the placed arrays that sounds have not borne out since they rebooted, and just when they did."""
-    return _unheard_boots(evidence, runs) | _barely_heard_boots(evidence, runs)
-
-
-def _barely_heard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
-    """Return those that a crew may have rehung, and that sounds from only a few spots have fitted since.
+def barely_heard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
+    """Return the arrays that were rehung, and that sounds from only a few spots have fitted since.
 
     A bearing that is as before shows at once that an array was not touched. Without one there are only times,
     and one spot's times also fit arrays that have each moved one place along.
@@ -70,6 +63,7 @@ def _barely_heard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
     stations, seen = evidence.stations, evidence.seen[evidence.seen["direct"] > 0.5]
     paths_m = evidence.sounds["position_m"][seen["sound"]] - stations["position_m"][seen["station"]]
     wanted = stations["anchored"] & (stations["until_s"] == np.inf)
+    wanted &= stations["from_s"] > stations["tied_from_s"]
     wanted &= count_spots(paths_m, seen["station"], len(stations)) < _PROVING_SPOTS
     first_s = np.full(len(stations), np.inf)
     np.minimum.at(first_s, seen["station"], evidence.sounds["time_s"][seen["sound"]])
@@ -79,16 +73,13 @@ def _barely_heard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
     for row in np.flatnonzero(wanted & np.isin(stations["array"], boots["array"])).tolist():
         array, from_s, tied_s, taken_s = stations[["array", "from_s", "tied_from_s", "taken_s"]][row].item()
         own = (boots["array"] == array) & (begun_s > max(from_s - _SAME_BOOT_S, tied_s, taken_s))
-        for boot_s in begun_s[own & (begun_s < first_s[row])][::-1].tolist():
-            apart_s = np.abs(begun_s - boot_s)
-            if from_s > tied_s:
-                found[array] = from_s
-            elif (apart_s < _ONE_CUT_S).sum() < (apart_s < _ROUND_S).sum() / 2:
-                found[array] = boot_s
+        if (own & (begun_s < first_s[row])).any():
+            found[array] = from_s
     return found
 
 
-def _unheard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
+def unproven_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
+    """Return the placed arrays that no sound has borne out since they rebooted, and just when they did."""
     stations, seen = evidence.stations, evidence.seen[evidence.seen["direct"] > 0.5]
     stations = stations[stations["placed"] & (stations["until_s"] == np.inf)]
     proven_s = dict(stations[["array", "from_s"]].tolist())

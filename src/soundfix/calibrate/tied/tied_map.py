@@ -30,7 +30,7 @@ from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.retrials import Maps, Retrials
-from soundfix.calibrate.tied.review import unproven_boots
+from soundfix.calibrate.tied.review import barely_heard_boots, unproven_boots
 from soundfix.calibrate.tied.shared_names import SharedNames
 from soundfix.calibrate.tied.tie_doubts import doubt_ties
 from soundfix.calibrate.tied.unsteadiness import unsteadiness_s
@@ -190,7 +190,9 @@ class TiedMap:
             return []
         turned = evidence.present_of(list(verdict.turned))
         evidence.stations["doubted_s"][turned] = bursts[-1].time_s - _BURST_S
-        learner.set_moved_aside({array: boots_s[array] for array in verdict.moved})
+        # Their fellows that only a sound or two have fitted would otherwise anchor a shifted map.
+        fellows_s = barely_heard_boots(evidence, receipts.runs) if verdict.are_far else {}
+        learner.set_moved_aside(fellows_s | {array: boots_s[array] for array in verdict.moved})
         self._has_learned |= bool(verdict.turned or verdict.moved)
         return verdict.unfit_ids
 
