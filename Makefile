@@ -26,7 +26,7 @@ lint: .venv/installed
 test: lint install
 	scripts/get-etcd
 	scripts/get-mosquitto
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --maxprocesses=12 --dist=loadfile --no-loadscope-reorder
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=loadfile --no-loadscope-reorder
 
 # PyOcto needs NumPy 1, and OpenSoundscape's dependencies include PyTorch, so the peers stay out of .venv.
 .tools/peers/installed: .venv/installed
