@@ -16,6 +16,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The archive: 19 bytes a report, and a year that costs nothing at start-up](archive.md)
 - [An array's gateway, battery and state, and how long an operator waits for them](arrays-for-operators.md)
 - [Grouping reports as they come](association.md)
+- [Further attempts on faults of the map, none of which was kept](attempts-on-large-and-wrong-maps.md)
 - [Audit: the code against its sources](audit.md)
 - [Planning parts, and placing seats](balancing.md)
 - [Batching: the log's cost is its number of entries](batching.md)
@@ -121,6 +122,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Aircraft and lightning: the last stray lines](sky.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [Whether a site's memory levels off](soak.md)
+- [Solving the stretch round a step again](solving-a-stretch-again.md)
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
 - [Standbys: a majority stays hot](standbys.md)
@@ -188,6 +190,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A report that a token altered and brought first displaced the true one](bugs/altered-report-displaces-true-one.md)
 - [Each replica of an idle site wrote 24 to 33 GB a day](bugs/an-idle-site-wore-its-disks.md)
 - [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
+- [Bursts of automatic fire got no position on a new site](bugs/automatic-fire-drowns-itself.md)
 - [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
 - [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
 - [The backfill read a whole year again after every epoch](bugs/backfill-rereads-the-year.md)
@@ -233,7 +236,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A reader of a growing chunk got some lines twice](bugs/chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](bugs/claims-from-a-stale-reading.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
+- [A map from sounds misdated held reports that stated their ages](bugs/clipped-ages-on-a-map-from-sounds.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
+- [Other data after a closed WAV was heard as a sound](bugs/closed-wav-trailer-is-heard.md)
 - [A first backlog from clocks that start at 1970 made no map](bugs/cold-backlog-of-unset-clocks-never-calibrates.md)
 - [After a silent night the air was taken to be as well known as the evening before](bugs/cold-night-ellipses-miss.md)
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
@@ -258,6 +263,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [With a dead microphone, wrong directions had a high reliability](bugs/dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](bugs/dead-name-server-stops-other-tools.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
+- [A second look merged the shots of a volley, on a quiet site with slow detectors](bugs/deaf-volley-is-merged.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
 - [A `delayed` line stood for ever while any array was late](bugs/delayed-line-never-settled.md)
 - [A restart forgot the `delayed` lines](bugs/delayed-never-resolved.md)
@@ -266,6 +272,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A discarded False still landed, if the Confirmed came just before the tap](bugs/discarded-false-passes-unseen-confirm.md)
 - [Distant bangs or thunder made a quiet site throw its map away](bugs/distant-shots-unplace-the-site.md)
 - [A district stopped on a busy machine, and mended no reboot during a solve](bugs/districts-starve-or-stall.md)
+- [A dog that barked at a shot got it retracted, and kept a new site from learning](bugs/dog-retracts-a-shot.md)
 - [A double tap marked a real gunshot false](bugs/double-tap-marks-false.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
@@ -279,6 +286,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Edits of the ties took away more than was meant, or refused the right tie (fixed)](bugs/edits-of-ties-took-too-much.md)
 - [Ellipses missed where sounds crowd, and the average hid it](bugs/ellipses-miss-in-crowds.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
+- [The key that signs evidence could not be replaced](bugs/evidence-key-cannot-be-replaced.md)
 - [An export had more incidents than the page](bugs/export-differs-from-page.md)
 - [The export of a running saw had no verdict or note](bugs/export-drops-verdict.md)
 - [`export` gave up on a search that took over 5 s](bugs/export-gives-up-on-long-search.md)
@@ -304,8 +312,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [A district's first map was shown while it was still bent](bugs/first-map-shown-while-bent.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
+- [A misplaced first volley taught false lags](bugs/first-volley-teaches-false-lags.md)
 - [Five of 240 worlds break a target that release 0.4.0 met (open)](bugs/five-worlds-worse-than-0.4.0.md)
 - [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
+- [Flat arrays' first shots passed for thunder](bugs/flat-arrays-first-shots-pass-for-sky.md)
 - [The message about a flood never ended](bugs/flood-notices-never-end.md)
 - [Voters that the settings no longer listed went unnoticed](bugs/forgotten-voter-hides-lost-redundancy.md)
 - [Restoring a later backup over a served restore of an earlier one dropped its ties and limits](bugs/forked-histories-drop-ties-and-limits.md)
@@ -322,6 +332,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a restart, a tool for gunshots alone was sent a retraction of a live saw](bugs/gunshot-table-retracts-live-saw.md)
 - [A survey with half its names slipped a row put sounds hundreds of metres out](bugs/half-slipped-survey-guesses.md)
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
+- [An uplink that was answered 202 rested on one disk](bugs/held-uplink-on-one-disk.md)
 - [An uplink that had been answered 202 was dropped if it proved to be past its quota](bugs/held-uplink-past-its-quota.md)
 - [A node threw away the uplinks that it held when it caught up](bugs/held-uplinks-dropped-on-catch-up.md)
 - [Uplinks that waited through a node's restart lost their ages](bugs/held-uplinks-lose-their-ages.md)
@@ -329,6 +340,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [On a hillside, most ellipses of a map from ties missed](bugs/hillside-ellipses-miss.md)
 - [Shots from a hillside were taken for an aircraft](bugs/hillside-shots-taken-for-aircraft.md)
 - [After most replicas were lost, the hint named a command that refused](bugs/hint-names-a-refused-command.md)
+- [Two nodes that held one uplink of a revoked token made two withdrawals](bugs/holders-race-over-a-withdrawal.md)
 - [With no fixes, 13 test sounds a km² calibrate under 90% of the arrays (explained, and open)](bugs/horn-walk-falls-short.md)
 - [Over HTTPS, a slow client's download was cut short](bugs/https-cuts-slow-answers.md)
 - [A leader whose core alone hung held the feed for 2.4 s](bugs/hung-core-stalls-feed.md)
@@ -341,17 +353,22 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`init` left out the files that the settings name](bugs/init-leaves-out-https-files.md)
 - [An interrupted restore left neither history](bugs/interrupted-restore-empties-site.md)
 - [200,000 names with no place took the core to 2.6 GB](bugs/junk-names-fill-the-core.md)
+- [A node grew as feed clients reconnected](bugs/kept-lines-pin-their-pages.md)
 - [Keeping a trial as the real site shut out the real site's admins and rangers](bugs/kept-trial-drops-real-tokens.md)
 - [Keeping a trial as the real site undid the real site's withdrawals](bugs/kept-trial-undoes-real-withdrawals.md)
 - [A flipped bit in `epochs.key_frame` gave a wrong calibration](bugs/key-frame-bit-unseen.md)
 - [Two kills of the backfill cost a sound](bugs/killed-backfill-drops-a-sound.md)
 - [A recovery that was killed said, when run again, that there is no archive](bugs/killed-recover-finds-no-archive.md)
 - [A KMZ's link to an outside file of the same name was dropped](bugs/kmz-link-with-the-same-name.md)
+- [Made-up names kept a small site from ever making a map](bugs/lapsed-names-block-the-first-map.md)
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
+- [The last nodes that were left took more districts than their memory held](bugs/last-nodes-take-every-district.md)
 - [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
 - [Late copies of a log's first records made a sound member seem damaged](bugs/late-copies-hide-a-sound-member.md)
 - [Ties with heights, added to ties without, tore the map](bugs/late-heights-tear-the-map.md)
+- [A move that was found over a day late was never a problem](bugs/late-move-is-no-problem.md)
 - [A restore undid what only an absent node knew of](bugs/late-node-knows-a-revocation.md)
+- [A node that came after a restore cancelled a withdrawal that was made since](bugs/late-node-undoes-newer-withdrawal.md)
 - [A late old node copied an archive, served, and lost the reports' tokens](bugs/late-old-node-copies-archive-and-forgets-tokens.md)
 - [A node that was off during an upgrade lost reports' tokens](bugs/late-old-node-forgets-tokens.md)
 - [An SMS alert that landed after its retraction stood for good](bugs/late-sms-outlives-its-retraction.md)
@@ -384,10 +401,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
+- [The brokers of tests, and the sites of two test files, could lose their ports](bugs/more-tests-that-could-lose-a-port.md)
 - [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
 - [A moved array could be looked up only by its old tie, and silent ones were not listed](bugs/moved-array-shown-at-its-tie.md)
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
+- [`status` called a sound node at a new address not ready](bugs/moved-node-is-called-unready.md)
 - [A map from ties followed a moved array, and told nobody](bugs/moves-unlisted-on-a-map-from-ties.md)
 - [Narrowing a table's `kinds` retracted a real saw](bugs/narrowed-kinds-retract-real-saw.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
@@ -400,6 +419,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The next page of incidents held up every search after many revisions](bugs/next-page-slows-with-revisions.md)
 - [The way back from an upgrade ended in a traceback](bugs/no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
+- [A shot that could not be located got no line amid other noise](bugs/noise-hides-an-unplaced-shot.md)
 - [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
 - [Ties from before and after a whole site was moved were averaged](bugs/old-and-new-ties-averaged.md)
 - [A disk that was copied just after a restore made its node exit after a later one](bugs/old-copy-of-restored-disk-exits.md)
@@ -419,8 +439,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One device under two names counted as two witnesses](bugs/one-device-two-names.md)
 - [One array that flooded made a node drop every other array's uplinks](bugs/one-flood-drops-all-uplinks.md)
 - [One lost clock stopped a quiet site's checks of its time (fixed)](bugs/one-lost-clock-stops-site-time.md)
+- [One shot proved the places of arrays that had changed spots](bugs/one-shot-proves-swapped-arrays.md)
 - [Shots from one spot confirmed the headings of a site that had been rehung](bugs/one-spot-confirms-rehung-headings.md)
-- [Shots from one stand set good arrays aside (open)](bugs/one-stand-unseats-good-arrays.md)
+- [Shots from one stand set good arrays aside](bugs/one-stand-unseats-good-arrays.md)
 - [An open shot stayed on the page after it was retracted](bugs/open-incident-outlives-retraction.md)
 - [While a withdrawn token went on sending, a second token's copies reached neither the calibrator nor the locators](bugs/open-withdrawal-blinds-second-token.md)
 - [A node served another site's archive](bugs/other-sites-archive-accepted.md)
@@ -449,6 +470,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A page hid as false the shot that its ranger had confirmed](bugs/page-orders-marks-wrongly.md)
 - [Signing out and reloading kept the wrong things](bugs/page-sign-out-and-reload.md)
 - [A tap acted on what the ranger had not seen](bugs/page-taps-act-unseen.md)
+- [Tests that hide a verdict from the map page could let it through](bugs/page-tests-let-a-call-through.md)
 - [The tie form misreported, doubled and wiped ties](bugs/page-tie-form.md)
 - [A pasted token lost the feed, and an old link wiped a good token](bugs/page-token-slips.md)
 - [The page's verdict differed from the service's](bugs/page-verdict-differs.md)
@@ -460,6 +482,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A standby that had been paused published a `delayed` line in a healthy region](bugs/paused-standby-publishes-pairs.md)
 - [A phone never heard that its position had become doubtful](bugs/phones-miss-a-wider-ellipse.md)
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
+- [A refused alert ignored sections, and a phone got no retraction after a day](bugs/phones-told-too-much-or-too-little.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
 - [In a province's cold start one array was 176 m out, and one area's ellipses seemed to miss](bugs/province-cold-start-misses-locally.md)
@@ -524,6 +547,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A history that a slow clock began was taken for a trial](bugs/real-history-taken-for-trial.md)
 - [A reboot in a radio outage published shots that never happened](bugs/reboot-in-outage-invents-shots.md)
 - [A quick backlog after a reboot gave wrong clocks, doubled shots and false steps](bugs/reboot-in-short-outage-doubles-backlog.md)
+- [A record whose applying failed stopped every node for good](bugs/record-stops-every-node.md)
 - [A recovery applied the settings of a history that had been replaced](bugs/recover-applies-set-aside-settings.md)
 - [A recovery began from a log that a later one had followed](bugs/recover-from-older-generation.md)
 - [`recover --from-archive` lost the last second](bugs/recover-loses-last-second.md)
@@ -554,10 +578,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Details that a ranger saved during an update were replaced unseen](bugs/replaced-details-were-unseen.md)
 - [A replaced machine came back, and the two took the vote from each other](bugs/replaced-machine-returns-and-fights.md)
 - [Anyone on the machine could read a replay's calibration](bugs/replay-calibration-readable.md)
+- [A section's token got every line from before the ties](bugs/replay-shows-untied-lines-to-every-section.md)
 - [While five replicas became three, one that restarted could not rejoin](bugs/replica-locked-out-while-resizing.md)
 - [A report was in two live events](bugs/report-in-two-live-events.md)
+- [A test of random lines could fail on a line of padding](bugs/report-test-misjudges-padding.md)
 - [One resent report split the replicas](bugs/resend-splits-replicas.md)
 - [A restart after a step of the clocks retracted earlier shots](bugs/restart-after-a-step-redates-the-past.md)
+- [A node that restarted behind a slow link dropped every age](bugs/restart-behind-slow-link-drops-ages.md)
 - [A calibrator that had restarted gave up places that it could not learn again (fixed)](bugs/restart-forgets-inherited-places.md)
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
 - [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
@@ -567,6 +594,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
 - [Restating hid a line's marks of doubt](bugs/restating-hid-a-lines-doubts.md)
 - [A resting saw can get a second incident (open)](bugs/resting-saw-gets-a-second-incident.md)
+- [A saw's next cut opened a second incident](bugs/resting-saw-gets-second-incident.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
 - [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
 - [A restore wrote settings that nothing could read](bugs/restore-breaks-settings.md)
@@ -613,11 +641,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A revoked admin wrote through an old node that was locked out](bugs/revoked-admin-writes-through-locked-out-node.md)
 - [A revoked token's feed went on for a quarter of a second](bugs/revoked-stream-lingers.md)
 - [A revoked token brought retired arrays back, through a node that was starting](bugs/revoked-token-acts-through-lagging-node.md)
+- [A revoked admin token's change took effect when a dead replica returned](bugs/revoked-token-acts-when-node-returns.md)
 - [An export outlived its token](bugs/revoked-token-keeps-exporting.md)
 - [A revoked token worked on a node that had been paused](bugs/revoked-token-on-lagging-node.md)
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
-- [Sounds that the locator refuses count against a right map (open)](bugs/right-map-is-degraded.md)
+- [Sounds that the locator refused counted against a right map](bugs/right-map-is-degraded.md)
 - [An array on the rim was left behind when a bend was straightened](bugs/rim-array-left-behind-by-a-solve.md)
 - [A rock face's echo was published as a second gunshot](bugs/rock-face-invents-gunshots.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
@@ -630,6 +659,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a withdrawal that reached back to the installation, saws were not located](bugs/saw-unseen-after-withdrawal.md)
 - [Saws in a quiet forest took good arrays off the map](bugs/saws-in-a-quiet-forest-unplace-arrays.md)
 - [One table's saws used up another table's limit](bugs/saws-use-up-the-gunshots-limit.md)
+- [On five replicas, an uplink that got one copy never got its second](bugs/second-copy-of-held-uplink-never-made.md)
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
 - [A second restore deleted the history that the first had set aside](bugs/second-restore-deletes-history.md)
 - [In a quiet forest the fainter of two close shots was merged away](bugs/second-shot-merged-in-quiet-forest.md)
@@ -649,9 +679,12 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A shot between a reboot and a long step stood twice](bugs/shot-doubled-across-a-long-step.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)
 - [A cancelled withdrawal did not bring back a shot at the edge](bugs/shot-taken-for-an-aircraft.md)
+- [Shots between a reboot to a lower number and a step back were lost](bugs/shots-between-a-reboot-and-a-step.md)
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
 - [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now refused)](bugs/signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A link that changed slightly doubled shots for days](bugs/slight-link-change-doubles-shots.md)
+- [The reports just after a slight step kept the wrong clock](bugs/slight-steps-are-dated-late.md)
 - [A slip in one district of a survey set the silent districts aside too](bugs/slip-sets-quiet-rows-aside.md)
 - [A slow backlog after a reboot destroyed the old boot's clock](bugs/slow-backlog-after-reboot-lost.md)
 - [One slow call held up a tool's new gunshots](bugs/slow-call-holds-up-a-gunshot.md)
@@ -663,15 +696,19 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Slow HTTPS clients cost 1.2 MB each](bugs/slow-https-clients-pass-2-gb.md)
 - [A site on slow links never resumed after a power cut](bugs/slow-links-never-resume.md)
 - [A node that restarted beside a slow log stamped reports early (fixed)](bugs/slow-log-sets-clock-early.md)
-- [The slowest arrays take over 20 s to return after a reboot (open)](bugs/slow-return-after-a-reboot.md)
+- [The slowest arrays take over 20 s to return after a reboot (partly fixed)](bugs/slow-return-after-a-reboot.md)
 - [Shots 3 to 6 s apart passed for a noise that goes on](bugs/slow-volleys-pass-for-noise.md)
 - [A late shot was never located when a write to the log was slow](bugs/slow-write-drops-late-shot.md)
 - [A backhaul that turns slower moved the site's time](bugs/slower-backhaul-moves-time.md)
 - [A slower link passed for a step of the clocks, for good](bugs/slower-link-passes-for-a-step.md)
 - [A backlog sent 100 lines at a time had its array's live reports refused](bugs/small-backlog-refuses-live.md)
+- [The page said "Not found" of a sound that had proved to be in another section](bugs/sound-of-another-section-not-found.md)
 - [A withdrawal that reached far back made a node end its core again and again](bugs/spared-bitmap-kills-core.md)
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
+- [Splitting a broker's table in two dropped the uplinks that it had kept](bugs/split-broker-table-drops-uplinks.md)
+- [A split that left both sides with as many reports went unnoticed](bugs/split-with-equal-counts.md)
 - [A restore on a machine that was behind undid what the other machines knew](bugs/stale-replica-revives-token.md)
+- [Well regions of a site of several parts were marked as overloaded](bugs/standby-skip-degrades-regions.md)
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)
 - [After a restart, `status` did not list a dead node](bugs/status-forgets-dead-replica.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
@@ -679,12 +716,15 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
 - [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
 - [A step back that passed for drift left a shot outside its bounds (fixed)](bugs/step-back-passes-for-drift.md)
+- [A slight step just before a silence shifted all the past (mostly fixed)](bugs/step-before-a-silence-shifts-the-past.md)
 - [A step in an outage moved all that a stand-in had dated](bugs/step-in-an-outage-voids-a-stand-in.md)
 - [A step in height along a border had sounds published twice](bugs/step-in-height-doubles-border-sounds.md)
 - [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
+- [A step that came with a move was listed only if the move was found slowly](bugs/step-with-a-move-goes-unlisted.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
+- [A test that stopped its site lost the port to another test](bugs/stopped-test-site-loses-its-port.md)
 - [Strays kept a tied site from getting any map](bugs/strays-keep-ties-from-a-map.md)
 - [The backfill located strays as sounds on a quiet site](bugs/strays-located-on-a-quiet-site.md)
 - [A stutter of the log slowed the next failover](bugs/stutter-slows-the-next-failover.md)
@@ -702,16 +742,20 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two shots at nearly one spot ended as three events](bugs/sweep-leaves-a-third-event.md)
 - [With a table for each kind, one table retracted the other's live saw](bugs/table-per-kind-retracts-live-saw.md)
 - [No setting let an alert reach OpenTAKServer over TLS](bugs/tak-certificate-name.md)
-- ["Take back False" can end a Confirmed (open)](bugs/take-back-ends-another-verdict.md)
+- ["Take back False" could end a Confirmed](bugs/take-back-ends-another-verdict.md)
 - [While copies flowed, each takeover swept every spared report again](bugs/takeover-owes-every-spared-report.md)
 - [A tap opened another row than the one that was read](bugs/tap-opens-another-row.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
 - [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
+- [Thunder that stood out from a drizzle passed for shots](bugs/thunder-in-drizzle.md)
+- [Offsets in a heading, and hemispheres with no heading, were misread](bugs/tie-columns-misread.md)
 - [A tie taken at an array's new place went to its old place](bugs/tie-of-moved-array-goes-to-old-place.md)
 - [A set of ties lost its author](bugs/tie-set-loses-author.md)
 - [A GPX file of ties, and an EUI in capitals, named no cause](bugs/tie-slips.md)
 - [A right tie was blamed with its array's wrong one, and a new tie was green before it was judged](bugs/tie-state-kept-by-array.md)
+- [Two districts' maps from ties lay at different heights](bugs/tied-districts-at-different-levels.md)
+- [A map from ties did not notice two devices under one name](bugs/tied-map-misses-shared-names.md)
 - [Ties above the header were dropped without a word](bugs/ties-above-header-dropped.md)
 - [Many ties tilted a long site by kilometres](bugs/ties-tilt-a-long-site.md)
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
@@ -729,6 +773,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A large map's rate of clutter was a fifth too low](bugs/turns-underrate-clutter.md)
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
 - [Two guns 200 m apart were merged as copies of one sound](bugs/two-guns-merged-as-copies.md)
+- [Two guns passed for a volley whose shots disagree](bugs/two-guns-pass-for-a-disputed-volley.md)
 - [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)
 - [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](bugs/unchecked-tie-called-calibrated.md)
@@ -749,6 +794,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A rolling upgrade stopped all three nodes at once](bugs/upgrade-indexing-stops-site.md)
 - [On an upgraded site, clearing the ties and putting them back made deleted events again](bugs/upgraded-site-remakes-deleted-events.md)
 - [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
+- [A site whose arrays hung upside down lost its latitudes, and was told the wrong causes](bugs/upside-down-arrays-were-not-named.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
 - [A volley's shots were mixed while clocks were vague (fixed for vague fixes)](bugs/volleys-mixed-on-vague-clocks.md)

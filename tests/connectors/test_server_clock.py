@@ -8,6 +8,7 @@ from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
+from tests.open_bugs import open_bug
 from tests.web.scripted import Node, wait_for
 
 
@@ -66,6 +67,12 @@ def test_after_a_restart_the_arrays_still_tell_a_slow_link_from_a_clock_that_was
         for step in range(80)
     ]
     assert ages_s[0 if waited_s else 40 :] == pytest.approx([waited_s] * (80 if waited_s else 40), abs=0.1)
+
+
+@open_bug("journal/bugs/restart-behind-slow-link-drops-ages.md")
+def test_a_slow_link_stays_an_age_through_a_reboot_of_the_machine():
+    clock = ServerClock({SERVER: -5000.0})
+    assert [take(clock, now_s, waited_s=20) for now_s in range(0, 30, 5)] == pytest.approx([20] * 6, abs=0.1)
 
 
 def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a"):
