@@ -57,8 +57,8 @@ def test_a_removed_node_that_the_log_never_knew_takes_no_share(broker, tmp_path)
 
 @pytest.mark.parametrize(
     "former",
-    [{"node": "n3"}, {"name": "old-name"}, {"name": "old-name", "host": "localhost"}],
-    ids=["node", "broker", "and host"],
+    [{"node": "n3"}, {"name": "old-name"}],
+    ids=["node", "broker"],
 )
 def test_what_was_kept_under_a_former_name_is_stored_and_nothing_more_is_kept(broker, tmp_path, former):
     with subscribed(broker, tmp_path, place=Place(2, 4, 3), **former):
@@ -123,3 +123,12 @@ def test_what_was_kept_for_a_table_that_has_been_split_goes_to_each_of_its_parts
     ]
     with Node(tmp_path, brokers=tables) as node:
         wait_for(lambda: seqs_of(node) == [1, 2])
+
+
+def test_a_session_at_another_address_is_named_and_left_alone(broker, tmp_path):
+    with subscribed(broker, tmp_path, name="old-name", host="localhost"):
+        pass
+    publish(broker, [1])
+    with subscribed(broker, tmp_path) as node:
+        wait_for(lambda: b"for soundfix-old-name-n1" in node.ask("GET", "/v1/device-faults").body)
+        assert seqs_of(node) == []

@@ -155,13 +155,17 @@ class Subscription:
         try:
             await self._connection.wind_up(session.client_id(node), session.filters)
         except (BrokerError, OSError) as error:
-            cause = f"uplinks may wait at the broker for {session.client_id(node)}: {explain(error)}"
-            if isinstance(error, NotAdmitted):
-                self._uplinks.faults.note(self._sender.name, None, cause)
-            else:
-                _logger.warning("%s: %s", self._settings.name, cause)
+            self.note_left(node, session, explain(error), may_pass=not isinstance(error, NotAdmitted))
             return False
         return True
+
+    def note_left(self, node: str, session: Session, why: str, *, may_pass: bool = False) -> None:
+        """Tell the operator of a session that cannot be emptied. A cause that may pass is only logged."""
+        cause = f"uplinks may wait at the broker for {session.client_id(node)}: {why}"
+        if may_pass:
+            _logger.warning("%s: %s", self._settings.name, cause)
+        else:
+            self._uplinks.faults.note(self._sender.name, None, cause)
 
     async def _take(self) -> NoReturn:
         count = 0

@@ -60,6 +60,7 @@ class Sessions:
     async def _give_up(self, session: Session) -> bool:
         """Return whether nothing is left to do about what this node subscribed to under earlier settings."""
         if (heir := self._heir_of(session)) is None:
+            self._subscriptions[0].note_left(self._node, session, "no table names that broker now")
             return True
         if heir.session.name == session.name:
             return heir.leave(session.filters)
@@ -92,7 +93,7 @@ class Sessions:
             return own.name == session.name, own.address == session.address, own.topic == session.topic
 
         heir = max(self._subscriptions, key=likeness)
-        return heir if any(likeness(heir)) else None
+        return heir if any(likeness(heir)[:2]) else None
 
     async def _wind_up(self, heir: Subscription, node: str, session: Session) -> bool:
         """The heir must be subscribed first, so that no uplink falls between the two."""
