@@ -108,6 +108,10 @@ class StepDater:
         """The witnesses' sounds give the first cuts. With those, the group's own reports locate the rest."""
         working_map, (reports, witnesses) = self._working_map, self._heard_meanwhile(group)
         draft, heard = working_map, reports[np.isin(reports["array"], witnesses)]
+        # With no witnesses, and a step that receipts hide, any cuts would only bear themselves out.
+        is_hidden = 0 < abs(group[0].step["size_s"]) < working_map.radio.tolerance_s
+        if is_hidden and len(witnesses) <= _LEAST_WITNESSES:
+            return
         found = list[tuple[int, float]]()
         for _ in range(_PASSES if len(group) > 1 else 1):
             association = Association.of(heard, draft, effort).trusted()
