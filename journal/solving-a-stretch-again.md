@@ -52,3 +52,9 @@ Whole tied replays of a new seed, 9401, hardly changed. Cells are before and aft
   would differ, and those pass for its tail. Of the other three shots, two waited just as long as the step, and so seem live.
 - **World 7332** keeps one shot 1.1 s early, within its bounds. All clocks step back 1 s in a silence of hours. For some arrays the step is found a shot later, and
   their reports of the first shot fit each other by the old clocks. Solving again left them there.
+
+## The cost where clocks are often set
+
+An independent test (by a model) set every clock each 64 s, with an error of 0.06 to 0.1 s. A replay of 36 arrays then took 77 s of CPU time, where it had taken 33 s, and its scores were about the same.
+With 80 arrays it took over three times as long. With no steps it took 15 s, before and after. Steps of unlike sizes make many groups, and each group has its neighbours' reports matched again.
+Nothing yet limits that work in one round.
