@@ -18,6 +18,7 @@
   their recall stayed within 1.5 points. Trials grow rarer while they find nothing, but in the first 150 s of rain or birdsong a replay took up to a third more CPU.
 - **Second fix:** `tied/neighbours.py` finds a slip by which arrays report together, in any order of rows, and the events that rest on its rows are revised or retracted.
   On three groves with no directions and half the rows slipped, 28 to 30 of the 30 rows are set aside, where 0 to 2 were, and final misses fell from 9-12% to 2-3%. See [trusting-ties.md](../trusting-ties.md).
+  It could miss the run's end row, on which five events then rested in `tests/site/test_wrong_ties.py`. The next row now goes too, if none of its reports match.
 - **The first sounds:** A line says `unconfirmed` while most of its arrays are untested. `locate/fit/misplaced.py` also widens its ellipse to earshot if its reports misfit the layout.
   The mean misfit of a sound's hearers was 0.24 (90% under 0.43) on 16 right `forest` worlds, and 0.45 (75% over 0.38) on six with every row slipped in order of place. The widening comes in from 0.36 to 0.5.
 - **Tried and removed:** The calibrator summed the misfits of the 16 nearest ties, and widened the map there. A slip in order of place is nearly a shift of the whole layout, so most sightings fit:

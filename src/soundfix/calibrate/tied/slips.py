@@ -97,7 +97,12 @@ class Slips:
         return both if len(both := self._trial(rows, resting, calibration, effort)) else named
 
     def _trial(self, rows: Table, resting: Ints, calibration: Calibration, effort: Effort) -> Ints:
-        run = self._run_by_matching(rows, calibration, effort) or self._run_by_neighbours(rows, resting)
+        own = self._matches(rows, 0, calibration, effort)
+        run = self._run_by_matching(rows, own, calibration, effort)
+        if run is None and (run := self._run_by_neighbours(rows, resting)).stop:
+            # Neighbours show a run's ends only to a row, so the next goes too if none of its reports match.
+            idle = np.append(np.isin(rows["array"], self._reports["array"]) & (own == 0), [False, False])
+            run = slice(run.start - int(idle[run.start - 1]), run.stop + int(idle[run.stop]))
         return np.intersect1d(rows["array"][run], rows["array"][resting]).astype(np.int64)
 
     def _run_by_neighbours(self, rows: Table, resting: Ints) -> slice:
@@ -105,9 +110,10 @@ class Slips:
         own = resting[rows["array"][resting].searchsorted(times["array"])]
         return slipped_run(rows["position_m"][:, :2], own, times["site_time_s"])
 
-    def _run_by_matching(self, rows: Table, calibration: Calibration, effort: Effort) -> slice | None:
-        arrays, own = self._reports["array"], self._matches(rows, 0, calibration, effort)
-        counts = (arrays == rows["array"][:, None]).sum(axis=1)
+    def _run_by_matching(
+        self, rows: Table, own: Floats, calibration: Calibration, effort: Effort
+    ) -> slice | None:
+        counts = (self._reports["array"] == rows["array"][:, None]).sum(axis=1)
         for slip in (1, -1):
             other = self._matches(rows, slip, calibration, effort)
             gains = other - own
