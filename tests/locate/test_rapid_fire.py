@@ -7,6 +7,7 @@ from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95
 from tests.locate.forest import changed, hear, numbered, play, sigmas2, standing
 from tests.locate.test_coincidences import NEW
+from tests.open_bugs import open_bug
 from tests.site.stage import GROVE
 
 CLOCK_SIGMA_S, NUM_BURSTS = 0.05, 40
@@ -29,3 +30,11 @@ def test_a_burst_is_located_and_its_ellipses_hold_the_gun(gap_s, num_rounds):
         num_located += bool(lines)
         missed += [sigmas2(line, *spot_m) > SIGMAS_95**2 for line in lines]
     assert num_located >= 0.95 * NUM_BURSTS and np.mean(missed) <= 0.05
+
+
+@open_bug("journal/bugs/automatic-fire-drowns-itself.md")
+def test_each_round_of_a_burst_has_its_event():
+    known, counts = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), []
+    for rng in map(np.random.default_rng, range(NUM_BURSTS)):
+        counts.append(len(standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), 0.1, 10)))))
+    assert set(counts) == {10}
