@@ -1,6 +1,42 @@
 # What the fixes of 0.7.0 cost
 
-Release 0.6.0 (79c7df2d) and commit 15c50620 ran in turn on an idle machine with 32 cores, three times each.
+Replays of a quiet tied site take about 30% more CPU time in fair weather, and about 12% more in rain. A busy site's
+replay takes about 5% more, which is within the spread of the runs. Intake by webhook varied too much to show a change.
+
+Release 0.6.0 (79c7df2d) and commit b6234d1a ran in turn on an otherwise idle machine with 32 cores, three times each,
+with no round to warm up. The table gives every run, in order. A replay's figure is its user and system CPU time.
+
+| Measure | Reports | 0.6.0 | b6234d1a | Change of the median |
+|---|---|---|---|---|
+| Replay of 110 s of uneven Fernmoor, s | 76,699 | 77.9, 62.5, 68.1 | 72.5, 71.5, 71.4 | +5% |
+| Replay of a quiet tied site in fair weather, s | 38,733 | 20.2, 10.5, 10.7 | 17.8, 12.9, 14.0 | +31% |
+| The same with 40 s of rain, s | 41,899 | 21.7, 14.4, 16.6 | 28.1, 17.5, 19.1 | +15% |
+| With 90 s of rain, s | 46,343 | 30.6, 22.9, 24.6 | 28.7, 24.8, 23.4 | +1% |
+| With 3 minutes of rain, s | 50,803 | 47.4, 40.6, 42.8 | 52.8, 47.8, 48.4 | +13% |
+| With 12 minutes of rain, s | 65,556 | 85.7, 81.4, 81.7 | 95.9, 92.0, 91.7 | +13% |
+| Intake by webhook, µs a report | 36,000 | 295, 241, 188 | 273, 218, 269 | +12% |
+| Its median wait, ms | | 26, 22, 20 | 23, 20, 20 | |
+| Its 99th percentile, ms | | 102, 85, 27 | 100, 28, 30 | |
+
+Only with 3 and 12 minutes of rain is every new run slower than every old one. The first round of replays was the
+slowest for both commits, for no cause that was found. In the other two, the busy replay cost 14% and 5% more, and fair
+weather 22% and 31% more. The webhook stored every report in every run. The replays' answers were not scored here, each
+world has one seed, and no cost was traced to one fix.
+
+## Method
+
+Both commits replayed the same files. In each run, the six replays and `python -m bench.way_in webhook` ran side by side.
+
+- The busy world is from 0.6.0's `soundfix simulate fernmoor --uneven --seed 8101 --duration 110`.
+- The quiet worlds have 60 arrays and last 54 hours. They are from `generate(names, 8101, 1, 1)` in
+  `bench/quiet_conditions/worlds.py`, with `fair` or `rain` as the name and `RAIN_S` set to the length of the rain.
+  They were replayed with `--ties` and `--workers=1`.
+
+## The first fixes alone
+
+Commit 15c50620, which lacks the later fixes for quiet sites, was timed in turn with 0.6.0 in a separate comparison,
+also three times each. Its times cannot be set beside those above. The locator alone, intake by POST and the live
+cluster were not timed again.
 
 | Measure | 0.6.0 | 15c50620 |
 |---|---|---|
@@ -13,5 +49,4 @@ Release 0.6.0 (79c7df2d) and commit 15c50620 ran in turn on an idle machine with
 | The same: ellipses that miss | 0.09 to 0.11% | 0.11 to 0.22% |
 
 Neither lost a report. The replay's 9% was not traced to one fix. The live run is mostly its cold start, so its waits
-say nothing. Later fixes for quiet sites were not timed in turn. On a busy machine they made a quiet replay about a
-quarter slower.
+say nothing.
