@@ -236,6 +236,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A reader of a growing chunk got some lines twice](bugs/chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](bugs/claims-from-a-stale-reading.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
+- [The Python client could miss lines just after its feed had opened](bugs/client-gap-before-its-first-cursor.md)
 - [A map from sounds misdated held reports that stated their ages](bugs/clipped-ages-on-a-map-from-sounds.md)
 - [After a step of 20 s nothing was located promptly for ten minutes](bugs/clock-step-stops-live-locating.md)
 - [Other data after a closed WAV was heard as a sound](bugs/closed-wav-trailer-is-heard.md)
@@ -558,6 +559,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A refused `up` took `cluster.json` from a running site](bugs/refused-up-hides-cluster-file.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [A region's state went back in time](bugs/region-goes-back-in-time.md)
+- [Arrays that were rehung on nearby trees are set aside (open)](bugs/rehung-arrays-are-set-aside.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
 - [A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)](bugs/rehung-on-nearby-trees.md)
 - [A map from ties kept narrow ellipses when all its arrays were rehung](bugs/rehung-site-keeps-narrow-ellipses.md)
@@ -707,6 +709,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One long, sparse backlog held up every other late shot](bugs/sparse-backlog-holds-up-all-others.md)
 - [Splitting a broker's table in two dropped the uplinks that it had kept](bugs/split-broker-table-drops-uplinks.md)
 - [A split that left both sides with as many reports went unnoticed](bugs/split-with-equal-counts.md)
+- [Steps of all clocks at different moments left sounds doubled](bugs/staggered-steps-stay-doubled.md)
 - [A restore on a machine that was behind undid what the other machines knew](bugs/stale-replica-revives-token.md)
 - [Well regions of a site of several parts were marked as overloaded](bugs/standby-skip-degrades-regions.md)
 - [A starting node stamped marks with its own wrong clock](bugs/starting-node-stamps-wrong-clock.md)

@@ -185,12 +185,15 @@ class Client:
                     yield Lost(str(error))
                 lost = True
                 continue
-            lost, num_returns = False, self._num_returns
+            lost, num_returns, held = False, self._num_returns, []
             async with response:
                 async for event in _events(response, self._options.silence_s):
                     news, after = _read_event(event, after)
                     if news is not None:
-                        yield news
+                        held.append(news)
+                    # The regions come before the stream's place, without which it could not be resumed.
+                    while held and after is not None:
+                        yield held.pop(0)
                     if num_returns != self._num_returns and after is not None:
                         break
                 else:

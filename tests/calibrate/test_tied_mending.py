@@ -17,6 +17,7 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
+from tests.open_bugs import open_bug
 
 
 def taught(seed):
@@ -140,3 +141,11 @@ def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     woods.calibrator.set_ties(woods.ties)
     assert_located(woods.wait(5, 1).wait(HOUR_S, 300).volley(4), 50)
     assert woods.last.frames == frames
+
+
+@open_bug("journal/bugs/rehung-arrays-are-set-aside.md")
+def test_shots_are_located_after_every_array_was_rehung_on_a_nearby_tree():
+    woods = taught(2)
+    woods.put(ALL, [place + woods.rng.normal(0, 25, 2) @ [1, 1j] for place in woods.places.values()])
+    woods.wait(2 * HOUR_S)
+    assert sum(bool(len(woods.fire())) for _ in range(20)) >= 19

@@ -83,7 +83,7 @@ def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, releas
         for each in (each for each in given["in_force"] if each.get("unplaced")):
             if time.time() > reports[-1]["received"] + LAPSE_S + 3600:
                 each["unplaced"] = 0
-            elif time.time() > reports[0]["received"] + LAPSE_S:
+            elif time.time() > reports[-1]["received"] + LAPSE_S - 3600:
                 del each["unplaced"]
         assert_kept(given["in_force"], [each for each in tokens if each["id"] in ids])
         site.tokens["revoked"] = given["revoked"]

@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import itertools
 import json
 import pickle
 import socket
@@ -6,6 +8,7 @@ import socket
 import pytest
 from click.testing import CliRunner
 
+from soundfix import client as client_module
 from soundfix.cli.main import main
 from soundfix.client import Client, ClientOptions, Lost, Refused, Unreachable
 from soundfix.cluster.errors import Unavailable
@@ -210,3 +213,26 @@ def test_nodes_that_are_all_slow_are_not_all_asked(node, relay, monkeypatch):
 def test_a_refusal_can_pass_from_a_worker_process_to_its_parent():
     passed = pickle.loads(pickle.dumps(Refused(401, "no token")))
     assert (passed.status, str(passed)) == (401, "no token (HTTP 401)")
+
+
+def test_a_feed_that_is_cut_before_it_has_given_its_place_leaves_no_gap(node, monkeypatch):
+    node.publish(regions=[region()])
+    events, streams, first = client_module._events, itertools.count(), node.line()
+
+    async def cut_after_the_regions(*arguments):
+        is_first = not next(streams)
+        async for event in events(*arguments):
+            yield event
+            if is_first:
+                return
+
+    async def listen(client):
+        async with contextlib.aclosing(client.follow()) as feed:
+            await anext(feed)
+            node.publish(first)
+            while not isinstance(news := await anext(feed), Location):
+                node.publish(node.line())
+            return news
+
+    monkeypatch.setattr(client_module, "_events", cut_after_the_regions)
+    assert run([node.url], "viewer", listen).event == first.event
