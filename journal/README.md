@@ -365,6 +365,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Two admins revoked each other](bugs/last-admin-revoked.md)
 - [The last nodes that were left took more districts than their memory held](bugs/last-nodes-take-every-district.md)
 - [The end of an HTTP/1.0 export could be cut off unseen](bugs/last-piece-of-download-cut.md)
+- [A test judged lateness by a revised time](bugs/late-by-a-revised-time.md)
 - [Late copies of a log's first records made a sound member seem damaged](bugs/late-copies-hide-a-sound-member.md)
 - [Ties with heights, added to ties without, tore the map](bugs/late-heights-tear-the-map.md)
 - [A move that was found over a day late was never a problem](bugs/late-move-is-no-problem.md)
@@ -559,7 +560,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A refused `up` took `cluster.json` from a running site](bugs/refused-up-hides-cluster-file.md)
 - [An uplink whose reports were refused was answered 200](bugs/refused-uplink-gets-200.md)
 - [A region's state went back in time](bugs/region-goes-back-in-time.md)
-- [Arrays that were rehung on nearby trees are set aside (open)](bugs/rehung-arrays-are-set-aside.md)
+- [Arrays that were rehung on nearby trees were set aside](bugs/rehung-arrays-are-set-aside.md)
 - [After a round of battery changes, fixes trusted the old headings](bugs/rehung-arrays-give-wrong-positions.md)
 - [A site that was rehung on nearby trees swung off its ties (fixed; a shared move is covered up to 50 m)](bugs/rehung-on-nearby-trees.md)
 - [A map from ties kept narrow ellipses when all its arrays were rehung](bugs/rehung-site-keeps-narrow-ellipses.md)

@@ -7,3 +7,8 @@
   Those worlds now have two retractions. Both merge a right event of three reports into the shot beside it, which was not traced.
 - **Open:** 9 of the 85 shots still get no event of their own, since the silence of the deaf arrays counts against the few that heard them. Reports that waited in a queue are judged as before.
 - **Test:** `tests/site/test_deaf_volleys.py`.
+
+**That fix is undone, and the bug is open.** A second independent test (by a model) put half of a quiet site's arrays behind a link that
+is always 0.8 to 2 s slower. Their clocks take that delay in, so no receipt shows a step, and 10 to 100% of the shots stayed doubled in six
+worlds of seven. One pair of events cannot tell the two cases apart. Several sounds that split into the same two groups could, which has
+not been tried. The code is in commit b6234d1a.

@@ -17,7 +17,6 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
-from tests.open_bugs import open_bug
 
 
 def taught(seed):
@@ -143,7 +142,6 @@ def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     assert woods.last.frames == frames
 
 
-@open_bug("journal/bugs/rehung-arrays-are-set-aside.md")
 def test_shots_are_located_after_every_array_was_rehung_on_a_nearby_tree():
     woods = taught(2)
     woods.put(ALL, [place + woods.rng.normal(0, 25, 2) @ [1, 1j] for place in woods.places.values()])

@@ -34,6 +34,7 @@ def parted(gap_s):
     return numbered(reports), reports["array"][::3]
 
 
+@open_bug("journal/bugs/deaf-volley-is-merged.md")
 @pytest.mark.parametrize("gap_s", [0.4, 0.9])
 def test_two_shots_stay_two(gap_s):
     assert count_copies(parted(gap_s)[0]) == 0

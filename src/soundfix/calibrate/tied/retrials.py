@@ -32,6 +32,7 @@ _FAILED_SHARE = 0.55  # If fewer of its rebooted hearers match, a burst counts a
 _PROVING_SHARE = 0.8  # Wrong places in a regular layout often fit a smaller share, if their clocks are vague.
 _LEAST_LAG_SIGMA_S = 1e-4  # True clocks have no lag.
 _DOUBTING_NATS = -2.0  # A sound whose times speak so much against its rebooted hearers teaches nothing.
+_NEXT_TREE_M = 20.0
 _FRESH_S = 60.0  # Bursts that are nearer in time may have one cause,
 _SPELL_S = 900.0  # and those that no map explains may be of one storm for this long.
 _FEWEST_SHARED = 3  # Two bursts speak of the same arrays if they share so many.
@@ -78,7 +79,13 @@ class Retrials:
 
     def judge(self, bursts: list[Burst], maps: Maps, rebooted: Ints, effort: Effort) -> Verdict:
         """No sound has borne the `rebooted` arrays out since they did."""
-        verdict, placements = Verdict(), maps.learned.placements
+        verdict, placements = Verdict(), maps.learned.placements.copy()
+        # A crew that changes a battery may hang the array on the next tree, which the fit will follow.
+        handled = np.isin(placements["array"], rebooted)
+        placements["position_sigma_m"][handled] = np.hypot(
+            placements["position_sigma_m"][handled], _NEXT_TREE_M
+        )
+        maps = maps._replace(learned=replace(maps.learned, placements=placements))
         for burst in bursts:
             # `Absences` asks more of arrays that may have been carried off than that their times fit.
             held = np.isin(burst.onsets["array"], placements["array"][placements["unproven"]])

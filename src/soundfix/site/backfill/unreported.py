@@ -29,10 +29,6 @@ _NEARER_SHARE = 0.9
 _STEP_SIGMAS, _STEP_SHARE = 5.0, 0.25
 # Two gateways' usual delays may differ by this sigma, which no number of reports averages away.
 _GATEWAY_SIGMA_S = 0.05
-# Two whole groups of clocks that receipts have set differ by less than this many sigmas of one clock.
-_GROUP_SIGMAS = 3.0
-# Reports that all took longer than this to come were queued, so their receipts could not show a step.
-_BACKLOG_S = 15.0
 
 
 def were_lost(first: Table, second: Table, history: History) -> bool:
@@ -83,31 +79,6 @@ def were_received_apart(first: Table, second: Table, apart_s: float, epoch: Epoc
         variance += clock_sigma_s(calibration.clocks[rows], reports["array_time_s"]).max() ** 2
     step_s = delays_s[0].mean() - delays_s[1].mean()
     return bool(abs(step_s) < _STEP_SHARE * apart_s and apart_s - step_s > _STEP_SIGMAS * math.sqrt(variance))
-
-
-def were_timed_apart(first: Table, second: Table, apart_s: float, epochs: tuple[Epoch, Epoch]) -> bool:
-    """Return whether clocks that follow receipts part two events, and nothing shows those clocks to be wrong.
-
-    Such a site is quiet, and takes days to learn its dead time. So one report from each array is no sign of
-    copies there. The receipts must show a step, or the newer of the events' `epochs` bring them together.
-    """
-    if not all(any(frame.by_receipts for frame in each.calibration.frames) for each in epochs):
-        return False
-    # The present calibration is passed with the number 0.
-    newest = max(epochs, key=lambda each: each.number or math.inf)
-    delays_s, moves_s, sigmas_s = [], [], []
-    for reports, epoch in zip((first, second), epochs, strict=True):
-        (old_rows, old_s), (rows, new_s) = epoch.clock_index.read(reports), newest.clock_index.read(reports)
-        if not (read := (old_rows != NO_ROW) & (rows != NO_ROW)).any():
-            return False
-        delays_s.append((reports["received_s"] - old_s)[read].min())
-        moves_s.append(np.median((new_s - old_s)[read]))
-        clocks = newest.calibration.clocks[rows[read]]
-        sigmas_s.append(np.median(clock_sigma_s(clocks, reports["array_time_s"][read])))
-    if max(delays_s) > _BACKLOG_S:
-        return False
-    left_s = apart_s - max(delays_s[0] - delays_s[1], moves_s[0] - moves_s[1], 0.0)
-    return bool(left_s > max(apart_s / 2, _GROUP_SIGMAS * math.hypot(max(sigmas_s), _GATEWAY_SIGMA_S)))
 
 
 def _ranges_m(reports: Table, line: Location, epoch: Epoch) -> Floats:
