@@ -17,6 +17,7 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
+from tests.open_bugs import open_case
 
 
 def taught(seed):
@@ -142,8 +143,10 @@ def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     assert woods.last.frames == frames
 
 
-def test_shots_are_located_after_every_array_was_rehung_on_a_nearby_tree():
-    woods = taught(2)
+@pytest.mark.parametrize("seed", [2, open_case(3, reason="Five of its ellipses miss")])
+def test_shots_are_located_after_every_array_was_rehung_on_a_nearby_tree(seed):
+    woods = taught(seed)
     woods.put(ALL, [place + woods.rng.normal(0, 25, 2) @ [1, 1j] for place in woods.places.values()])
     woods.wait(2 * HOUR_S)
-    assert sum(bool(len(woods.fire())) for _ in range(20)) >= 19
+    errors_m, majors_m = np.concatenate([woods.fire()[-1:] for _ in range(20)]).T
+    assert len(errors_m) >= 19 and (errors_m > majors_m).sum() <= 1
