@@ -8,4 +8,5 @@
   `Retrials` withholds the bursts and sets the array aside, where it should have been fitted again from a looser place.
 - **Fix.** Those trials now allow each rebooted array 20 m more. The tester's world locates all 36 shots, with one miss. Four test worlds
   locate all 80, with 5 misses, all in one world, and ellipses of about 57 m.
+- **Cost.** Of six worlds whose arrays had changed spots, one located 5 of 24 shots where it had located 23. None had a miss, before or after.
 - **Test.** The last one in `tests/calibrate/test_tied_mending.py`.
