@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from soundfix.cluster.files.settings import has_nodes
 from tests.cluster.logs import DEADLINE_S
 
 ENVIRONMENT = {**os.environ, "PATH": tools_path()}
+START_DEADLINE_S = 900  # A first start also compiles.
 LOOPBACK_ONLY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -54,6 +56,7 @@ class Site:
     def up_on_any_ports(self, *options):
         command = [sys.executable, "-m", "soundfix", "up", "--dir", str(self.folder), *options]
         self.launcher = self.start(command, stdout=subprocess.PIPE)
+        assert select.select([self.launcher.stdout], [], [], START_DEADLINE_S)[0], "the site did not start"
         assert b"is ready" in self.launcher.stdout.readline()
         cluster = json.loads((self.folder / "cluster.json").read_text())
         self.nodes, self.tokens = cluster["nodes"], cluster["tokens"]

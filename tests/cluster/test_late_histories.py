@@ -25,7 +25,6 @@ from tests.cluster.folders import add_reports, soundfix
 from tests.cluster.logs import DEADLINE_S
 from tests.cluster.simulation import Cluster
 from tests.cluster.test_retention import ask
-from tests.open_bugs import open_bug
 from tests.store.ledgers import START_S, report
 from tests.web.locating import calibration
 
@@ -101,15 +100,3 @@ def test_a_late_history_forgets_places_but_undoes_nothing(monkeypatch, tmp_path,
         ((kept, _),) = ask(cluster, lambda service: service.withdrawals())
         cluster.run(1)
         assert (kept, days_of(ledger.settings)) == (made if theirs.cancelled else theirs, 45)
-
-
-@open_bug("Nothing orders the changes of two logs, so a late history undoes nothing")
-def test_a_longer_limit_that_only_a_late_history_has_is_kept(monkeypatch, tmp_path):
-    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
-        cluster.start()
-        ledger, encode = cluster.nodes[0].service._replica.ledger, msgspec.msgpack.encode
-        ask(cluster, lambda service: write_once(service._replica, DAYS_KEY, encode(45)))
-        late = [Setting(DAYS_KEY, 2, encode(365))]
-        ask(cluster, lambda service: service.take_away_as(ledger.state.cursor_base, late))
-        cluster.run(1)
-        assert days_of(ledger.settings) == 365

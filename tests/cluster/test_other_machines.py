@@ -38,6 +38,7 @@ from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
+from soundfix.store.retention import days_of
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
 from tests.cluster.folders import (
@@ -56,6 +57,7 @@ from tests.cluster.folders import (
 from tests.cluster.logs import within_deadline
 from tests.cluster.test_lineage import backed_up, gateways_arrays, limit_gateway
 from tests.cluster.test_members import with_new_ports
+from tests.cluster.test_restored_limits import limit
 from tests.cluster.test_restoring import DAY_S, set_clock
 
 
@@ -122,6 +124,23 @@ def test_a_restore_does_not_wait_for_the_history_of_a_replica_that_is_given_up(a
     soundfix(*apart.restore)
     take_up_the_restore(apart, lost=["n3"])
     assert not works(apart.n1, "gateway")
+
+
+@pytest.mark.parametrize(
+    ("lost", "emptied", "days"), [([], None, 365), (["n3"], None, 365), (["n3"], "n2", None)]
+)
+def test_a_restore_keeps_a_limit_on_reports_only_if_most_replicas_vouch_for_it(apart, lost, emptied, days):
+    for node in (apart.n1, apart.n2, apart.n3):
+        limit(node, 30)
+    soundfix("backup", backup := apart.backup.with_name("limited"), "--dir", apart.n1.parent, "--incomplete")
+    for node in (apart.n2, apart.n3):
+        limit(node, 365)
+    if emptied:
+        shutil.rmtree(getattr(apart, emptied))
+        getattr(apart, emptied).mkdir()
+    soundfix(*RESTORE_REAL, backup, "--dir", apart.n1.parent, "--replace")
+    take_up_the_restore(apart, lost)
+    assert days_of(history_of(apart.n1).settings) == days
 
 
 def test_a_restore_waits_for_a_history_that_cannot_be_read_just_now(apart, monkeypatch):

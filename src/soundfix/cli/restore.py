@@ -188,7 +188,10 @@ def _tell_of_settings(site_dir: Path, restored: restoring.Restored, is_trial: bo
 
 def _tell_of_retention(restored: restoring.Restored) -> None:
     if restored.days is not None:
-        click.echo(f"Reports will be DELETED after {restored.days} days: see `soundfix retention`.")
+        click.echo(
+            f"Reports will be DELETED after {restored.days} days, if most replicas still have their "
+            "archives: see `soundfix retention`."
+        )
     elif restored.backup_days is not None:
         click.echo(
             "Reports are now KEPT FOR EVER, since the backup's limit may not be the latest. "

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.backup.restore_settings import outlast_others
+from soundfix.cluster.backup.restore_settings import count_witnesses, keep_reports, outlast_others
 from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
 from soundfix.store.archive_files import amend_restored
@@ -36,9 +36,11 @@ class FolderHistories:
             [_Told(each.state, each.settings, each.begun_s) for each in self._served()]
         )
 
-    def heed(self, untried: Untried, answers: Sequence[bytes]) -> None:
+    def heed(
+        self, untried: Untried, replicas: Sequence[bytes], workers: Sequence[bytes], majority: int
+    ) -> None:
         folders = [self._served()]
-        for answer in answers:
+        for answer in (*replicas, *workers):
             told = msgspec.msgpack.decode(answer, type=list[_Told])
             folders.append(
                 [History(Path(), each.state, each.settings, begun_s=each.begun_s) for each in told]
@@ -47,7 +49,11 @@ class FolderHistories:
         earlier = [each for histories in folders for each in histories[:-1]]
         try:
             restored = read_history(self._folder / ARCHIVE_FILE)
-            settings = outlast_others(_before_restore(restored, untried), last, earlier, untried.revoked)
+            source = _before_restore(restored, untried)
+            settings = outlast_others(source, last, earlier, untried.revoked)
+            # A confirmed change is on a majority of the disks, so fewer than that can all have missed it.
+            if count_witnesses(source, last, earlier, folders[: len(replicas) + 1]) < majority:
+                keep_reports(settings, None)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
             amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
         except UNREADABLE as error:

@@ -107,6 +107,14 @@ def outlast_others(
     return settings
 
 
+def count_witnesses(
+    source: History, last: Sequence[History], earlier: Sequence[History], folders: Sequence[Sequence[History]]
+) -> int:
+    """Return how many of the folders have a copy of the log that was last in service."""
+    latest = _last_in_service(source, last, earlier)[:1]
+    return sum(any(each.shares_log(log) for each in folder for log in latest) for folder in folders)
+
+
 def _revoke(settings: dict[str, Setting], ids: Collection[str]) -> None:
     for key in [key for key in settings if key.startswith(TOKEN_PREFIX) and _id_of(key) in ids]:
         _put(settings, key, None)

@@ -98,8 +98,10 @@ class Histories(Protocol):
     def tell(self) -> bytes:
         """Returns what a restore on another machine must know of them. Raises OSError."""
 
-    def heed(self, untried: Untried, answers: Sequence[bytes]) -> None:
-        """Amends the restored archive by what the other replicas tell. Raises OSError."""
+    def heed(
+        self, untried: Untried, replicas: Sequence[bytes], workers: Sequence[bytes], majority: int
+    ) -> None:
+        """Amends the restored archive by what the other nodes tell. Raises OSError."""
 
 
 class Answers(Protocol):

@@ -7,7 +7,8 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.channel import Histories, Peers
-from soundfix.cluster.quorum.rejoin import Wait
+from soundfix.cluster.quorum.rejoin import Wait, majority
+from soundfix.cluster.quorum.roster import Roster
 
 
 async def heed(
@@ -15,21 +16,22 @@ async def heed(
     origin: Origin,
     histories: Histories | None,
     peers: Peers,
-    replicas: Sequence[NodeSettings],
-    workers: Sequence[NodeSettings],
+    roster: Roster,
+    heard: Sequence[NodeSettings],
 ) -> Wait:
-    """Do so, if `origin` was declared in this folder. The site has not gone on without any of `replicas`."""
+    """Do so, if `origin` was declared in this folder. The site has not gone on without any of `heard`."""
     if folder.origin == origin and (untried := folder.untried):
-        told = await peers.histories(replicas)
+        told = await peers.histories(heard)
         if silent := [name for name, each in told.items() if each is None]:
             return Wait(
                 f"{', '.join(silent)} cannot read its history, which may hold revocations: "
                 "make room on its disk, or stop it and move its data folder away"
             )
         # A worker's history counts too, but none is waited for: it may be gone for good.
-        alive = await peers.progress(workers)
-        told |= await peers.histories([each for each in workers if alive[each.name]])
+        alive = await peers.progress(roster.workers)
+        also = await peers.histories([each for each in roster.workers if alive[each.name]])
         if histories:
-            await asyncio.to_thread(histories.heed, untried, [each for each in told.values() if each])
+            replicas, workers = ([each for each in some.values() if each] for some in (told, also))
+            await asyncio.to_thread(histories.heed, untried, replicas, workers, majority(len(roster.nodes)))
         folder.note_heeded()
     return Wait("the restored node has yet to read the other replicas' histories")

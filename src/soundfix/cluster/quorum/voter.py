@@ -333,9 +333,7 @@ class Voter:
         if any(
             each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
         ):
-            return await heed(
-                self._folder, origin, self._histories, self._peers, heard, self._replicas.workers
-            )
+            return await heed(self._folder, origin, self._histories, self._peers, self._replicas, heard)
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:
