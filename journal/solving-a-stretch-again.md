@@ -57,4 +57,4 @@ Whole tied replays of a new seed, 9401, hardly changed. Cells are before and aft
 
 An independent test (by a model) set every clock each 64 s, with an error of 0.06 to 0.1 s. A replay of 36 arrays then took 77 s of CPU time, where it had taken 33 s, and its scores were about the same.
 With 80 arrays it took over three times as long. With no steps it took 15 s, before and after. Steps of unlike sizes make many groups, and each group has its neighbours' reports matched again.
-Nothing yet limits that work in one round.
+That work now has [an allowance](bugs/often-set-clocks-overload-the-calibrator.md).

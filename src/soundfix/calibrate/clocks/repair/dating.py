@@ -3,6 +3,9 @@
 It does not matter how a step was found, how large it is, or whether its reports came live. The sounds of
 that time are located by the arrays that did not take the step, and `stretches.py` scores each cut by them.
 Clocks that stepped alike did so at about one moment, which settles it for those whose own reports do not.
+
+Clocks that are set every minute step faster than they can be dated. So that work has an allowance, which
+grows with time. Once it is spent, steps wait, and the largest are dated first.
 """
 
 import numpy as np
@@ -38,6 +41,10 @@ _SOUND_SPAN_S = 4.0  # All the reports of a sound are made within this.
 # At most so many reports of an array are associated, and a group tries so many moments.
 _MOST_HEARD = 400
 _MOST_MOMENTS = 500
+# In reports associated for each array: the most allowance, which covers one step of half a busy site's
+# clocks, and what each second adds. That is about what following the site's sounds takes.
+_MOST_ALLOWANCE = 600.0
+_ALLOWANCE_HZ = 1.0
 _SCORING_WORK = 5  # This is for each stretch, in the work of fitting one report.
 _TICK_S = 1e-5
 
@@ -54,6 +61,8 @@ class StepDater:
         """By the id of a step: the first report that would be news in its stretch."""
         self._first_s = self._last_s = -np.inf
         """When the first and the last of those steps fell due."""
+        self._spent_until_s = {True: -np.inf, False: -np.inf}
+        """When there is allowance again: for steps that receipts hide, and for the others."""
 
     def date(self, now_s: float, effort: Effort) -> None:
         """Do whatever is due."""
@@ -68,23 +77,45 @@ class StepDater:
         stretches = self._stretches(steps[_are_alike(steps["size_s"][:, None], sizes_s).any(axis=1)])
         sizes_s = np.array([each.step["size_s"] for each in stretches])
         since_s, until_s = np.reshape([each.span_s(self._working_map) for each in stretches], (-1, 2)).T
-        left = np.ones(len(stretches), bool)
+        left, groups = np.ones(len(stretches), bool), []
         for k, each in enumerate(stretches):
             if left[k] and (each.reports["id"] >= due.get(int(each.step["id"]), np.inf)).any():
-                group = (
+                chosen = (
                     left & _are_alike(sizes_s, sizes_s[k]) & (since_s <= until_s[k]) & (since_s[k] <= until_s)
                 )
-                self._date_group([stretches[j] for j in np.flatnonzero(group)], effort)
-                left &= ~group
+                groups.append([stretches[j] for j in np.flatnonzero(chosen)])
+                left &= ~chosen
+        for group in sorted(groups, key=lambda group: -sum(abs(each.step["size_s"]) for each in group)):
+            if not self._date_if_allowed(group, now_s, effort):
+                self._due |= {key: due[key] for each in group if (key := int(each.step["id"])) in due}
+        self._first_s, self._last_s = now_s, np.inf
+
+    def _date_if_allowed(self, group: list[Stretch], now_s: float, effort: Effort) -> bool:
+        """A backlog across a plain step needs no allowance, since all of it may be on the wrong side."""
+        working_map, is_hidden = self._working_map, self._is_hidden(group)
+        if not is_hidden and any(self._are_late(each.reports).any() for each in group):
+            self._date_group(group, effort)
+            return True
+        if now_s < self._spent_until_s[is_hidden]:
+            return False
+        since_s = max(self._spent_until_s[is_hidden], now_s - _MOST_ALLOWANCE / _ALLOWANCE_HZ)
+        spent = self._date_group(group, effort) / len(working_map.arrays)
+        self._spent_until_s[is_hidden] = since_s + spent / _ALLOWANCE_HZ
+        return True
+
+    def _is_hidden(self, group: list[Stretch]) -> bool:
+        return bool(0 < abs(group[0].step["size_s"]) < self._working_map.radio.tolerance_s)
+
+    def _are_late(self, reports: Table) -> Mask:
+        if not len(reports):
+            return np.zeros(0, bool)
+        return np.asarray(~(np.abs(reports["received_s"] - self._working_map.read(reports)[1]) < LATE_S))
 
     def _note_news(self, steps: Table, now_s: float) -> None:
         working_map = self._working_map
         reports = self._reports_of(steps["array"], self._next_id)
-        late = (
-            ~(np.abs(reports["received_s"] - working_map.read(reports)[1]) < LATE_S) if len(reports) else []
-        )
         new_ids = steps["id"][working_map.clocks["id"][steps["new"]] >= self._next_clock_id]
-        late_ids = steps["id"][np.isin(steps["array"], reports["array"][late])]
+        late_ids = steps["id"][np.isin(steps["array"], reports["array"][self._are_late(reports)])]
         if len(new_ids) or len(late_ids):
             self._first_s, self._last_s = self._first_s if self._due else now_s, now_s
             self._due = dict.fromkeys(late_ids.tolist(), self._next_id) | self._due
@@ -104,17 +135,20 @@ class StepDater:
             for step, own in zip(steps, owns, strict=True)
         ]
 
-    def _date_group(self, group: list[Stretch], effort: Effort) -> None:
-        """The witnesses' sounds give the first cuts. With those, the group's own reports locate the rest."""
+    def _date_group(self, group: list[Stretch], effort: Effort) -> int:
+        """The witnesses' sounds give the first cuts. With those, the group's own reports locate the rest.
+
+        Return how many reports were associated.
+        """
         working_map, (reports, witnesses) = self._working_map, self._heard_meanwhile(group)
         draft, heard = working_map, reports[np.isin(reports["array"], witnesses)]
         # With no witnesses, and a step that receipts hide, any cuts would only bear themselves out.
-        is_hidden = 0 < abs(group[0].step["size_s"]) < working_map.radio.tolerance_s
-        if is_hidden and len(witnesses) <= _LEAST_WITNESSES:
-            return
-        found = list[tuple[int, float]]()
+        if self._is_hidden(group) and len(witnesses) <= _LEAST_WITNESSES:
+            return 0
+        found, num_heard = list[tuple[int, float]](), 0
         for _ in range(_PASSES if len(group) > 1 else 1):
             association = Association.of(heard, draft, effort).trusted()
+            num_heard += len(heard)
             landmarks, sounds = association.landmarks(draft), association.matches["sound"]
             counts = np.bincount(sounds, np.isin(association.reports["array"], witnesses), len(landmarks))
             landmarks["weight"][counts < _LEAST_WITNESSES] = _UNWITNESSED_WEIGHT
@@ -130,6 +164,7 @@ class StepDater:
                 array, size_s, found_s = stretch.step[["array", "size_s", "found_s"]].item()
                 self._found_s |= dict.fromkeys(working_map.clocks["id"][stretch.old_rows].tolist(), found_s)
                 working_map.changes.add(array, Reason.CLOCK_STEPPED, moment_s, ids.min(), size_s, again=True)
+        return num_heard
 
     def _best_cuts(self, group: list[Stretch], landmarks: Table) -> list[tuple[int, float]]:
         working_map, tree, cuts = self._working_map, KDTree(landmarks["position_m"][:, :2]), []
