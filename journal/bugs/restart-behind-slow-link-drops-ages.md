@@ -5,6 +5,15 @@
 - **Cause.** Only the arrays' own clocks can tell a slow link from a radio server's clock that was set back, and the node forgot those.
   With no witness, it took any steady wait for a step.
 - **Fix.** The clocks of 16 arrays are kept on the disk beside the server's. After a restart they get an hour to tell.
-- **Left.** If the machine itself has rebooted, or its clock was set, the arrays seem late by as much as the server does in either
-  case. The two histories give the same input, and a steady wait is still taken for a step.
 - **Test.** `test_after_a_restart_the_arrays_still_tell_a_slow_link_from_a_clock_that_was_set` in `tests/connectors/test_server_clock.py`.
+
+## A reboot of the machine
+
+Only the wall clock spans a reboot, and if that is put forward, the arrays seem late by as much as the server does. So the kept arrays were forgotten, and a steady wait was taken for a step.
+
+- **Fix.** If the server's stamps had agreed with the wall clock, both were right, and the kept arrays are believed. Should the wall clock be ahead after the reboot, the ages then take its error out of the
+  sounds' times. They follow every later setting of it, until an uplink comes promptly. A steady wait of over a minute is still a step.
+- **A second cause,** found by reading. After any restart, the room for drift was counted from the machine's boot, at 8.6 s a day. On a machine that had been up for a month, a restart so took
+  four minutes off every age. The moment of the last uplink is now kept too, to within ten minutes.
+- **Left.** If the two clocks had disagreed, a wall clock that the reboot put right gives the same input as a slow link. A wall clock that is behind after the reboot hides as much of a wait.
+- **Tests.** The four after that one. The first replaces an expected failure which gave the clock no kept arrays, and so had the same input as a test that asks for the opposite.

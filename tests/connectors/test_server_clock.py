@@ -8,7 +8,6 @@ from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
-from tests.open_bugs import open_bug
 from tests.web.scripted import Node, wait_for
 
 
@@ -69,17 +68,54 @@ def test_after_a_restart_the_arrays_still_tell_a_slow_link_from_a_clock_that_was
     assert ages_s[0 if waited_s else 40 :] == pytest.approx([waited_s] * (80 if waited_s else 40), abs=0.1)
 
 
-@open_bug("journal/bugs/restart-behind-slow-link-drops-ages.md")
-def test_a_slow_link_stays_an_age_through_a_reboot_of_the_machine():
-    clock = ServerClock({SERVER: -5000.0})
-    assert [take(clock, now_s, waited_s=20) for now_s in range(0, 30, 5)] == pytest.approx([20] * 6, abs=0.1)
+def restarted(zero_s, before_s, since_s=0.0):
+    """Return the clock of a node that heard 40 arrays from an uptime on, and then began again.
+
+    The wall clock showed `before_s` at an uptime of 0, and `zero_s` gives what it shows for that now.
+    """
+    stored_s = {}
+    clock = ServerClock({}, lambda name, lead_s: stored_s.update({name: lead_s}), lambda: before_s)
+    for step in range(40):
+        take(clock, since_s + step, array=f"a{step}")
+    leads_s = {name: lead_s + before_s - zero_s() for name, lead_s in stored_s.items() if lead_s is not None}
+    return ServerClock(leads_s, zero_s=zero_s)
 
 
-def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a"):
+def ages_after_a_reboot_s(clock, since_s=100, **given):
+    """The machine booted at 60 s."""
+    return [take(clock, since_s + 5 * n, array=f"a{39 - n % 40}", booted_s=60, **given) for n in range(80)]
+
+
+@pytest.mark.parametrize(("waited_s", "error_s"), [(5, 0), (20, 0), (0, -20)])
+def test_a_slow_link_stays_an_age_through_a_reboot_of_the_machine(waited_s, error_s):
+    ages_s = ages_after_a_reboot_s(restarted(lambda: 5060.0, 5000.0), waited_s=waited_s, error_s=error_s)
+    assert ages_s[0 if waited_s else 40 :] == pytest.approx([waited_s] * (80 if waited_s else 40), abs=0.1)
+
+
+@pytest.mark.parametrize(("before_s", "after_s"), [(-20, 0), (0, -20), (0, 3600)])
+def test_a_wall_clock_that_a_reboot_puts_right_or_far_out_gives_no_lasting_age(before_s, after_s):
+    assert max(ages_after_a_reboot_s(restarted(lambda: 5060.0 + after_s, 5000.0 + before_s))[2:]) < 0.1
+
+
+@pytest.mark.parametrize("waited_s", [0, 5])
+def test_ages_follow_a_wall_clock_that_is_put_right_some_time_after_a_reboot(waited_s):
+    zeros_s = [5080.0]
+    clock = restarted(lambda: zeros_s[-1], 5000.0)
+    assert ages_after_a_reboot_s(clock, waited_s=waited_s) == pytest.approx([20 + waited_s] * 80, abs=0.1)
+    zeros_s.append(5060.0)
+    assert ages_after_a_reboot_s(clock, 500, waited_s=waited_s) == pytest.approx([waited_s] * 80, abs=0.1)
+
+
+def test_a_restart_on_a_machine_that_has_been_up_for_months_keeps_the_ages():
+    clock = restarted(lambda: 0.0, 0.0, since_s=1e7)
+    assert take(clock, 1e7 + 100, waited_s=20, array="a39") == pytest.approx(20, abs=0.1)
+
+
+def take(clock, now_s, *, waited_s=0.0, error_s=0.0, boot=1, array="a", booted_s=0.0):
     """Return the age of a heartbeat that comes now, from a server whose clock has this error."""
     made_s = now_s - waited_s
     beat = Report(array=array, boot=boot, seq=1, time=1.8e9 + 7 * boot + made_s, kind="heartbeat")
-    return clock.waited_s(5000.0 + made_s + error_s, now_s, array, *encode_frames([beat]))
+    return clock.waited_s(5000.0 + made_s + error_s, now_s - booted_s, array, *encode_frames([beat]))
 
 
 def test_a_slower_link_is_an_age_for_as_long_as_it_lasts_and_a_clock_set_back_is_not():

@@ -109,7 +109,7 @@ class Hold:
 
     def leads_of(self, sender: str) -> dict[str, float]:
         """Return by clock what was last given to `note_lead`, perhaps before a restart."""
-        parts = ((key.partition("\n"), lead_s - _booted_s()) for key, lead_s in self._leads_s.items())
+        parts = ((key.partition("\n"), lead_s - uptime_zero_s()) for key, lead_s in self._leads_s.items())
         return {clock: lead_s for (own, _, clock), lead_s in parts if own == sender}
 
     def note_lead(self, sender: str, clock: str, lead_s: float | None) -> None:
@@ -117,8 +117,8 @@ class Hold:
         key = f"{sender}\n{clock}"
         if lead_s is None:
             self._leads_s.pop(key, None)
-        elif abs(lead_s + _booted_s() - self._leads_s.get(key, math.inf)) > _LEAD_STEP_S:
-            self._leads_s[key] = lead_s + _booted_s()
+        elif abs(lead_s + uptime_zero_s() - self._leads_s.get(key, math.inf)) > _LEAD_STEP_S:
+            self._leads_s[key] = lead_s + uptime_zero_s()
 
     def take(self, uplink: Uplink, *, is_copy: bool = False) -> Held:
         """Hold an uplink, unless it is held already. Raises `Overloaded` if there is no room for it."""
@@ -211,7 +211,7 @@ class Hold:
         removed, self._unremoved = self._unremoved, {}
         for uplink in added:
             del self._unwritten[uplink]
-        booted_s, leads_s = _booted_s(), dict(self._leads_s)
+        booted_s, leads_s = uptime_zero_s(), dict(self._leads_s)
         times_s = {uplink: held.heard_s and held.heard_s + booted_s for uplink, held in added.items()}
         try:
             await asyncio.wrap_future(self._disk.submit(self._file.change, removed, times_s, leads_s))
@@ -228,7 +228,7 @@ class Hold:
 
     async def _read(self) -> None:
         found, leads_s, damage = await asyncio.wrap_future(self._disk.submit(_salvage, self._file))
-        self._leads_s, self._written_leads_s, booted_s = leads_s | self._leads_s, leads_s, _booted_s()
+        self._leads_s, self._written_leads_s, booted_s = leads_s | self._leads_s, leads_s, uptime_zero_s()
         for uplink, time_s in found.items():
             if uplink not in self._held and uplink not in self._unremoved:
                 self._on_held(held := self._add(uplink))
@@ -244,7 +244,7 @@ class Hold:
         self._file_is_read = True
 
 
-def _booted_s() -> float:
+def uptime_zero_s() -> float:
     """Return the wall clock's time at the monotonic clock's zero."""
     return time.time() - time.monotonic()
 

@@ -3,6 +3,10 @@
 A clock that is set back looks like a wait. The arrays' own clocks tell the two apart, since a wait makes an
 uplink late by those too. Where they cannot, a wait is not told if anything speaks against it: a report with
 no age is dated more slowly, but one with a false age is dated wrongly.
+
+Only this machine's wall clock spans a reboot, and it may have been set then. So what was known before one is
+believed only if the server agreed with that clock, which shows that both were right. It then follows every
+setting of the wall clock, until an uplink comes promptly.
 """
 
 import math
@@ -12,8 +16,8 @@ from dataclasses import dataclass, field
 from soundfix.formats.frames import decode_frame
 from soundfix.model.report import MAX_ARRAYS
 
-SERVER, _UPTIME = "", "uptime"
-"""The names under which leads are kept, besides those of arrays."""
+SERVER, _UPTIME, _NOTED = "", "uptime", "noted"
+"""The names under which leads are kept, besides those of arrays. The last is of a clock that stands at 0."""
 _NUM_KEPT = 16
 _KEEP_EVERY_S = 600.0  # Each costs a write to the disk.
 _KEPT_REPORT_WITHIN_S = 3600.0
@@ -21,6 +25,7 @@ _DRIFT = 100e-6  # seconds a second, between the server's clock and this machine
 _PROMPT_S = 1.0  # A shorter wait is within a radio's own spread, so no array can bear it out.
 _SHARE = 0.25  # An array's clock shows all of a wait, or none of it, to within this share.
 _WITNESSES = 3
+_AGREEING_S = 2.0  # Two clocks that are set from a time server are this near, with a link's least delay.
 _LONGEST_LINK_S = 60.0  # a longer wait is a backlog's, which drains
 _STEADY_S = 10.0  # A wait that has stayed the same for this long is not draining.
 
@@ -50,35 +55,67 @@ class ServerClock:
     """One sender's. Only the wait beyond its quickest uplink's is told, so a constant error does no harm."""
 
     def __init__(
-        self, leads_s: Mapping[str, float] = {}, keep: Callable[[str, float | None], None] = lambda *_: None
+        self,
+        leads_s: Mapping[str, float] = {},
+        keep: Callable[[str, float | None], None] = lambda *_: None,
+        zero_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        """`leads_s` is what `keep` was given before a restart. It dates the queue that has built up since."""
-        self._keep = keep
+        """`leads_s` is what `keep` was given before a restart. It dates the queue that has built up since.
+
+        `zero_s` gives the wall clock's time at an uptime of 0.
+        """
+        self._keep, self._zero_s = keep, zero_s
         self.least_s = leads_s.get(SERVER, math.inf)
         """The least that uptime has been ahead of the server's stamp, with room for drift since."""
-        self._noted_s, self._prompt_stamp_s = 0.0, -math.inf
+        self._noted_s = leads_s.get(_NOTED, 0.0)
+        self._kept_noted_s = self._prompt_stamp_s = -math.inf
         self._prompt: dict[str, tuple[bytes, float]] = {}
         """By array: its last frame that came promptly, and the uptime then."""
         self._doubt: _Doubt | None = None
-        self._kept = {name: lead_s for name, lead_s in leads_s.items() if name not in (SERVER, _UPTIME)}
+        self._kept = {
+            name: lead_s for name, lead_s in leads_s.items() if name not in (SERVER, _UPTIME, _NOTED)
+        }
         """By boot and array, of a few: how far uptime was ahead of its own clock when it came promptly."""
         self._kept_s, self._is_checked = -math.inf, False
-        # If this machine's clock may have been set, the arrays would seem late by just as much as the server.
+        self._followed_zero_s: float | None = None
+        """While the leads rest on the wall clock: its `zero_s` when they last followed it."""
         if abs(leads_s.get(_UPTIME, math.inf)) > _PROMPT_S:
-            for name in list(self._kept):
-                self._forget(name)
+            if abs(self.least_s + zero_s()) < _AGREEING_S:
+                self._followed_zero_s = zero_s()
+            else:
+                self._leave_wall_clock()
 
     def waited_s(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         """Take an uplink that the server stamped with one time, and that came at another."""
+        self._follow_wall_clock()
         wait_s = self._judge(stamped_s, uptime_s, array, frame)
         self._keep(SERVER, self.least_s)
+        if uptime_s >= self._kept_noted_s + _KEEP_EVERY_S:
+            self._kept_noted_s = uptime_s
+            self._keep(_NOTED, uptime_s)
         return wait_s
+
+    def _follow_wall_clock(self) -> None:
+        if self._followed_zero_s is None:
+            return
+        set_s = self._zero_s() - self._followed_zero_s
+        self._followed_zero_s += set_s
+        self.least_s -= set_s
+        self._kept = {name: lead_s - set_s for name, lead_s in self._kept.items()}
+
+    def _leave_wall_clock(self) -> None:
+        """If it has been set, the kept arrays would seem late by just as much as the server."""
+        self._followed_zero_s = None
+        for name in list(self._kept):
+            self._forget(name)
 
     def _judge(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         ahead_s = uptime_s - stamped_s
-        self.least_s = min(ahead_s, self.least_s + _DRIFT * (uptime_s - self._noted_s))
+        self.least_s = min(ahead_s, self.least_s + _DRIFT * max(uptime_s - self._noted_s, 0.0))
         self._noted_s, wait_s = uptime_s, ahead_s - self.least_s
         if wait_s < _PROMPT_S:
+            if self._followed_zero_s is not None:
+                self._leave_wall_clock()
             if len(self._prompt) > MAX_ARRAYS:
                 self._prompt.clear()
             is_new = array not in self._prompt
@@ -88,7 +125,7 @@ class ServerClock:
                 self._keep_witness(array, frame, uptime_s)
             return wait_s
         share = self._late_s(array, frame, uptime_s) / wait_s
-        if abs(share - 1) < _SHARE:
+        if abs(share - 1) < _SHARE and (self._followed_zero_s is None or wait_s < _LONGEST_LINK_S):
             self._doubt, self._is_checked = None, True
             return wait_s
         if (doubt := self._doubt) is None or not doubt.goes_on(wait_s, uptime_s):

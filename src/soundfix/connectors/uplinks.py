@@ -25,7 +25,7 @@ from soundfix.cluster.serving.lanes import RECORD_REPORTS
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
-from soundfix.connectors.hold import HOLD_FILE, Held, Hold
+from soundfix.connectors.hold import HOLD_FILE, Held, Hold, uptime_zero_s
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
@@ -103,7 +103,9 @@ class Uplinks:
         if found.stamped_s is not None:
             if (clock := self._clocks.get(sender.name)) is None:
                 clock = self._clocks[sender.name] = ServerClock(
-                    self.hold.leads_of(sender.name), functools.partial(self.hold.note_lead, sender.name)
+                    self.hold.leads_of(sender.name),
+                    functools.partial(self.hold.note_lead, sender.name),
+                    uptime_zero_s,
                 )
             heard_s -= clock.waited_s(found.stamped_s, heard_s, found.array, found.frame)
         if (battery := found.battery_percent) is None and self._batteries:
