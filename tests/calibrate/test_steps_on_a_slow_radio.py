@@ -4,7 +4,6 @@ import numpy as np
 
 from tests.calibrate.driving import Drive, grove
 from tests.calibrate.outages import Troubles
-from tests.open_bugs import open_bug
 
 
 def errors_after_steps_s(step_s, spread_s):
@@ -23,6 +22,5 @@ def test_steps_at_different_moments_are_not_all_dated_at_one():
     assert np.mean(shares) < 0.02
 
 
-@open_bug("journal/bugs/staggered-steps-stay-doubled.md")
 def test_a_step_forward_of_all_clocks_leaves_no_report_late():
     assert np.mean(errors_after_steps_s(2.0, 2.0) > 1.5) < 0.05

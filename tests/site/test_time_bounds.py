@@ -67,6 +67,17 @@ def test_bounds_hold_a_shot_after_a_step_back_that_later_passes_for_drift():
     assert bounds_s(line)[0] < 1.2 * scripted.DAY_S < bounds_s(line)[1]
 
 
+def test_bounds_hold_once_a_slow_radio_s_delays_have_taken_in_a_step_forward_of_all_clocks():
+    times_s, rng = np.arange(90, 200, 10), np.random.default_rng(0)
+    reports = numbered(heartbeats(np.arange(0, 200, 2)), shots(*times_s, count=20))
+    reports["array_time_s"] += 2.0 * (reports["received_s"] > START_S + 85)
+    reports["received_s"] += rng.lognormal(0, 0.6, len(reports))
+    stage = Stage(numbered(reports), calibration=replace(GROVE, radio_delays_s=(-1.5, -1.1, -0.8, -0.3, 0.4)))
+    stage.until(260)
+    earliest_s, latest_s = np.array(sorted(map(bounds_s, stage.standing()), key=max)).T
+    assert (earliest_s < times_s).all() and (times_s < latest_s).all()
+
+
 def test_a_stated_age_makes_a_backlog_close_at_once():
     backlog = shots(200)
     backlog["age_s"] = START_S + 600 - backlog["received_s"]

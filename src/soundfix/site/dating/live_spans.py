@@ -162,6 +162,7 @@ class LiveSpans:
             links["lead_s"][arrays], links["heard_s"][arrays] = leads_s, heard_s
             first["lag_s"][arrays], links["is_inherited"][arrays] = links["lag_s"][arrays], True
         self._unseeded = np.zeros(0, np.int64)
+        self.radio.discount_earliness()
         if len(known := self.rows["link"][self.rows["count"] > 0]):
             self._usual_lag_s = float(np.median(known["lag_s"] + known["unseen_s"] * ~known["states_ages"]))
         self.rows["ignores_boots"][: len(calibration.arrays)] = calibration.arrays["boot"] == EVERY_BOOT

@@ -43,6 +43,15 @@ class Radio:
         return float(self._delays_s[2])
 
     @property
+    def early_s(self) -> float:
+        """How long before their onsets prompt reports seem to come. Site time is at least so far ahead."""
+        return max(-float(self._delays_s[0]), 0.0)
+
+    def discount_earliness(self) -> None:
+        """Take that error of site time out of the delays."""
+        self._delays_s += self.early_s
+
+    @property
     def excess_s(self) -> float:
         """How much longer the usual report takes than a prompt one, whatever the error of site time."""
         return self.excess_of_s(1.0)

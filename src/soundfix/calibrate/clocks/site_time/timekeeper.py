@@ -36,6 +36,8 @@ class Timekeeper:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._checked: dict[int, tuple[float, int]] = {}
         """By frame: when its clocks were last checked, and the newest report's id then."""
+        self._early_s: dict[int, float] = {}
+        """By frame: the least of `Radio.early_s` since then."""
         self._met_s: dict[int, float] = {}
         self._measured_s: dict[int, float] = {}
         """By frame: when the reports of its last check came. On a quiet site that may be days before it."""
@@ -125,6 +127,10 @@ class Timekeeper:
             return self._replace_guess(frame, own)
         checked_s, checked_id = self._checked.get(frame, (-np.inf, 0))
         soon = frame in self._doubted_s or may_have_stepped_again(own, checked_s, working_map, intake)
+        # A step forward within the radio's spread shows only as reports that come before their sounds.
+        early_s = working_map.radio.early_s
+        self._early_s[frame] = min(self._early_s.get(frame, early_s), early_s)
+        soon |= early_s > self._early_s[frame] + _CLOCK_TOLERANCE_S
         if now_s - checked_s < (_SECOND_CHECK_S if soon else _CLOCK_CHECK_S):
             return None
         unchecked_s = now_s - max(checked_s, self._met_s[frame])
@@ -139,6 +145,7 @@ class Timekeeper:
         if (shift_s := live_lag_s(own, reports, working_map, intake, few)) is None:
             return None
         self._checked[frame] = now_s, intake.last_id
+        self._early_s[frame] = early_s
         self._measured_s[frame] = float(np.median(reports["received_s"][-_OVERDUE_REPORTS:]))
         tolerance_s = max(_CLOCK_TOLERANCE_S, few * _OVERDUE_SIGMAS * working_map.radio.sigma_s)
         if shift_s < _DOUBTFUL_LAG_S:
