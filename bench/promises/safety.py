@@ -128,11 +128,10 @@ def every_node_ends_with_the_same_feed(record: Record) -> Breaches:
 
 
 def late_events_are_marked_delayed(record: Record) -> Breaches:
-    located = set()
+    located_s: dict[str, float] = {}
     for line in record.lines:
-        if line["status"] == "located" and line["event"] not in located:
-            located.add(line["event"])
-            wait_s = line["published"] - line["time"]
+        if line["status"] == "located":
+            wait_s = located_s.setdefault(line["event"], line["published"]) - line["time"]
             if wait_s > PROMPT_S + _ROUNDING_S and not line["delayed"]:
                 yield f"{line['event']} was first located after {wait_s:.3f} s, unmarked"
 

@@ -61,9 +61,7 @@ def test_the_last_sounds_are_located_after_the_last_fault(record):
 
 def test_sounds_from_before_the_first_calibration_are_located_and_marked(record):
     located = [line for line in record.lines if line["status"] == "located"]
-    # An event is late by the time that it was first given. A revision may move that by half a second.
-    first_s = {line["event"]: line["time"] for line in reversed(located)}
-    early = [line for line in located if first_s[line["event"]] < located[0]["published"] - safety.PROMPT_S]
+    early = [line for line in located if line["time"] < located[0]["published"] - safety.PROMPT_S]
     assert early
     assert all(line["delayed"] for line in early)
 

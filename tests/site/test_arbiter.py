@@ -1,6 +1,7 @@
 from functools import partial
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -142,6 +143,16 @@ def test_a_backlog_locates_a_delayed_event_once():
         (0, "located", list(range(6)))
     ]
     assert desk.last.delayed
+
+
+@pytest.mark.parametrize("new_leaders", [False, True])
+def test_an_event_is_marked_once_a_revised_time_shows_it_to_have_been_late_and_no_sooner(new_leaders):
+    desk = Desk()
+    for n, time_s in enumerate([100.0, 99.9, 99.5, 99.1, 98.9, 100.0]):
+        desk.run("follow", sound(1, range(3 + n), time_s=time_s), now_s=101.0 + 2 * n)
+        if new_leaders:
+            desk.replace()
+    assert [line.location.delayed for line in desk.feed] == [False] * 4 + [True] * 2
 
 
 def test_an_event_forgotten_from_memory_still_owns_its_reports():

@@ -18,7 +18,7 @@ from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location, RegionReason, RegionState
 from soundfix.model.report import Roster
 from soundfix.site.dating.live_spans import LiveSpans
-from soundfix.site.dating.outages import Outages
+from soundfix.site.dating.outages import USUAL_DOUBT_S, Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.dealer import Dealer
@@ -126,7 +126,7 @@ class FeedWriter:
             lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
             ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
             if old and old.status == "located":
-                late = old.delayed
+                late = old.delayed or self._proves_late(old, time_s)
             else:
                 late = self.outages.may_precede(proposal, solved, self.now_s - PROMISE_S)
             delayed = bool(late) or region in self.degraded
@@ -242,6 +242,15 @@ class FeedWriter:
             cursor=str(cursor),
         )
         self._published.record(Revision(location, []))
+
+    def _proves_late(self, old: Location, time_s: float) -> bool:
+        """Return whether an event that seemed prompt was first located too long after this new time."""
+        if old.time is None or time_s >= old.time:
+            return False
+        limit_s = PROMISE_S - USUAL_DOUBT_S
+        latest_s = min(old.published, old.time + limit_s)
+        first_s = self._published.first_published_s(old.event, thoroughly=latest_s - time_s > PROMISE_S)
+        return latest_s - time_s > PROMISE_S if first_s is None else first_s - time_s > limit_s
 
     def _amend(self, standing: Revision, **changes: object) -> Revision:
         old, cursor = standing.location, str(self._next_cursor())

@@ -19,6 +19,7 @@ from msgspec.structs import force_setattr
 
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
+from soundfix.site.feed.first_lines import FirstLines
 from soundfix.site.feed.followed import Followed
 from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.past_incidents import INCIDENT_AGES, PastIncidents
@@ -86,6 +87,7 @@ class Published:
         self.owners: dict[int, str] = {}
         """The live event of each report id."""
         self.incidents = Incidents()
+        self._first_lines = FirstLines(history)
         self.follow()
 
     def recall(self, time_s: float, *, thoroughly: bool = True) -> None:
@@ -126,6 +128,12 @@ class Published:
         event = self.events.get(line.location.event)
         return bool(event and event.report_ids and event.location.cursor == line.location.cursor)
 
+    def first_published_s(self, event: str, *, thoroughly: bool) -> float | None:
+        """Return when a committed event began, if that is known. Unless `thoroughly`, nothing is read."""
+        if (known_s := self._first_lines.remembered_s(event)) is not None or not thoroughly:
+            return known_s
+        return self._first_lines.read_s(event, self._stored_cursor)
+
     def record(self, revision: Revision) -> None:
         """Add a line to the draft. Its reports must be free, or already its event's."""
         event, new_ids = revision.location.event, revision.report_ids
@@ -150,6 +158,7 @@ class Published:
             self._past_incidents.forget()
             self._aged_cursor = news.cursor
         lines, ended = self._settle(news.verdict) if news.verdict else [], list[Revision]()
+        self._first_lines.note(lines, news.verdict.published_s if news.verdict else 0.0)
         self.has_begun, self.cursor, self.epoch = True, news.cursor, news.epoch
         self._stored_cursor = news.stored_cursor
         lines += self._take(news.lines, ended)
@@ -217,6 +226,7 @@ class Published:
         """Take committed lines, some of which may be known or superseded. Return those that are news."""
         lines, taken = self.followed.narrowed(lines), []
         newest = {line.location.event: line for line in lines}
+        self._first_lines.note(lines)
         for line in lines:
             at = line.location
             if old := self.events.get(at.event):

@@ -89,6 +89,8 @@ class Verdict(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The rows that have been given the `delayed` mark."""
     least_epoch: int = 0
     """Such lines are void until their writer has entered this epoch."""
+    published_s: float = 0.0
+    """What its lines were stamped with, which is later than `written_s` if another part's clock is ahead."""
 
     def is_for(self, batch: Batch) -> bool:
         """Return whether it is for this batch, and not one of an earlier term."""

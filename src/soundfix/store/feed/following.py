@@ -133,7 +133,7 @@ class Inbox:
 def _joined(first: Verdict, second: Verdict) -> Verdict:
     marked = [*first.marked, *(len(first.cursors) + row for row in second.marked)]
     least_epoch = max(first.least_epoch, second.least_epoch)
-    return Verdict(first.written_s, first.cursors + second.cursors, marked, least_epoch)
+    return Verdict(first.written_s, first.cursors + second.cursors, marked, least_epoch, second.published_s)
 
 
 def _hand_on(parts: list[PackedLines], news: News) -> None:

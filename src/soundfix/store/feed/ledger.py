@@ -106,7 +106,7 @@ class FeedLedger:
         self._append(lines)
         marked = is_marked.nonzero()[0].tolist()
         seat.stood_as_written = len(lines) == len(cursors) == state.cursor - batch.seen and not marked
-        return Verdict(batch.published_s, cursors.tolist(), marked, least_epoch)
+        return Verdict(batch.published_s, cursors.tolist(), marked, least_epoch, state.published_s)
 
     def _least_epoch(self, batch: PackedBatch) -> int:
         """Return the epoch that a writer needs, in order to know which of its lines' frames have ended."""
