@@ -50,7 +50,7 @@ from soundfix.cluster.serving.senders_desk import SendersDesk
 from soundfix.cluster.serving.usage import Hardware, Usages
 from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
-from soundfix.cluster.tasks import keep_running, running
+from soundfix.cluster.tasks import keep_running, running, task_group
 from soundfix.districts.options import DistrictOptions
 from soundfix.evidence.record import EpochNote, Sound
 from soundfix.model.arrays import Floats, Ints, Table
@@ -472,7 +472,7 @@ class Service(SendersDesk):
         await sums.run(lambda: self.ready and not options.num_lacking())
 
     async def _run_leader_tasks(self, _: Tenure) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             for task in self._leader_tasks:
                 tasks.create_task(keep_running(task))
 

@@ -17,6 +17,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
+from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Undelivered, is_refusal
 from soundfix.connectors.floods import PERIOD_S, SHOWN_S, Flood
 from soundfix.connectors.locale import Locale
@@ -159,11 +160,11 @@ class Courier:
         flood = Flood(outbox, service.now_s())
         if was_correcting:
             outbox.unread_pages = records.lacking(await self._shelf.page_numbers())
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             tasks.create_task(self._keep_telling_of(flood, outbox))
             await self._keep_sending(outbox, flood, tasks)
 
-    async def _keep_sending(self, outbox: Outbox, flood: Flood, tasks: asyncio.TaskGroup) -> NoReturn:
+    async def _keep_sending(self, outbox: Outbox, flood: Flood, tasks: Tasks) -> NoReturn:
         service, destination, shared_failure = self._service, self._destination, self._failure
         place, records = outbox.place, outbox.records
         most_pages = 2 * _KEPT_PAGES
@@ -258,7 +259,7 @@ class Courier:
 
         async def send() -> None:
             began_s = time.monotonic()
-            async with asyncio.TaskGroup() as tasks:
+            async with task_group() as tasks:
                 sendings = [tasks.create_task(self._send(outbox, *draft, deadline_s)) for draft in drafts]
             arrived = [sending.result() for sending in sendings]
             if drafts and not any(arrived):

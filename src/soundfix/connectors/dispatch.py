@@ -11,7 +11,7 @@ import msgspec
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
-from soundfix.cluster.tasks import keep_running
+from soundfix.cluster.tasks import keep_running, task_group
 from soundfix.connectors.courier import PLACE_PREFIX, AlertMetrics, Courier, Shelf
 from soundfix.connectors.inheritance import OLD_PREFIX, OldPlace, inherit
 from soundfix.connectors.locale import Locale
@@ -48,7 +48,7 @@ class Dispatch:
                 keys = await self._give_places()
             except Unavailable:
                 await asyncio.sleep(_RETRY_S)
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             for destination, key in zip(self._destinations, keys, strict=True):
                 courier = Courier(self._service, destination, key, self._metrics, self._locale)
                 notifier = Notifier(self._service, destination, key, self._locale)

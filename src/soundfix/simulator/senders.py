@@ -25,6 +25,7 @@ import aiomqtt
 import msgspec
 
 from soundfix.client import Client, ClientOptions, Refused, Unreachable
+from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.formats.frames import PORT, encode_frames
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
@@ -72,9 +73,7 @@ def as_uplink(report: Report) -> bytes:
 class Sender:
     """Its requests are tasks of the group that it is given."""
 
-    def __init__(
-        self, destination: Destination, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
-    ) -> None:
+    def __init__(self, destination: Destination, tasks: Tasks, stack: contextlib.AsyncExitStack) -> None:
         self.sends = array("d")
         """Rows of SEND_COLUMNS, end to end. One that was never acknowledged has NaN for that time."""
         self._destination, self._tasks, self._stack = destination, tasks, stack
@@ -234,7 +233,7 @@ async def sending(way: Way, destination: Destination) -> AsyncIterator[Sender]:
     """Yield a sender, and on leaving wait until it has sent all that it was given."""
     try:
         try:
-            async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            async with contextlib.AsyncExitStack() as stack, task_group() as tasks:
                 sender = _SENDERS[way](destination, tasks, stack)
                 await sender.open()
                 yield sender

@@ -133,7 +133,8 @@ class Call:
     async def _catch_up(self, service: Service) -> None:
         if self.when_cut_off:
             with contextlib.suppress(Unavailable, TimeoutError):
-                await asyncio.wait_for(service.barrier(), _CATCH_UP_S)
+                async with asyncio.timeout(_CATCH_UP_S):
+                    await service.barrier()
         else:
             await service.catch_up()
 

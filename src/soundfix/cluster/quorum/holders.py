@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.tasks import task_group
 
 _LOOK_AGAIN_S = 5.0  # A search waits for the silent nodes, so it is rare while any other takes copies.
 
@@ -40,7 +41,7 @@ class Holders:
         async def call(node: NodeSettings) -> NodeSettings | None:
             return node if (await self._peers.progress([node]))[node.name] else None
 
-        async with asyncio.TaskGroup() as group:
+        async with task_group() as group:
             waiting = {group.create_task(call(node)) for node in nodes}
             while waiting and len(self._chosen) < self.num_wanted:
                 done, _ = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)

@@ -179,7 +179,8 @@ class _Process:
 
     async def _ending(self) -> Exception:
         try:
-            code = await asyncio.wait_for(children.until_exit(self._child), _EXIT_WAIT_S)
+            async with asyncio.timeout(_EXIT_WAIT_S):
+                code = await children.until_exit(self._child)
         except TimeoutError:
             return WorkerEnded("it stopped reading", crashed=True)
         if code == _EXIT_DAMAGED:

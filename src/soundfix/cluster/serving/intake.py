@@ -25,6 +25,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.recording import Recorder
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.throttle import Size, Throttle
+from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
@@ -106,7 +107,7 @@ class Intake:
     async def run(self) -> None:
         """Work until cancelled."""
         self._loop = asyncio.get_running_loop()
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             tasks.create_task(self._keep_trying_again())
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
@@ -241,7 +242,7 @@ class Intake:
     def _is_behind(self, pace: Pace) -> bool:
         return self._lag > max(pace.least_core_lag, pace.max_core_lag_s * self._rate_hz)
 
-    async def _serve(self, lane: Lane, tasks: asyncio.TaskGroup) -> NoReturn:
+    async def _serve(self, lane: Lane, tasks: Tasks) -> NoReturn:
         slots = asyncio.Semaphore(lane.pace.in_flight)
         window = self._backlog_window if lane is self._backlog else self.congestion.window
         try:

@@ -29,6 +29,7 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import SLOWEST_BEAT_S
 from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
+from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import (
     CALIBRATOR,
@@ -194,7 +195,7 @@ class Seats:
 
     async def run(self) -> None:
         """Compete until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             while True:
                 self._check_terms()
                 self._excuse_holders()
@@ -211,7 +212,7 @@ class Seats:
                 return
             await asyncio.sleep(_LOOK_EVERY_S)
 
-    def _begin_claims(self, tasks: asyncio.TaskGroup) -> None:
+    def _begin_claims(self, tasks: Tasks) -> None:
         own, due = self._presence.name, self._due()
         # One write shows that the log works, for all the seats that fall silent together.
         last_word = None if all(map(self._is_vacant, due)) else tasks.create_task(self._last_word())
@@ -433,7 +434,7 @@ class Seats:
         presence.hurry()
         renews = False
         try:
-            async with asyncio.TaskGroup() as tasks:
+            async with task_group() as tasks:
                 tasks.create_task(_end_with(won.ending))
                 await self._roles[seat_kind(name)].work(Tenure(self._replica, term, name))
         except* (SeatLost, Unavailable) as ended:

@@ -15,7 +15,7 @@ from typing import NoReturn
 from soundfix.cluster.roles.calibration.supervisor import Start
 from soundfix.cluster.roles.messages import Addressed, Failed, Message, Prepare, Unframer, frame
 from soundfix.cluster.roles.worker import Worker, WorkerEnded
-from soundfix.cluster.tasks import running
+from soundfix.cluster.tasks import running, task_group
 from soundfix.store.blocks import ArchiveDamaged
 
 # A process is home to no more arrays than this. With margins, full memories and a solve, they take 2 GB.
@@ -35,7 +35,7 @@ class SharedProcesses:
 
     async def run(self) -> NoReturn:
         """Keep the processes until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
+        async with task_group() as tasks:
             while True:
                 tasks.create_task((await self._unstarted.get()).run(self._start))
 
