@@ -182,6 +182,36 @@ def test_a_changed_table_keeps_the_alerts_that_were_waiting(site, change):  # no
     assert states == {ghost.incident: "resolved", waiting.incident: "new", missed.incident: "new"}
 
 
+@pytest.mark.parametrize("way", ["joins another", "leaves another"])
+def test_a_table_takes_its_waiting_alerts_to_its_new_address(site, way):  # noqa: F811
+    def set_addresses(**by_kind):
+        tables = (
+            f'{{name = "{kind}", kinds = ["{kind}"], url = "{each.url}", '
+            'tool = "webhook", secret_file = "hook.key"}'
+            for kind, each in by_kind.items()
+        )
+        text = f'nodes = [{{name = "n1", dir = "n1"}}]\nalerts = [{", ".join(tables)}]'
+        (site.folder / "soundfix.toml").write_text(text)
+
+    dead, live = site.first, site.second
+    dead.status, other = 503, live if way == "joins another" else dead
+    set_addresses(gunshot=dead, other=other)
+    with site.node() as node:
+        until_placed(node)
+        waiting, _ = node.publish(node.line(), node.line(kind="other"))
+        wait_for(lambda: count(node, "gunshot", "failed"))
+        wait_for(lambda: all(place.cursor == node.service.cursor for place in places(node).values()))
+    with Node(site.folder) as node:
+        (missed,) = node.publish(node.line())
+    set_addresses(gunshot=live, other=other)
+    with site.node() as node:
+        wait_for(lambda: any(len(each.names) == 1 + (other is live) for each in places(node).values()))
+        until_served(node, but=["other"] * (other is dead))
+    told = {each["data"]["incident"] for each in live.by_id.values() if each["data"]["kind"] == "gunshot"}
+    assert told == {waiting.incident, missed.incident}
+    assert any(each["data"]["kind"] == "other" for each in live.by_id.values()) == (other is live)
+
+
 @pytest.mark.parametrize("removed", ["table", "kind"])
 def test_what_is_put_back_after_days_is_sent_no_history_but_has_its_ghosts_retracted(site, removed):  # noqa: F811
     with site.node() as node:

@@ -102,6 +102,21 @@ class Shelf:
         stored = await self._service.get_pages(self._pages_key, lacking)
         return [name for page in lacking for name in records.add_page(page, stored.get(page))]
 
+    async def take_waiting(self, place: Place, records: Records, former: "Shelf", table: Table) -> None:
+        """Give this tool the records and the unread lines that waited for a table at its former address."""
+        left, theirs = await former.load()
+        if not (left.absent and place.names):  # A tool that has run meanwhile must not read that time again.
+            place.cursor, place.absent = min(place.cursor, left.cursor), place.absent or left.absent
+        place.first_pending_page = min(place.first_pending_page, left.first_pending_page)
+        waiting = [
+            name for name, told in theirs.items() if (told.owed or told.folded) and table.takes(told.kind)
+        ]
+        await self.read(records, map(page_of, waiting))
+        for name in waiting:
+            if name not in records or not records[name].sent:
+                records[name] = theirs[name]
+                records.touch(name)
+
     async def store(self, place: Place, records: Records) -> None:
         """Store what has changed. The place goes last, since it vouches for the records."""
         self._unstored |= {f"{self._pages_key}{page}": data for page, data in records.changed_pages().items()}

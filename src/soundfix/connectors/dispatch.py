@@ -17,7 +17,7 @@ from soundfix.connectors.inheritance import OLD_PREFIX, OldPlace, inherit
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.notices import Notifier
 from soundfix.connectors.problems import FAILING_PREFIX, Sign, find_signs
-from soundfix.connectors.tables import Destination, find_places
+from soundfix.connectors.tables import Destination, find_moves, find_places
 from soundfix.connectors.told import Place, Records
 
 _RETRY_S = 0.5
@@ -83,17 +83,30 @@ class Dispatch:
             for key, value in (await service.get_values(PLACE_PREFIX)).items()
         }
         found, keys = find_places(self._destinations, places), []
-        for destination, key in zip(self._destinations, found, strict=True):
+        moves = find_moves(self._destinations, found, places)
+        # Until every alert that moves is stored, the places must go on showing where each table was.
+        for destination, key, came in zip(self._destinations, found, moves, strict=True):
             keys.append(key or secrets.token_hex(_KEY_BYTES))
             place, records = (places[key], Records()) if key else await self._first_place(destination)
+            shelf = Shelf(service, keys[-1])
+            if key and came:
+                _, records = await shelf.load()
+            for former, table in came:
+                await shelf.take_waiting(place, records, Shelf(service, former), table)
             if place.absent:
                 place.cursor, place.correcting = max(place.cursor, service.cursor - _MISSED_LINES), True
                 place.since, place.absent, place.resumed_s = {}, False, service.now_s() - _MISSED_S
-            destination.adopt(place)
-            await Shelf(service, keys[-1]).store(place, records)
+            if key is None:
+                destination.adopt(place)
+            if key is None or came:
+                await shelf.store(place, records)
             if key is None:
                 for name in {*await service.get_values(OLD_PREFIX)} & {OLD_PREFIX + n for n in place.names}:
                     await service.put_value(name, None)
+        for destination, key in zip(self._destinations, found, strict=True):
+            if key:
+                destination.adopt(places[key])
+                await Shelf(service, key).store(places[key], Records())
         for key, place in places.items():
             if key not in keys and not place.absent:
                 place.absent = True

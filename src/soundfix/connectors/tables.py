@@ -125,3 +125,22 @@ def find_places(destinations: Sequence[Destination], places: Mapping[str, Place]
         )
         keys[index] = keys[index] or next(namesakes, None)
     return keys
+
+
+def find_moves(
+    destinations: Sequence[Destination], keys: Sequence[str | None], places: Mapping[str, Place]
+) -> list[list[tuple[str, Table]]]:
+    """Return by destination the tables that have left other places for it, with those places' keys."""
+    staying = {key: destination.names for key, destination in zip(keys, destinations, strict=True)}
+    latest_first = sorted(places.items(), key=lambda each: (each[1].absent, -each[1].cursor))
+    moves: list[list[tuple[str, Table]]] = [[] for _ in destinations]
+    for key, destination, came in zip(keys, destinations, moves, strict=True):
+        settled = places[key].names if key and not places[key].absent else []
+        for table, name in zip(destination.tables, destination.names, strict=True):
+            came += [
+                (former, table)
+                for former, place in latest_first
+                if place.tool == destination.tool_kind and name in place.names
+                if name not in (*settled, *staying.get(former, ()))
+            ][:1]
+    return moves

@@ -1,0 +1,10 @@
+# A table lost its waiting alerts if its new or old address was also another table's
+
+- **Found by:** An independent test of the connectors (by a model).
+- **How it showed:** Three gunshots waited for a dead URL. The operator corrected it to the one that the table for saws
+  used, and none of them ever arrived.
+- **Cause:** The log keeps one place for each address, and a place could only be passed on whole. So tables that joined
+  left one place behind, and a table that parted from another began as a new tool.
+- **Fix:** A table that leaves a place takes along the records of its kinds that are still owed, and the lines that were
+  not read yet. Those are stored before either place is renamed, so a new leader repeats a move that was cut short.
+- **Test:** `test_a_table_takes_its_waiting_alerts_to_its_new_address` in `tests/connectors/test_tables_of_one_tool.py`.
