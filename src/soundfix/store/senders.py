@@ -91,12 +91,27 @@ class Retirement(msgspec.Struct, frozen=True):
     time: float
 
 
-def withdrawal_id(
-    token: str | None, array: str | None, since_s: float, until_s: float | None, num_cancelled: int = 0
-) -> str:
-    """Return an id that follows from what is withdrawn, so that copies of a request meet at one key."""
-    wish = msgspec.msgpack.encode([token, array, since_s, until_s, num_cancelled])
-    return hashlib.sha256(wish).digest()[:_ID_BYTES].hex()
+def find_withdrawal(
+    settings: Mapping[str, Setting],
+    token: str | None,
+    array: str | None,
+    since_s: float,
+    until_s: float | None,
+) -> tuple[str, Withdrawal | None]:
+    """Return the id for such a withdrawal, and the one that is in force under it, if any.
+
+    The id follows from what is withdrawn, so that copies of a request meet at one key. That of a cancelled
+    withdrawal is never used again, since the leader knows it as done.
+    """
+    num_cancelled = 0
+    while True:
+        wish = msgspec.msgpack.encode([token, array, since_s, until_s, num_cancelled])
+        key = WITHDRAWAL_PREFIX + (name := hashlib.sha256(wish).digest()[:_ID_BYTES].hex())
+        if not (value := settings.get(key, Setting(key)).value):
+            return name, None
+        if not (earlier := msgspec.msgpack.decode(value, type=Withdrawal)).cancelled:
+            return name, earlier
+        num_cancelled += 1
 
 
 def over_quota(max_unplaced: int) -> str:

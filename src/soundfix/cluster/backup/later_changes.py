@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from soundfix.model.errors import InputError
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Places, Withdrawal, permitted, withdrawal_id
+from soundfix.store.senders import WITHDRAWAL_PREFIX, Places, Withdrawal, find_withdrawal, permitted
 from soundfix.store.settings import TOKEN_PREFIX, decode_token
 from soundfix.store.state import Setting
 
@@ -50,7 +50,7 @@ class LaterChanges:
             key, token = devices[name]
             put(key, token.limited(now_s, arrays=permitted(arrays)))
         for sender, array, since_s in self.withdrawn:
-            name = withdrawal_id(sender, array, since_s, None)
+            name, _ = find_withdrawal(settings, sender, array, since_s, None)
             withdrawal = Withdrawal(
                 id=name,
                 token=sender,

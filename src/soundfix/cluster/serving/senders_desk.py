@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import itertools
 import math
 from collections.abc import Sequence
 
@@ -28,8 +27,8 @@ from soundfix.store.senders import (
     Places,
     Retirement,
     Withdrawal,
+    find_withdrawal,
     read_all,
-    withdrawal_id,
 )
 from soundfix.store.settings import TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
 from soundfix.store.state import Setting
@@ -152,16 +151,13 @@ class SendersDesk(SettingsDesk):
         first_report = await archiver.search(Archive.first_id_since, since_s, archiver.stored.next_report_id)
 
         def decide() -> Change | str:
-            for num_cancelled in itertools.count():
-                name = withdrawal_id(token, array, since_s, until_s, num_cancelled)
-                if (earlier := self._read(WITHDRAWAL_PREFIX + name, Withdrawal)) is None:
-                    break
-                if not earlier.cancelled and places == "forget" != earlier.places:
-                    return Change(
-                        WITHDRAWAL_PREFIX + name, _encode(msgspec.structs.replace(earlier, places=places))
-                    )
-                if not earlier.cancelled:
-                    return WITHDRAWAL_PREFIX + name
+            name, earlier = find_withdrawal(self._replica.ledger.settings, token, array, since_s, until_s)
+            if earlier and places == "forget" != earlier.places:
+                return Change(
+                    WITHDRAWAL_PREFIX + name, _encode(msgspec.structs.replace(earlier, places=places))
+                )
+            if earlier:
+                return WITHDRAWAL_PREFIX + name
             new = Withdrawal(
                 id=name,
                 token=token,
