@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from soundfix.connectors.hold import HOLD_FILE
+from soundfix.store.uplink_file import HOLD_FILE
 from tests.cluster.sites import eventually
 from tests.connectors.test_uplinks import EUI, chirpstack, frame
 

@@ -12,12 +12,11 @@ from prometheus_client import CollectorRegistry
 from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.connectors import hold
-from soundfix.connectors.hold import HOLD_FILE
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.report import Roster
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
-from soundfix.store.uplink_file import Uplink, UplinkFile
+from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.connectors.test_uplinks import frame
 from tests.web.scripted import DEADLINE_S
 

@@ -11,9 +11,9 @@ import pytest
 from soundfix.cluster.giving_back import withdraw_from_now
 from soundfix.cluster.service import Service
 from soundfix.connectors import uplinks
-from soundfix.connectors.hold import HOLD_FILE
 from soundfix.connectors.mqtt_breaks import Breaks, _read, recent_losses, share_breaks
 from soundfix.model.report import Roster
+from soundfix.store.uplink_file import HOLD_FILE
 from tests.connectors.test_uplinks import (
     EUI,
     broker,

@@ -25,9 +25,8 @@ from soundfix.cluster.files.origin import set_aside
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.formats.frames import count_reports
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.uplink_file import Uplink, UplinkFile
+from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 
-HOLD_FILE = "uplinks.sqlite"
 ROOM_REPORTS = 200_000
 """Many hours of what LoRaWAN can carry."""
 # The log usually has an uplink sooner than this, and it then costs the disk nothing.

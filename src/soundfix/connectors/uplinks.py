@@ -25,13 +25,13 @@ from soundfix.cluster.serving.lanes import RECORD_REPORTS
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFaults
 from soundfix.connectors.envelopes import BatteryLevel, Opened, read_uplink
-from soundfix.connectors.hold import HOLD_FILE, Held, Hold, uptime_zero_s
+from soundfix.connectors.hold import Held, Hold, uptime_zero_s
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report, Roster
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
-from soundfix.store.uplink_file import Uplink
+from soundfix.store.uplink_file import HOLD_FILE, Uplink
 
 _RETRY_S = 0.2
 _DEFERRED_S = 10.0

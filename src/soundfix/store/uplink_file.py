@@ -1,6 +1,6 @@
 """The file of the uplinks that a node has taken and the log does not have yet. Every call blocks.
 
-It is no part of the site's history: a catch-up, a restore and a backup all leave it alone.
+It is no part of the site's history: a catch-up leaves it alone, and a restore only adds to it.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.database import connect, may_pass, naming_damage
 from soundfix.store.disk import sync_path
 
+HOLD_FILE = "uplinks.sqlite"
 _SCHEMA = """
 PRAGMA auto_vacuum = FULL;
 PRAGMA journal_mode = WAL;
@@ -45,18 +46,18 @@ class UplinkFile:
 
     def read(self) -> Iterator[Uplink]:
         """Yield the uplinks, oldest first. Damage is raised after all those that can still be read."""
-        num_damaged = 0
         with _naming_faults():
-            db = self._connection()
-            for (block,) in db.execute("SELECT CAST(block AS BLOB) FROM uplinks ORDER BY rowid"):
-                if block and block == _with_checksum(block[_CHECKSUM_BYTES:]):
-                    yield msgspec.msgpack.decode(block[_CHECKSUM_BYTES:], type=Uplink)
-                else:
-                    num_damaged += 1
+            yield from _read(db := self._connection())
             (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
             db.executescript("BEGIN IMMEDIATE; DELETE FROM uplinks WHERE block IS NULL; ROLLBACK")
-        if num_damaged or verdict != "ok":
-            raise ArchiveDamaged(f"{num_damaged} uplinks fail their checksums" if num_damaged else verdict)
+        if verdict != "ok":
+            raise ArchiveDamaged(verdict)
+
+    def look(self) -> Iterator[Uplink]:
+        """Do the same but write nothing, since the file may be a running node's."""
+        if self.path.exists() and self.path.stat().st_size:
+            with _naming_faults(), contextlib.closing(connect(self.path, "ro")) as db:
+                yield from _read(db)
 
     def read_times(self, uplinks: Iterable[Uplink]) -> tuple[dict[Uplink, float], dict[str, float]]:
         """Return the times of those of these uplinks that have one, and the senders' leads."""
@@ -109,6 +110,17 @@ def _naming_faults() -> Iterator[None]:
         if may_pass(error):
             raise
         raise ArchiveDamaged(str(error)) from error
+
+
+def _read(db: sqlite3.Connection) -> Iterator[Uplink]:
+    num_damaged = 0
+    for (block,) in db.execute("SELECT CAST(block AS BLOB) FROM uplinks ORDER BY rowid"):
+        if block and block == _with_checksum(block[_CHECKSUM_BYTES:]):
+            yield msgspec.msgpack.decode(block[_CHECKSUM_BYTES:], type=Uplink)
+        else:
+            num_damaged += 1
+    if num_damaged:
+        raise ArchiveDamaged(f"{num_damaged} uplinks fail their checksums")
 
 
 def _row(uplink: Uplink) -> tuple[bytes]:

@@ -6,19 +6,21 @@ node's own, or the furthest of a majority of the replicas'.
 
 import contextlib
 import logging
-import os
-import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import msgspec
+
 from soundfix.cluster.backup.flushing import first_to_flush
+from soundfix.cluster.backup.held_uplinks import held_in
 from soundfix.cluster.backup.stopped import (
     UNREADABLE,
     local_folders,
     read_survivors,
+    readable_folder,
     rest_of_log,
     voters_among,
 )
@@ -48,8 +50,6 @@ _FLUSH_TIMEOUT_S = 20.0
 BACKUP_MARK_FILE = "last-backup"
 """In a node's folder. Its time is that of the newest whole backup of that node."""
 _NO_ANSWER = "no node here has caught up when asked: none is ready"
-# SQLite makes side files even to read.
-_ROOM_TO_READ_BYTES = 1 << 20
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +80,7 @@ def _back_up(
     settings = settings_in(site_dir)
     folders = local_folders(settings) if settings else list(site_dir.glob(FIRST_NODE))
     named = settings.node(name).dir if settings and name else None
+    uplinks = held_in(folders, destination.parent)
     with contextlib.ExitStack() as scratch, contextlib.ExitStack() as locks:
         stopped = []
         for each in folders:
@@ -98,9 +99,13 @@ def _back_up(
             folder = readable = flushed or _furthest(wanted)
         else:
             folder = _furthest(wanted)
-            readable = scratch.enter_context(_readable(folder, destination.parent))
+            readable = scratch.enter_context(
+                readable_folder(folder, destination.parent, ARCHIVE_FILE, EMBEDDED_LOG_FILE)
+            )
             rest, doubt = _rest_of_stopped(settings, folder, readable, stopped)
             locks.close()
+        if uplinks and not settings:
+            doubt = doubt or f"it holds uplinks, and --dir is not the folder with {SETTINGS_FILE}"
         if doubt and not incomplete:
             raise InputError(
                 f"{folder / ARCHIVE_FILE} may lack what the site has acknowledged, since {doubt}. "
@@ -108,7 +113,7 @@ def _back_up(
             )
         if doubt:
             _logger.warning("the backup may lack what the site has acknowledged, since %s", doubt)
-        carried = collect(site_dir) if settings else None
+        carried = msgspec.structs.replace(collect(site_dir), uplinks=uplinks) if settings else None
         try:
             export_archive(
                 readable / ARCHIVE_FILE,
@@ -160,19 +165,6 @@ def _lacks_segments(folder: Path, held: Mapping[str, Path]) -> bool:
         path = folder / ARCHIVE_FILE
         return bool(read_catalogue(path).keys() - held.keys() - names_in(folder_of(path)))
     return False
-
-
-@contextlib.contextmanager
-def _readable(folder: Path, spare: Path) -> Iterator[Path]:
-    """Yield a stopped node's folder, or if its disk is full or read-only, a copy of its SQLite files."""
-    if os.access(folder, os.W_OK) and shutil.disk_usage(folder).free >= _ROOM_TO_READ_BYTES:
-        yield folder
-        return
-    with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
-        for name in (ARCHIVE_FILE, EMBEDDED_LOG_FILE):
-            for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
-                shutil.copyfile(path, Path(copy, path.name))
-        yield Path(copy)
 
 
 def _furthest(folders: Sequence[Path]) -> Path:

@@ -17,6 +17,7 @@ from typing import Literal
 
 import msgspec
 
+from soundfix.cluster.backup.held_uplinks import hold_again
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.backup.restore_settings import Outlasting, keep_reports, outlast, tokens_in_force
 from soundfix.cluster.backup.stopped import (
@@ -221,6 +222,8 @@ def restore(
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
+            if carried and carried.uplinks:
+                hold_again(target, carried.uplinks)
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())

@@ -5,8 +5,11 @@ Reading changes no history. The caller locks each folder first.
 
 import asyncio
 import contextlib
+import os
+import shutil
 import sqlite3
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,6 +38,8 @@ WITHHELD_PREFIX = "withheld/"
 """Before a token's key: a restore left it out, and no admin revoked it. In a trial this holds the token."""
 UNREADABLE = (ArchiveDamaged, Trimmed, InputError, sqlite3.Error)
 """What reading a history raises if its archive or its log is missing or damaged."""
+# SQLite makes side files even to read.
+_ROOM_TO_READ_BYTES = 1 << 20
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,6 +105,19 @@ class History:
 def local_folders(settings: Settings) -> list[Path]:
     """Return the data folders that are on this machine. Nodes on different machines may name the same one."""
     return list({node.dir.resolve(): node.dir for node in settings.nodes if node.dir.is_dir()}.values())
+
+
+@contextlib.contextmanager
+def readable_folder(folder: Path, spare: Path, *names: str) -> Iterator[Path]:
+    """Yield a node's folder, or if its disk is full or read-only, a copy of these SQLite files."""
+    if os.access(folder, os.W_OK) and shutil.disk_usage(folder).free >= _ROOM_TO_READ_BYTES:
+        yield folder
+        return
+    with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
+        for name in names:
+            for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
+                shutil.copyfile(path, Path(copy, path.name))
+        yield Path(copy)
 
 
 def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:

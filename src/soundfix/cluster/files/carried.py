@@ -28,6 +28,7 @@ from soundfix.cluster.files.settings import (
     render_table,
 )
 from soundfix.model.errors import InputError
+from soundfix.store.uplink_file import Uplink
 
 RESTORED_FOLDER = "restored"
 """In a site's folder: the files that restored settings name."""
@@ -50,6 +51,8 @@ class Carried(msgspec.Struct):
     https: bool
     taken_s: float = 0.0
     """By the clock of the machine that took the backup."""
+    uplinks: list[Uplink] = []
+    """Those that the nodes of that machine had confirmed, and that the log may not have had yet."""
 
     def names(self, connector: str) -> list[str]:
         """Return the names of the `alerts` or of the `mqtt` brokers."""

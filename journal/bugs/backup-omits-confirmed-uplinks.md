@@ -1,0 +1,10 @@
+# A backup left out uplinks that had been confirmed
+
+- **Found by:** An independent test of the operator's tools (by a model).
+- **How it showed:** With no majority, a node answered ten uplinks with 202 and was stopped. Its backup exited with 0, and
+  the restored site had none of them.
+- **Cause:** A backup read only the archive and the logs. Such uplinks are in a file of their own.
+- **Fix:** The backup first reads that file of every node on its machine, running or not, and carries the uplinks with the
+  settings. A restore adds them to its node's file. They state no age, since the two machines' clocks may differ.
+- **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
+- **Test:** `tests/cluster/test_backed_up_uplinks.py`.

@@ -1,0 +1,28 @@
+"""A backup carries the uplinks that a node confirmed while the log could not take them."""
+
+import contextlib
+
+import pytest
+
+from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
+from tests.cluster.folders import RESTORE_REAL, soundfix
+from tests.cluster.test_lineage import backed_up
+
+EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
+
+
+@pytest.mark.parametrize("is_new_folder", [True, False])
+def test_a_restored_node_holds_the_uplinks_that_any_node_held_at_the_backup(tmp_path, ports, is_new_folder):
+    site = backed_up(tmp_path, ports, 3)
+    with contextlib.closing(UplinkFile(site.dir / "n2" / HOLD_FILE)) as file:
+        file.change((), {EARLIER: None}, {})
+        soundfix("backup", tmp_path / "held", "--dir", site.dir, "--incomplete")
+    with contextlib.closing(UplinkFile(site.dir / "n1" / HOLD_FILE)) as file:
+        file.change((), {LATER: 5.0}, {"mqtt/north": 2.0})
+    target = tmp_path / "new" if is_new_folder else site.dir
+    soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", target, "--replace")
+    with contextlib.closing(UplinkFile(target / "n1" / HOLD_FILE)) as file:
+        found = list(file.read()), *file.read_times([LATER])
+    assert found == (
+        ([EARLIER], {}, {}) if is_new_folder else ([LATER, EARLIER], {LATER: 5}, {"mqtt/north": 2})
+    )
