@@ -1,8 +1,12 @@
 """How long the feed stands still after a fault, in virtual time."""
 
+import asyncio
+
 import pytest
 
+from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import Calibration
+from soundfix.store.records import LEADER
 from tests.cluster.simulation import Cluster
 from tests.store.ledgers import START_S
 
@@ -29,3 +33,26 @@ def test_a_core_whose_steps_are_often_long_keeps_its_seat_through_a_longer_one(m
             cluster.run(step_s)
             del leader.core._host.step
         assert cluster.leader() is leader
+
+
+def test_a_duty_that_is_slow_to_end_does_not_keep_another_node_from_leading(monkeypatch, tmp_path):
+    async def end_slowly():
+        try:
+            await asyncio.Future()
+        finally:
+            await asyncio.sleep(5)
+
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        cluster.run(1.0)
+        first = cluster.leader()
+        for node in cluster.nodes:
+            node.service.while_leading(end_slowly)
+        first.core._host.step = lambda messages: []
+        cluster.until(lambda: cluster.leader() not in (None, first), 2.0)
+        cluster.run(1.0)
+        stuck = cluster.leader()
+        state = stuck.service._replica.ledger.state
+        stuck.service._seats._won[LEADER].ending.set_result(Unavailable("a write has failed"))
+        cluster.until(lambda: state.seats[LEADER].node != stuck.name, 1.5)
+        cluster.run(6.0)

@@ -6,6 +6,7 @@ A process takes seconds to load its code. So on a site with a placing, the node 
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
@@ -33,6 +34,7 @@ from soundfix.store.records import (
 _MISSING_S = 20.0
 # A core that is no longer wanted stands by until those that are wanted are ready, but no longer than this.
 _LINGER_S = 20.0
+_ENDING_S = 0.25  # If a term's duties take longer than this to end, another node must not wait for them.
 # After so many recent crashes the process itself may be spoilt, so a standby that fails gets a new one.
 _CRASHES_TO_REPLACE = 3
 
@@ -68,6 +70,8 @@ class CoreRole:
         self._crashes = defaultdict[SeatName | None, Crashes](Crashes)
         self._wanted_s: dict[SeatName, float] = {}
         """When each core was last wanted."""
+        self._ended_s: dict[SeatName, float] = {}
+        """When a core stopped leading, for as long as the other duties of its term have not ended."""
         self._worked_s = time.monotonic()
         """When all those that were wanted last ran."""
         self._stored_epoch, self._exclude = self._state.stored_epoch, node.exclusions()
@@ -90,7 +94,8 @@ class CoreRole:
 
     def able(self, seat: SeatName) -> bool:
         """As for a `Role`."""
-        if self._node.replica.archiver.failure:
+        is_stuck = time.monotonic() - self._ended_s.get(seat, math.inf) > _ENDING_S
+        if is_stuck or self._node.replica.archiver.failure:
             return False
         if (core := self.cores.get(seat)) is None:
             return bool(self._idle())
@@ -107,8 +112,14 @@ class CoreRole:
         self._arrange()
         if (core := self.cores.get(tenure.seat)) is None:
             raise SeatLost("its core ended")
-        async with running(*(work(tenure) for work in self.leader_work if tenure.seat == LEADER)):
-            await core.lead(tenure)
+        try:
+            async with running(*(work(tenure) for work in self.leader_work if tenure.seat == LEADER)):
+                try:
+                    await core.lead(tenure)
+                finally:
+                    self._ended_s[tenure.seat] = time.monotonic()
+        finally:
+            self._ended_s.pop(tenure.seat, None)
 
     def fault(self) -> str | None:
         """Return what an operator should know of, if anything."""
