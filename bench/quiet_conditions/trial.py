@@ -10,7 +10,9 @@ from bench.quiet_conditions.worlds import FIRST_ONSET_S, generate, settled
 from bench.scenarios import SOUNDFIX, call
 from bench.second_world.folder import write_world
 from bench.second_world.scenarios import DAY_S
+from soundfix.model.report import Names
 from soundfix.simulator.scoring.feed import RETRACTED, load_feed
+from soundfix.simulator.scoring.maps import load_maps
 from soundfix.simulator.scoring.verdicts import judge
 from soundfix.simulator.world import NO_EVENT, load_world
 
@@ -59,7 +61,11 @@ def tally(folder, calm_days, is_locatable=True):
     world = load_world(folder)
     onset_s = world.header.start + FIRST_ONSET_S + calm_days * DAY_S
     feed = load_feed(folder / "result" / "locations.jsonl", world)
-    lines, events, verdicts = feed.lines, world.events, judge(world, feed, [])
+    # Lines with no latitude, as those of a mirrored site, are judged by the maps of their frames.
+    has_untied = np.isnan(feed.lines["lon_lat"][feed.located]).any()
+    path = folder / "result" / "calibration.jsonl"
+    maps = load_maps(path, world, feed.frames, Names()) if has_untied else []
+    lines, events, verdicts = feed.lines, world.events, judge(world, feed, maps)
     kinds = np.array(world.roster.kinds.names)
     is_shot = (kinds[events["kind"]] == "gunshot") & (world.num_direct() >= LEAST_HEARERS)
     shots = np.flatnonzero(is_shot & (events["time_s"] > onset_s))
