@@ -100,6 +100,7 @@ class SiteCalibrator:
         """Do whatever work is due at this time on the service's clock."""
         pause_s = _TRUE_PAUSE_S if self._options.true_clocks else _PAUSE_S
         done, effort, self._now_s = Round(None, 0.0, pause_s), Effort(), now_s
+        self._traffic.set_tied(self._tied_arrays())
         attending = self._tied_map is not None or self._options.true_clocks
         if not attending or (now_s >= self._due_s and self._may_take_over(now_s)):
             done = self._calibrator.run(now_s)
@@ -129,7 +130,7 @@ class SiteCalibrator:
 
     def _may_take_over(self, now_s: float) -> bool:
         """Return whether the map from sounds is worth its rounds while the map from ties is published."""
-        too_few = len(self._stays) < _LEAST_COVER * len(self._traffic.heard)
+        too_few = len(self._stays) < _LEAST_COVER * self._traffic.num_arrays
         return too_few or self._options.true_clocks or self._traffic.can_link(now_s)
 
     def _tied_arrays(self) -> list[int]:
@@ -139,7 +140,7 @@ class SiteCalibrator:
 
     def _wants_ties(self, now_s: float) -> bool:
         """Return whether the ties should give the map, since that from sounds lacks many of their arrays."""
-        fewest = max(FEWEST_ARRAYS, _LEAST_COVER * len(self._traffic.heard))
+        fewest = max(FEWEST_ARRAYS, _LEAST_COVER * self._traffic.num_arrays)
         if len(self._stays) < fewest or not (self._options.has_receipts or self._options.true_clocks):
             return False
         traffic = self._traffic

@@ -1,8 +1,11 @@
 """How busy a site is, and its newest reports, from which a map from ties can begin at any time."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from soundfix.calibrate.link import MAX_SPAN_S
+from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
@@ -29,6 +32,7 @@ class Traffic:
     def __init__(self, previous: Calibration) -> None:
         self.heard = set(previous.clocks["array"].tolist() if is_from_ties(previous) else ())
         """The arrays that have reported."""
+        self._heard_again, self._tied = set(self.heard), set[int]()
         self._recent, self._first_s, self._num_beats = Recent(REPORT), np.inf, 0
         self._sounded: dict[int, int] = {}
         """By the minute of their receipt: the reports that are no heartbeats."""
@@ -39,10 +43,28 @@ class Traffic:
     def recent(self) -> Table:
         return self._recent.rows.copy()
 
+    @property
+    def num_arrays(self) -> int:
+        """How many of the names that have reported are arrays.
+
+        A name that was garbled on the air reports only once. So does an array at first, and those with ties
+        show for what share of the arrays that is still so.
+        """
+        again = len(self._tied & self._heard_again)
+        if again < max(FEWEST_ARRAYS, len(self._tied) / 2):
+            return len(self.heard)
+        return min(len(self.heard), len(self._heard_again) * len(self._tied) // again)
+
+    def set_tied(self, arrays: Iterable[int]) -> None:
+        """Say which of the arrays that have reported have ties."""
+        self._tied = set(arrays)
+
     def observe(self, reports: Table) -> None:
         if not len(reports):
             return
-        self.heard.update(reports["array"].tolist())
+        arrays, counts = np.unique(reports["array"], return_counts=True)
+        self._heard_again.update(self.heard.intersection(arrays.tolist()), arrays[counts > 1].tolist())
+        self.heard.update(arrays.tolist())
         self._recent.append(reports, min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
         self._first_s = min(self._first_s, float(reports["received_s"][0]))
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
@@ -63,21 +85,21 @@ class Traffic:
         if now_s - self._first_s < _TALLY_S:
             return count > self._num_beats
         # A few arrays that chatter keep nobody else's clock sharp.
-        is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * len(self.heard)
-        return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * len(self.heard))
+        is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * self.num_arrays
+        return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * self.num_arrays)
 
     def is_starting(self, now_s: float) -> bool:
         """Return whether a busy site should be located by its ties while it waits for its first map.
 
         Any site is in the end, since strays make it busy too, and they give no map however long it waits.
         """
-        count = len(self.heard)
+        count = self.num_arrays
         wait_s = _COLD_START_S if count < _FEWEST_STARTING else _FIRST_RECEIPTS_S
         return now_s - self._first_s > (_LARGE_START_S if count > _MOST_STARTING else wait_s)
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""
-        return self._count_since(now_s - MAX_SPAN_S) >= _LINKABLE_REPORTS * len(self.heard)
+        return self._count_since(now_s - MAX_SPAN_S) >= _LINKABLE_REPORTS * self.num_arrays
 
     def _count_since(self, since_s: float) -> int:
         return sum(count for minute, count in self._sounded.items() if minute >= since_s // _TALLY_S)
