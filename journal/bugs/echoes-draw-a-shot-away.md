@@ -21,3 +21,7 @@ In 400 first volleys of the hand-made town, 41% of the lines under log odds 10 m
 which fades out between those odds. That applies to arrays with no directions, where over 30% of reports have an echo, as a new map from ties assumes. Misses fell from 6.6% to 2.0%.
 The fixes are no nearer, and in 2 volleys of the 400 every line still misses, where 3 did. Widening in full up to odds of 18 gave 1.3%, but gave 38% of lines an ellipse of 150 m.
 The tests are `test_the_ellipses_of_a_first_volley_hold_it_among_echoes` and `test_echoes_do_not_draw_a_whole_first_volley_aside`.
+
+That widening also gave a clean shot on every new map from ties an ellipse of 60 to 150 m, which a rerun of an independent test's scripts showed. Now it needs a sign of echoes: some array must have reported
+something else within 2 s of the sound's passing. On 400 new first volleys in the town, 2.0% of lines miss either way. In four quiet forests with no directions, the widening had taken the median semi-major only from 25.9 m to 26.8 m.
+The test is `test_a_shot_with_no_echo_is_not_widened_for_any`.

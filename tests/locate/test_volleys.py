@@ -73,6 +73,15 @@ def test_the_ellipses_of_a_first_volley_hold_it_among_echoes():
     assert len(missed) > 0.95 * 3 * 300 and np.mean(missed) < 0.03
 
 
+def test_a_shot_with_no_echo_is_not_widened_for_any():
+    majors_m = []
+    for spot_m in np.random.default_rng(0).uniform(-600, 600, (20, 2)):
+        (line,) = standing(play(Locator(TOWN), numbered(blinded(hear(TOWN, *spot_m, count=8)))))
+        xx, xy, yy = line.fix.covariance_m2
+        majors_m.append(SIGMAS_95 * np.linalg.eigvalsh([[xx, xy], [xy, yy]])[1] ** 0.5)
+    assert max(majors_m) < 40
+
+
 def after_a_silence(rng, sigma_s):
     """The forest as it truly is, and as it is known once a long quiet has let its clocks drift."""
     offsets_s = _PLAIN.clocks["offset_s"] + rng.normal(0, sigma_s, len(_PLAIN.clocks))

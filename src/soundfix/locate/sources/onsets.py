@@ -5,12 +5,12 @@ Three reports fit some time and place, whatever made them. If a run did, only di
 
 import math
 
-from soundfix.locate.associate.evidence import count_aimed
+from soundfix.locate.associate.evidence import ECHO_WINDOW_S, count_aimed, find_witnesses, place_of_array
 from soundfix.locate.beams import USUAL_HZ, runs_hz_per_m2
 from soundfix.locate.fit.beyond import ramp
-from soundfix.locate.fit.measure import compare, log_odds, robust_weights, time_density
+from soundfix.locate.fit.measure import arrival, compare, log_odds, robust_weights, time_density
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import Memory, at
+from soundfix.locate.state.memory import Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
 
 FEWEST_AIMED = 2
@@ -39,7 +39,24 @@ def _drawn_by_echoes_m2(scene: Scene, memory: Memory, line: Record) -> float:
     for k in range(line["count"]):
         blind += at(memory.reports, line["members"][k])["reliability"] == 0
     echoing = ramp(scene.laws["echo_share"], _ECHO_SHARES) if 2 * blind > line["count"] else 0.0
-    return _DRAWN_M**2 * echoing * (1 - ramp(line["odds"], _DRAWN_ODDS)) ** 2
+    drawn_m2 = _DRAWN_M**2 * echoing * (1 - ramp(line["odds"], _DRAWN_ODDS)) ** 2
+    return drawn_m2 if drawn_m2 > 0 and _leaves_reports_out(scene, memory, line) else 0.0
+
+
+@kernel
+def _leaves_reports_out(scene: Scene, memory: Memory, line: Record) -> bool:
+    """Return whether an array reported anything else as the sound passed it.
+
+    A fit that echoes have drawn aside leaves out true times, or further echoes.
+    """
+    find_witnesses(scene, memory, line)
+    for index in range(memory.scratch["num_near"]):
+        post = scene.posts[memory.scratch["near"][index]]
+        due_s = arrival(line, post)[1]
+        around = heard_between(memory.listeners[post["array"]], due_s - ECHO_WINDOW_S, due_s + ECHO_WINDOW_S)
+        if len(around) > int(place_of_array(memory, line, post["array"]) < line["count"]):
+            return True
+    return False
 
 
 @kernel
