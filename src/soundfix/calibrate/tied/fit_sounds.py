@@ -11,6 +11,7 @@ _DAMPING_M = 300.0  # This keeps a fit solvable when the sightings leave a direc
 _DAMPING_S = 2.0
 _LONGEST_STEP_M = 60.0  # Directions are far from linear over a longer step.
 _NEAR_M = 80.0  # Stations within about this distance of a sound say equally much of its height.
+_WIND_DOF = 4.0  # The wind's law has heavy tails. Otherwise the map would bend to suit a gale.
 _MOST_LEVERAGE = 1 - 1e-6
 _LEAST_KNOWN = 1e-3  # the share of a prior's variance that the sightings are taken to remove
 
@@ -72,4 +73,7 @@ def sound_priors(
     sigmas[:, 2] = np.sqrt(HEIGHT_SIGMA_M**2 + np.bincount(sound, weights * doubts_m2))
     misfits[:, 4:], sigmas[:, 4:] = sounds["air_mps"] - spreads.air_mps, spreads.air_sigma_mps
     misfits[:, 4] -= sounds["told_speed_mps"]
+    sigmas[:, 5:] = np.sqrt(
+        sigmas[:, 5:] ** 2 + np.square(misfits[:, 5:]).sum(axis=1, keepdims=True) / _WIND_DOF
+    )
     return misfits, sigmas, weights

@@ -7,6 +7,8 @@ from soundfix.calibrate.tied.checks import Checks
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.receipts import Receipts, write_lines
 from soundfix.calibrate.tied.stations import present
+from soundfix.calibrate.tied.unsteadiness import COVERED_SHARE
+from soundfix.calibrate.tied.wind import present_wind_mps
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
 from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
@@ -81,7 +83,9 @@ def clocks_of(stations: Table, receipts: Receipts, unsteadiness_s: float) -> Tab
         write_lines(
             sharp, sharp["reference_array_time_s"], own["offsets_s"][live], own["offset_covariance_s2"][live]
         )
-        sharp["offset_sigma_s"] = np.hypot(sharp["offset_sigma_s"], unsteadiness_s)
+        sharp["offset_sigma_s"] = np.hypot(
+            sharp["offset_sigma_s"], max(unsteadiness_s, COVERED_SHARE * receipts.unclear_step_s)
+        )
         clocks[live] = sharp
         clocks["offset_s"] += receipts.usual_delay_s
         clocks[pairs["stored"]] = recast(pairs[pairs["stored"]], CLOCK)
@@ -120,10 +124,10 @@ def arrays_of(stations: Table, receipts: Receipts, clocks: Table, num_arrays: in
 
 
 def regions_of(evidence: Evidence, count: int, told_speed_mps: float, now_s: float) -> Table:
-    """Return so many `REGION` rows, each with the site's usual air."""
+    """Return so many `REGION` rows, each with the site's present air."""
     regions, spreads = np.zeros(count, REGION), evidence.spreads
     regions["number"], regions["air_time_s"] = np.arange(1, count + 1), now_s
-    regions["speed_mps"], regions["wind_mps"] = told_speed_mps + spreads.air_mps[0], spreads.air_mps[1:]
+    regions["speed_mps"] = told_speed_mps + spreads.air_mps[0]
     regions["speed_sigma_mps"] = spreads.air_sigma_mps[0]
-    regions["wind_sigma_mps"] = np.sqrt(np.square(spreads.air_sigma_mps[1:]).mean())
+    regions["wind_mps"], regions["wind_sigma_mps"] = present_wind_mps(evidence, now_s)
     return regions
