@@ -84,7 +84,8 @@ def find_slight_step(receipts: Table, runs: Table, spread_s: float, crystals: Cr
 
 def _moment_s(series: _Series, rough_s: float, steps_s: Floats) -> float:
     """Return the age at which the runs' steps fit best."""
-    run, ages_s, gains_s = (each[np.argsort(series.ages_s)] for each in series)
+    order = np.argsort(series.ages_s)
+    run, ages_s, gains_s = series.run[order], series.ages_s[order], series.gains_s[order]
     sizes_s = steps_s[run]
     before_s = np.bincount(run, gains_s - sizes_s * (ages_s >= rough_s))[run] / np.bincount(run)[run]
     risen = ((gains_s - before_s) / sizes_s).clip(0, 1) - 1 / 2
@@ -98,12 +99,12 @@ def _steps_s(series: _Series, edges_s: Floats, crystals: Crystals) -> tuple[Floa
     noise_s2 = np.bincount(run[1:], pairs * np.diff(gains_s) ** 2 / 2) / np.bincount(run[1:], pairs)
     noise_s2 = np.maximum(noise_s2, np.median(noise_s2)) + _LEAST_SIGMA_S**2
     pool = run * _NUM_POOLS + edges_s.searchsorted(ages_s, "right")
-    counts, ages_s, sums_s = (
+    counts, times_s, sums_s = (
         np.bincount(pool, each, len(noise_s2) * _NUM_POOLS).reshape(-1, _NUM_POOLS)
         for each in (np.ones(len(pool)), ages_s, gains_s)
     )
     divisors = counts + 1e-9
-    covariances_s2 = crystals.covariance_s2(ages_s / divisors, ages_s / divisors)
+    covariances_s2 = crystals.covariance_s2(times_s / divisors, times_s / divisors)
     precisions = np.linalg.inv(covariances_s2 + (noise_s2[:, None] / divisors)[:, None] * np.eye(_NUM_POOLS))
     after = np.tri(_NUM_POOLS, _NUM_POOLS - 1, -1)
     information = ((weights := precisions @ after) * after).sum(axis=1).clip(1e-6)
