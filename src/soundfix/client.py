@@ -80,6 +80,12 @@ class Lost:
     cause: str
 
 
+class Elsewhere(Location, frozen=True, kw_only=True):
+    """Ends an event for a token of some sections. It is `retracted` only for them, and stands in another."""
+
+    elsewhere: bool = False
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ClientOptions:
     """The defaults suit a wired network. On a slow radio link, raise the first two."""
@@ -445,6 +451,8 @@ def _read_event(event: bytes, cursor: str | None) -> tuple[Location | RegionStat
     head, _, data = event.partition(b"\ndata: ")
     if head.startswith(b"id: "):
         location = _decode_location(data)
+        if location.status == "retracted" and (ending := msgspec.json.decode(data, type=Elsewhere)).elsewhere:
+            location = ending
         return location, location.cursor
     if head == b"event: region":
         return msgspec.json.decode(data, type=RegionState), cursor

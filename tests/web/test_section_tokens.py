@@ -4,7 +4,9 @@ import json
 import re
 
 import pytest
+from click.testing import CliRunner
 
+from soundfix.cli.main import main
 from soundfix.cluster.files.settings import SiteSettings
 from soundfix.web import feed
 from tests.web.maps import Axes, adopt, beat, shot
@@ -55,6 +57,16 @@ def test_its_feed_takes_back_a_sound_that_proves_to_be_elsewhere_live_and_after_
         gone = "retracted", True
         assert newest == {vague.event: gone, moved.event: gone, own.event: ("located", None)}
     assert SECRETS[0] in json.dumps(whole.until(own))
+
+
+def test_watch_does_not_call_a_sound_false_that_has_only_left_its_sections(node):
+    moved, ghost = node.publish(node.line(500, 500), node.line(700, 700))
+    node.publish(node.line(*SECRET_M, revises=moved), node.line(revises=ghost, status="retracted"))
+    words = ["watch", "--url", node.url, "--token", node.south, "--after", "0", "--count", "4"]
+    *_, left, false = CliRunner().invoke(main, words).stdout.splitlines()
+    assert left.endswith("is outside this token's sections") and false.endswith("retracted")
+    lines = CliRunner().invoke(main, [*words, "--json"]).stdout.splitlines()
+    assert [json.loads(line).get("elsewhere") for line in lines] == [None, None, True, None]
 
 
 def test_no_call_gives_it_another_sections_places_or_notes(node):

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from soundfix.cli.remote import filter_options, with_client
-from soundfix.client import Client, Lost
+from soundfix.client import Client, Elsewhere, Lost
 from soundfix.formats.text import plain
 from soundfix.model.cautions import cautions_of
 from soundfix.model.location import Location, RegionState
@@ -48,6 +48,8 @@ async def watch(
 def _describe(line: Location) -> str:
     moment = datetime.fromtimestamp(line.time or line.published)
     head = f"{moment:%H:%M:%S}  {line.event:<11} rev {line.revision:<2} {line.kind or '':<9}"
+    if isinstance(line, Elsewhere):
+        return f"{head} is outside this token's sections"
     if line.status == "retracted":
         return f"{head} retracted" + (f", merged into {line.merged_into}" if line.merged_into else "")
     if line.ellipse is None:
