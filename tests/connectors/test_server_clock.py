@@ -138,6 +138,22 @@ def test_a_step_back_gives_no_report_an_age_though_arrays_reboot_and_a_later_que
     assert take(clock, 80 * gap_s + 30, waited_s=30, **given) == pytest.approx(30, abs=0.2)
 
 
+@pytest.mark.parametrize("errors_s", [(0, -6), (-6, 0), (0, -90)])
+def test_two_servers_of_one_sender_give_ages_only_for_waits_whatever_their_clocks_say(errors_s):
+    clock = ServerClock()
+    for turn in range(60):
+        side, waited_s = turn // 5 % 2, 20 * (turn >= 40)
+        given = {"error_s": errors_s[side], "boot": 1 + (turn >= 20), "array": f"a{turn % 10}"}
+        assert take(clock, 100 * turn, waited_s=waited_s, **given) == pytest.approx(waited_s, abs=0.5)
+
+
+def test_an_array_that_is_first_heard_behind_a_slow_link_gets_its_ages_once_another_bears_that_out():
+    clock = ServerClock()
+    take(clock, 0)
+    ages_s = [take(clock, 30 * turn, waited_s=5, array=array) for turn, array in enumerate("babcb", 1)]
+    assert ages_s[1:] == pytest.approx([5] * 4, abs=0.1)
+
+
 @pytest.mark.parametrize("boot", [1, 2])
 def test_a_backlog_that_drains_for_an_hour_keeps_its_ages(boot):
     clock = ServerClock()

@@ -7,6 +7,9 @@ no age is dated more slowly, but one with a false age is dated wrongly.
 Only this machine's wall clock spans a reboot, and it may have been set then. So what was known before one is
 believed only if the server agreed with that clock, which shows that both were right. It then follows every
 setting of the wall clock, until an uplink comes promptly.
+
+One sender may stand for several servers, each with its own error. So an array whose uplinks seem to wait
+while the link is prompt gets a clock of its own, until one of them is prompt too.
 """
 
 import math
@@ -69,8 +72,11 @@ class ServerClock:
         """The least that uptime has been ahead of the server's stamp, with room for drift since."""
         self._noted_s = leads_s.get(_NOTED, 0.0)
         self._kept_noted_s = self._prompt_stamp_s = -math.inf
-        self._prompt: dict[str, tuple[bytes, float]] = {}
-        """By array: its last frame that came promptly, and the uptime then."""
+        self._prompt: dict[str, tuple[bytes, float, float]] = {}
+        """By array: its last frame that came promptly, the uptime then, and its stamp."""
+        self._own_clocks: dict[str, ServerClock] = {}
+        self._newly_parted: list[str] | None = None
+        """Those that got such a clock since the last prompt uplink. It is None while the link may be slow."""
         self._doubt: _Doubt | None = None
         self._kept = {
             name: lead_s for name, lead_s in leads_s.items() if name not in (SERVER, _UPTIME, _NOTED)
@@ -119,14 +125,19 @@ class ServerClock:
             if len(self._prompt) > MAX_ARRAYS:
                 self._prompt.clear()
             is_new = array not in self._prompt
-            self._prompt[array], self._prompt_stamp_s, self._doubt = (frame, uptime_s), stamped_s, None
-            self._is_checked = True
+            self._prompt[array], self._prompt_stamp_s = (frame, uptime_s, stamped_s), stamped_s
+            self._doubt, self._is_checked, self._newly_parted = None, True, []
+            self._own_clocks.pop(array, None)
             if uptime_s >= self._kept_s + _KEEP_EVERY_S * (len(self._prompt) > _NUM_KEPT or not is_new):
                 self._keep_witness(array, frame, uptime_s)
             return wait_s
+        if own := self._own_clocks.get(array) or self._part(array, ahead_s):
+            return own.waited_s(stamped_s, uptime_s, array, frame)
         share = self._late_s(array, frame, uptime_s) / wait_s
         if abs(share - 1) < _SHARE and (self._followed_zero_s is None or wait_s < _LONGEST_LINK_S):
-            self._doubt, self._is_checked = None, True
+            for each in self._newly_parted or ():
+                self._own_clocks.pop(each, None)
+            self._doubt, self._is_checked, self._newly_parted = None, True, None
             return wait_s
         if (doubt := self._doubt) is None or not doubt.goes_on(wait_s, uptime_s):
             doubt = self._doubt = _Doubt(wait_s, uptime_s, stamped_s < self._prompt_stamp_s - _PROMPT_S)
@@ -139,6 +150,20 @@ class ServerClock:
             self.least_s = ahead_s
             return 0.0
         return 0.0 if doubt.deniers or doubt.went_back else wait_s
+
+    def _part(self, array: str, ahead_s: float) -> "ServerClock | None":
+        """Give an array a clock of its own, if nothing shows that its uplinks have ever come more quickly."""
+        if array in self._prompt:
+            _, prompt_s, stamped_s = self._prompt[array]
+            if ahead_s - (prompt_s - stamped_s) > _SHARE * (ahead_s - self.least_s):
+                return None
+        elif self._newly_parted is None or any(name.partition(" ")[2] == array for name in self._kept):
+            return None
+        if len(self._own_clocks) > MAX_ARRAYS:
+            self._own_clocks, self._newly_parted = {}, None
+        if array not in self._prompt and self._newly_parted is not None:
+            self._newly_parted.append(array)
+        return self._own_clocks.setdefault(array, ServerClock())
 
     def _keep_witness(self, array: str, frame: bytes, uptime_s: float) -> None:
         name, self._kept[name] = _lead_over(array, frame, uptime_s)
@@ -158,7 +183,7 @@ class ServerClock:
         if array not in self._prompt:
             name, lead_s = _lead_over(array, frame, uptime_s)
             return lead_s - self._kept.get(name, math.nan)
-        prompt_frame, prompt_s = self._prompt[array]
+        prompt_frame, prompt_s, _ = self._prompt[array]
         old, new = decode_frame(array, prompt_frame)[-1], decode_frame(array, frame)[-1]
         return uptime_s - prompt_s - (new.time - old.time) if old.boot == new.boot else math.nan
 
