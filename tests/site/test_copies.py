@@ -33,6 +33,15 @@ def test_two_shots_from_one_spot_stay_two(gap_s):
     assert stage.times_s() == [20, 20 + gap_s]
 
 
+def test_copies_are_merged_although_their_arrays_hear_a_further_shot_from_that_way_just_then():
+    x_m, y_m = SPOTS_M[0]
+    shot, further = hear(GROVE, x_m, y_m, 20, count=14), hear(GROVE, x_m + 150, y_m, 20, count=14)
+    shot["array_time_s"][::3] += 1.2
+    stage = Stage(held_until(numbered(shot, further), 100))
+    stage.until(150)
+    assert stage.times_s() == [20, 20]
+
+
 def test_a_gunshot_is_no_copy_of_a_sound_of_another_kind():
     reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=14))
     reports["array_time_s"][::3] += 0.3

@@ -9,7 +9,7 @@ by the errors that they do not share and by their directions. And an array may h
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache
 from itertools import compress
 
@@ -48,6 +48,7 @@ _READ_SHARE = 0.8  # A part that reads fewer of two events' arrays leaves them t
 _LEAST_ARRAYS = 7  # fewer may each have missed one of two sounds
 # An array has heard both if it has a second report from that way, at most this much further off in time.
 _SAME_WAY_COSINE, _SLACK_S, _BOTH_SHARE = 0.9, 0.3, 0.15
+_OTHER_SPOT_M = 100.0  # a report that an event so far off holds is no such second one
 _DELIVERY_S = 4.0  # two such reports are received within this
 _FAR_BOTH_SHARE = 0.4  # no detector is still deaf for a second sound so much later, so most hear both
 _LONGEST_STEP_S = 120.0  # the receipts of a report say on which side of a longer step it was made
@@ -138,7 +139,11 @@ def find_copies(
         own = reports.take(reports["id"].searchsorted(one.report_ids + other.report_ids))
         lines, held = (one.location, other.location), np.split(own, [len(one.report_ids)])
         parts = list(zip(lines, held, map(epoch_of, lines), strict=True))
-        if (copy := _find_copy(parts, history, near=is_near, lone=is_lone)) is not None:
+        if (
+            copy := _find_copy(
+                parts, history, _held_elsewhere(lines, events, points), near=is_near, lone=is_lone
+            )
+        ) is not None:
             found.append((other, one) if copy else (one, other))
     return found
 
@@ -272,7 +277,16 @@ def _are_of_one_sound(parts: list[_Part], most_shared: int = 0) -> bool:
     return disjoint and bool(is_known) and _at_one_spot(parts) and _own_ellipses_meet(parts)
 
 
-def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) -> int | None:
+def _held_elsewhere(lines: tuple[Location, Location], events: list[Revision], points: Floats) -> list[int]:
+    """Return the reports of the events that are round two lines, but too far off to be from their spot."""
+    apart = np.abs(points[:, None] - [(line.x, line.y, line.time) for line in lines]).min(axis=1)
+    rows = np.flatnonzero((np.hypot(*apart[:, :2].T) > _OTHER_SPOT_M) & (apart[:, 2] < _NEAR_S))
+    return [each for row in rows.tolist() for each in events[row].report_ids]
+
+
+def _find_copy(
+    parts: list[_Part], history: History, others_ids: list[int], *, near: bool, lone: bool
+) -> int | None:
     """Return which of two events is a copy of the other, if either is."""
     apart_s = abs((parts[0][0].time or 0.0) - (parts[1][0].time or 0.0))
     is_across_step = near and apart_s > _APART_S
@@ -281,14 +295,16 @@ def _find_copy(parts: list[_Part], history: History, *, near: bool, lone: bool) 
     if not (near and _are_of_one_sound(parts)):
         return None
     most_share = _FAR_BOTH_SHARE if is_across_step else _BOTH_SHARE
-    if _share_heard_twice(parts, history, is_across_step) >= most_share:
+    # If both would have come as one pulse, an array's second report is of some third sound.
+    are_apart = _could_be_heard_apart(parts, apart_s)
+    if are_apart and _share_heard_twice(parts, history, is_across_step, others_ids) >= most_share:
         return None
     if is_across_step:
         # One may be read by the clocks that its own deliveries bear out.
         widths_s = [_width_s(line) for line, _, _ in parts]
         if 2 * min(widths_s) < max(widths_s):
             return int(widths_s[0] < widths_s[1])
-    elif _could_be_heard_apart(parts, apart_s) and _show_two_sounds(parts, apart_s, history):
+    elif are_apart and _show_two_sounds(parts, apart_s, history):
         return None
     mistimed = apart_s > _MISTIMED_S
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
@@ -400,8 +416,13 @@ def _aim_log_likelihoods(reports: Table, spots_m: Floats, epoch: Epoch) -> Float
     return np.asarray(-(noise.direction_dof + 1) / 2 * np.log1p(squares / noise.direction_dof).sum(axis=1))
 
 
-def _share_heard_twice(parts: list[_Part], history: History, is_across_step: bool) -> float:
-    """Return the share of two events' reports whose array has made one like it for the other event."""
+def _share_heard_twice(
+    parts: list[_Part], history: History, is_across_step: bool, others_ids: Sequence[int] = ()
+) -> float:
+    """Return the share of two events' reports whose array has made one like it for the other event.
+
+    The reports with `others_ids` are known to be of further sounds.
+    """
     reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
     apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
@@ -409,7 +430,7 @@ def _share_heard_twice(parts: list[_Part], history: History, is_across_step: boo
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
         others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
         others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
-        own = reports[:, None]
+        others, own = others[~np.isin(others["id"], others_ids)], reports[:, None]
         alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
         after_s = others["array_time_s"] - own["array_time_s"]
         alike &= np.abs(after_s) < apart_s + _SLACK_S
