@@ -52,6 +52,7 @@ Whole tied replays of a new seed, 9401, hardly changed. Cells are before and aft
   would differ, and those pass for its tail. Of the other three shots, two waited just as long as the step, and so seem live.
 - **World 7332** keeps one shot 1.1 s early, within its bounds. All clocks step back 1 s in a silence of hours. For some arrays the step is found a shot later, and
   their reports of the first shot fit each other by the old clocks. Solving again left them there.
+  That reading was wrong: [the backfill](bugs/step-before-a-silence-shifts-the-past.md#the-shots-after-the-step) had used an older epoch, and is mended.
 
 ## The cost where clocks are often set
 

@@ -42,10 +42,10 @@ On the way 2 lines are invented and 4 miss their bounds. The last revisions' bou
 
 ## Later worlds
 
-The first two are expected failures in `tests/site/test_any_order_unmended_worlds.py`.
+The first three are in `tests/site/test_any_order_unmended_worlds.py`, where 9101 is an expected failure.
 
 | Seed | How it shows | Cause |
 |---|---|---|
-| 7312 | One shot stands twice. | Its clocks are right to 10 ms. In a world of two withdrawals, second looks divide its reports between two events, and nothing merges them. No fix was tried. |
-| 7332 | One shot is 1.1 s early, within its bounds. | [Solving its stretch again](../solving-a-stretch-again.md#what-is-left) did not cure it. |
-| 9101 | One line on the way misses its bounds. | It was not traced. |
+| 7312, 11043 | One shot stood twice. | After a withdrawal, second looks divided its reports between two events. They were not merged, because most of their arrays had a second report from that way, which was really of a third shot. Fixed: such a report does not count if an event over 100 m away holds it, or if the two would have come as one pulse. `tests/site/test_copies.py` has the first case. |
+| 7332 | One shot was 1.1 s early, within its bounds. | Fixed: [an older epoch that had missed the step](step-before-a-silence-shifts-the-past.md#the-shots-after-the-step) read it. |
+| 9101, 11017 | One line on the way misses its bounds, by 0.03 and 0.33 s. | It has one or two reports of other shots, which put its time 0.4 or 0.5 s out. In 9101 it is a first line of three reports, 150 m out, and is put right in the same batch. Bounds that held these would be half as wide again for every line. |

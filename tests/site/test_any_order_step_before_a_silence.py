@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.site import troubles
 from tests.site.test_any_order import Played
 
@@ -19,6 +18,5 @@ def test_no_shot_is_lost_and_those_before_the_step_stay_right(played):
     assert "lost" not in faults and all(min(times_s) > STEP_S for times_s in faults.values())
 
 
-@open_bug("journal/bugs/step-before-a-silence-shifts-the-past.md")
 def test_the_shots_after_the_step_are_right_too(played):
     assert not played.faults_at_the_end() and not played.faults_on_the_way()

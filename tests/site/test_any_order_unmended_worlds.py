@@ -1,20 +1,17 @@
-"""Worlds of `test_any_order.py` that still end wrong."""
+"""Worlds of `test_any_order.py` that each have, or had, one wrong line."""
 
 import pytest
 
-from tests.open_bugs import open_case
+from tests.open_bugs import open_bug
 from tests.site import troubles
-from tests.site.test_any_order import faults_of
+from tests.site.test_any_order import Played, faults_of
 
 
-@pytest.mark.parametrize(
-    ("seed", "fault"),
-    [
-        open_case(7312, "doubled", reason="A second look after a withdrawal divides one shot's reports"),
-        open_case(
-            7332, "misdated", reason="The first shot after a slight step of all clocks fits the old ones"
-        ),
-    ],
-)
-def test_every_shot_ends_once_and_at_its_time(seed, fault):
-    assert fault not in faults_of(troubles.draw(seed))
+@pytest.mark.parametrize("seed", [7312, 7332])
+def test_every_shot_ends_once_and_at_its_time(seed):
+    assert not faults_of(troubles.draw(seed))
+
+
+@open_bug("journal/bugs/rare-faults-in-any-order.md")
+def test_a_first_line_that_has_one_report_of_another_shot_is_within_its_bounds():
+    assert not Played(troubles.draw(9101)).faults_on_the_way()

@@ -12,7 +12,7 @@ import numpy as np
 
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s
+from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
 from soundfix.model.tables import equal_pairs, joined
 from soundfix.site.storage.history import History
 
@@ -29,6 +29,8 @@ _SIGMAS = 4.0
 _MOST_BEND = 3e-6
 _STEERED_S = 1.0  # site time is kept on the service's clock by shifts of up to this
 _FRAMES_APART_S = 0.1  # each frame has its own time, until they join
+_ALIKE_S = 0.25  # receipts give one step's size to within this
+_SAME_START_S = 5.0  # a row begins this near to the step that is on record for it
 _AIR = ("speed_mps", "wind_mps", "air_time_s", "speed_sigma_mps", "wind_sigma_mps")
 
 
@@ -153,7 +155,8 @@ def _forgotten(calibration: Calibration, older: Calibration, now_s: float) -> Ta
 def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time_s: float) -> Table:
     """Return the clocks, each with the older epoch's line where that is much sharper and agrees."""
     rows, old_rows = equal_pairs(clocks["array"], older.clocks["array"])
-    new, old = clocks[rows], older.clocks[old_rows]
+    new = clocks[rows]
+    old = _stepped(older.clocks[old_rows], new, calibration.changes)
     shown_s = shown_at(new, time_s).clip(
         new["from_array_time_s"], np.nextafter(new["until_array_time_s"], -np.inf)
     )
@@ -181,6 +184,31 @@ def _sharpened(calibration: Calibration, clocks: Table, older: Calibration, time
     for name in ("reference_array_time_s", "offset_s", "drift", "offset_sigma_s", "drift_sigma", "wander"):
         clocks[name][rows[better]] = old[name][better]
     return clocks
+
+
+def _stepped(old: Table, new: Table, changes: Table) -> Table:
+    """Return an older epoch's rows, each carried across the step that began its new row, if it missed that.
+
+    Clocks that step together go on agreeing, so their lines stay sharp until the step is found. They all get
+    the median of their sizes, since each may have been measured by one receipt.
+    """
+    missed = (old["until_array_time_s"] == np.inf) & (old["first_id"] < new["first_id"])
+    missed &= old["from_array_time_s"] < new["from_array_time_s"] - _SAME_START_S
+    rows = np.flatnonzero(missed & (old["boot"] == new["boot"]))
+    steps = changes[(changes["what"] == Reason.CLOCK_STEPPED) & (np.abs(changes["step_s"]) > _ALIKE_S)]
+    own, step = equal_pairs(old["array"][rows], steps["array"])
+    rows, steps = rows[own], steps[step]
+    began_s = _site_time_s(old[rows], new["from_array_time_s"][rows] - steps["step_s"])
+    then = np.abs(began_s - steps["time_s"]) < _SAME_START_S
+    rows, sizes_s = rows[then], steps["step_s"][then].astype(float)
+    ranked_s = np.sort(sizes_s)
+    first, stop = ranked_s.searchsorted([sizes_s - _ALIKE_S, sizes_s + _ALIKE_S])
+    low_s, sizes_s, high_s = (ranked_s[first + (stop - first) * quarter // 4] for quarter in (1, 2, 3))
+    old["from_array_time_s"][rows] = new["from_array_time_s"][rows]
+    for name in ("reference_array_time_s", "offset_s"):
+        old[name][rows] += sizes_s
+    old["offset_sigma_s"][rows] = np.hypot(old["offset_sigma_s"][rows], (high_s - low_s).clip(_BLURRED_S))
+    return old
 
 
 def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:

@@ -10,7 +10,7 @@ from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA, WorkingMap, array_time_s, site_time_s
 from soundfix.model.arrays import Mask, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Reason
 
 # Crystals drift by 12 ms between checks. So many reports an array hold a prompt one, and more add nothing.
 _CLOCK_CHECK_S = 600.0
@@ -116,6 +116,9 @@ class Timekeeper:
         rows = self._intake.end_segments(arrays, began_s, first_id)
         working_map.note_steps(arrays, array_time_s(working_map.clocks[rows], began_s) - shift_s)
         working_map.step_clocks(rows, -shift_s, 0.0)
+        # A clock that is too vague about that time to show a step of its own has taken this one too.
+        for array in arrays.tolist():
+            working_map.changes.add(array, Reason.CLOCK_STEPPED, began_s, first_id, -shift_s)
         self._evidence.forget_span(frame, began_s)
 
     def _shift_due_s(self, frame: int, now_s: float) -> float | None:
