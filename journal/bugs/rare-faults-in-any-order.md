@@ -46,6 +46,6 @@ The first three are in `tests/site/test_any_order_unmended_worlds.py`, where 910
 
 | Seed | How it shows | Cause |
 |---|---|---|
-| 7312, 11043 | One shot stood twice. | After a withdrawal, second looks divided its reports between two events. They were not merged, because most of their arrays had a second report from that way, which was really of a third shot. Fixed: such a report does not count if an event over 100 m away holds it, or if the two would have come as one pulse. `tests/site/test_copies.py` has the first case. |
+| 7312, 11043 | One shot stood twice. | After a withdrawal, second looks divided its reports between two events. They were not merged, because most of their arrays had a second report from that way, which was really of a third shot. Fixed: such a report does not count if an event over 100 m away holds it, or if the two would have come as one pulse. That left 11043, so an event that loses a report to a sound at its very place and time is now merged into it, unless an array has a report in each. The tests are in `tests/site/test_copies.py` and `test_arbiter.py`. |
 | 7332 | One shot was 1.1 s early, within its bounds. | Fixed: [an older epoch that had missed the step](step-before-a-silence-shifts-the-past.md#the-shots-after-the-step) read it. |
 | 9101, 11017 | One line on the way misses its bounds, by 0.03 and 0.33 s. | It has one or two reports of other shots, which put its time 0.4 or 0.5 s out. In 9101 it is a first line of three reports, 150 m out, and is put right in the same batch. Bounds that held these would be half as wide again for every line. |

@@ -134,6 +134,12 @@ def test_a_second_look_still_merges_copies_that_other_arrays_made():
     assert desk.run("offer", sound(0, range(15))) == [(1, "retracted", []), (0, "located", list(range(15)))]
 
 
+def test_an_event_that_loses_a_report_to_a_sound_at_its_very_place_and_time_is_merged_into_it():
+    desk = Desk()
+    desk.run("follow", sound(1, [0, 20, 21, 22]))
+    assert desk.run("offer", sound(0, range(10))) == [(0, "retracted", []), (1, "located", list(range(10)))]
+
+
 def test_a_backlog_locates_a_delayed_event_once():
     desk = Desk()
     desk.run("follow", sound(1, [0, 1], located=False))

@@ -13,6 +13,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 
+from soundfix.locate.clutter.detectors import SAME_PULSE_S
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.epochs.epoch import Epoch
@@ -30,6 +31,7 @@ _SHARPER = 0.5
 # A mended map may not have all its arrays back yet, so a fix from so many, this far off, corrects a line.
 _CORRECTING_REPORTS, _CORRECTED_SEMI_MAJORS = 5, 2.0
 _UNMIXED_SHARE = 0.8  # an event is of one sound if a second look keeps this share of its reports
+_SPEED_MPS = 340.0
 _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
 
 
@@ -180,6 +182,18 @@ class Arbiter:
                 swapped.update(taken)
         return swapped
 
+    def _coincides(self, proposal: Proposal, solved: Epoch, rival: Revision) -> bool:
+        """Return whether two bangs would reach any array as one pulse, and no array has a report in each."""
+        line, fix = rival.location, proposal.fix
+        if not fix or line.x is None or line.y is None or line.sort or proposal.sort != Sort.BANG:
+            return False
+        apart_s = math.hypot(fix.x_m - line.x, fix.y_m - line.y) / _SPEED_MPS
+        if apart_s + abs(proposal.time_s - (line.time or 0.0)) > SAME_PULSE_S:
+            return False
+        ids = sorted({*proposal.report_ids, *rival.report_ids})
+        is_one_each = len(set(self._feed_writer.labels.arrays(ids).tolist())) == len(ids)
+        return is_one_each and line.frame == solved.region_frames[proposal.region].name
+
     def _same_sound(self, proposal: Proposal) -> Revision | None:
         return next(iter(self._twins(proposal)), None)
 
@@ -201,7 +215,7 @@ class Arbiter:
                 return own.location if own else None
             return self._publish(*in_place_of(proposal, rest), own)
         for rival, shared in rivals:
-            if _is_twin(proposal, rival, shared):
+            if _is_twin(proposal, rival, shared) or self._coincides(proposal, solved, rival):
                 self._feed_writer.retract(rival, merged_into=event)
             elif rest := self._refit(
                 sorted(set(self._published.followed.report_ids(rival)).difference(proposal.report_ids)),
