@@ -26,7 +26,8 @@ lint: .venv/installed
 test: lint install
 	scripts/get-etcd
 	scripts/get-mosquitto
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=loadfile --no-loadscope-reorder
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m "not alone" --numprocesses=auto --maxprocesses=20 --dist=loadfile --no-loadscope-reorder
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m alone --numprocesses=2 --dist=loadfile tests/cluster
 
 # PyOcto needs NumPy 1, and OpenSoundscape's dependencies include PyTorch, so the peers stay out of .venv.
 .tools/peers/installed: .venv/installed

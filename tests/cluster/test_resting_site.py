@@ -18,6 +18,8 @@ FAULTS = [
 ]
 PROMISE_S = 2.0
 
+pytestmark = pytest.mark.alone
+
 
 @pytest.mark.parametrize(("num_nodes", "faults"), [(3, FAULTS), (1, [None])], ids=["three nodes", "one node"])
 def test_the_first_shot_at_a_resting_site_is_on_time(monkeypatch, tmp_path, num_nodes, faults):

@@ -11,6 +11,8 @@ from bench.surge import SOUND_S, measure
 
 PROMISE_S = 2.0
 
+pytestmark = pytest.mark.alone
+
 
 @pytest.mark.parametrize("surge", ["backlog", "old_backlog", "flood"])
 def test_live_shots_are_on_time_and_every_node_goes_on_serving(monkeypatch, tmp_path, surge):

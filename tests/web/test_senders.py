@@ -194,10 +194,11 @@ def test_a_forged_shot_is_retracted_in_the_feed_and_in_the_rangers_tools(tmp_pat
         rogue = issue(node)
         node.fire(-300, rogue["token"])
         wait_for(lambda: len(node.events()) == 1)
-        since_s = time.time()
         node.fire(300, rogue["token"], ago_s=1.0)
         wait_for(lambda: len(node.events()) == len(tool.by_id) == 2)
         earlier, forged = node.events()
+        # The service's clock can be a millisecond from this process's, so its own stamps give the moment.
+        since_s = sum(each["received"] for each in stored(node)[-9:-7]) / 2
         command(node, "withdraw", "--of-token", rogue["token"], "--since", str(since_s))
         wait_for(lambda: "done" in command(node, "withdraw"))
         assert [each["event"] for each in node.events()] == [earlier["event"]]
