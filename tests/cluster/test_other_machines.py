@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from soundfix.cli import node as node_command
 from soundfix.cluster import recovery
-from soundfix.cluster.backup import backups, stopped
+from soundfix.cluster.backup import backups, restoring, stopped
 from soundfix.cluster.backup.restore_peers import FolderHistories
 from soundfix.cluster.backup.stopped import WITHHELD_PREFIX
 from soundfix.cluster.files import origin
@@ -141,6 +141,17 @@ def test_a_restore_keeps_a_limit_on_reports_only_if_most_replicas_vouch_for_it(a
     soundfix(*RESTORE_REAL, backup, "--dir", apart.n1.parent, "--replace")
     take_up_the_restore(apart, lost)
     assert days_of(history_of(apart.n1).settings) == days
+
+
+def test_a_single_node_keeps_its_limit_on_reports_when_it_becomes_one_of_three(apart):
+    limit(apart.n1, 30)
+    leave_in_log(apart.n1, lambda store: reports_for(store, 1))
+    for node in (apart.n2, apart.n3):
+        shutil.rmtree(node)
+        node.mkdir()
+    restoring.begin_from_archive(apart.settings, "n1")
+    take_up_the_restore(apart)
+    assert days_of(history_of(apart.n1).settings) == 30
 
 
 def test_a_restore_waits_for_a_history_that_cannot_be_read_just_now(apart, monkeypatch):

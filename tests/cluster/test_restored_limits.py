@@ -7,7 +7,16 @@ import pytest
 
 from soundfix.store.records import GuardedPut
 from soundfix.store.retention import DAYS_KEY, days_of
-from tests.cluster.folders import RESTORE_REAL, add_reports, history_of, soundfix, writing
+from tests.cluster.folders import (
+    RESTORE_REAL,
+    add_reports,
+    history_of,
+    leave_in_log,
+    reports_for,
+    soundfix,
+    writing,
+)
+from tests.cluster.test_lineage import backed_up
 
 
 def limit(node_dir, days):
@@ -25,6 +34,17 @@ def test_a_restore_keeps_the_longer_limit_and_says_which(tmp_path, later, kept):
         shutil.rmtree(node)
     else:
         limit(node, later)
+        leave_in_log(node, lambda store: reports_for(store, 1))
     said = soundfix(*RESTORE_REAL, tmp_path / "backup", "--dir", node.parent, "--replace")
     assert days_of(history_of(node).settings) == kept
     assert (f"DELETED after {kept} days" if kept else "soundfix retention --days 30") in said
+
+
+@pytest.mark.parametrize("was_alone", [True, False])
+def test_one_node_keeps_the_limit_of_its_archive_only_if_it_had_no_peers(tmp_path, ports, was_alone):
+    site = backed_up(tmp_path, ports, 1)
+    limit(site.n1, 30)
+    if was_alone:
+        leave_in_log(site.n1, lambda store: reports_for(store, 1))
+    soundfix(*site.recover, "n1")
+    assert days_of(history_of(site.n1).settings) == (30 if was_alone else None)

@@ -4,7 +4,6 @@ import base64
 import json
 import math
 import re
-import time
 from pathlib import Path
 
 import pytest

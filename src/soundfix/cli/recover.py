@@ -50,7 +50,7 @@ def recover(
     if from_archive:
         position = begin_from_archive(settings, from_archive, trust_clock)
         click.echo(f"The site will go on from position {position}. Start every node.")
-        click.echo("If most replicas have lost their archives, set `soundfix retention` again.")
+        click.echo("If most replicas are gone or have lost their archives, set `soundfix retention` again.")
     elif remove:
         asyncio.run(recovery.remove_replica(settings, remove, accept_loss))
         click.echo(f"{remove} no longer has a vote.")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.backup.restore_settings import count_witnesses, keep_reports, outlast_others
+from soundfix.cluster.backup.restore_settings import lift_doubtful_limit, outlast_others
 from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
 from soundfix.store.archive_files import amend_restored
@@ -51,9 +51,7 @@ class FolderHistories:
             restored = read_history(self._folder / ARCHIVE_FILE)
             source = _before_restore(restored, untried)
             settings = outlast_others(source, last, earlier, untried.revoked)
-            # A confirmed change is on a majority of the disks, so fewer than that can all have missed it.
-            if count_witnesses(source, last, earlier, folders[: len(replicas) + 1]) < majority:
-                keep_reports(settings, None)
+            lift_doubtful_limit(settings, source, last, earlier, folders[: len(replicas) + 1], majority)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
             amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
         except UNREADABLE as error:

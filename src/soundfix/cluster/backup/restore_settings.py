@@ -107,12 +107,23 @@ def outlast_others(
     return settings
 
 
-def count_witnesses(
-    source: History, last: Sequence[History], earlier: Sequence[History], folders: Sequence[Sequence[History]]
-) -> int:
-    """Return how many of the folders have a copy of the log that was last in service."""
-    latest = _last_in_service(source, last, earlier)[:1]
-    return sum(any(each.shares_log(log) for each in folder for log in latest) for folder in folders)
+def lift_doubtful_limit(
+    settings: dict[str, Setting],
+    source: History,
+    last: Sequence[History],
+    earlier: Sequence[History],
+    replicas: Sequence[Sequence[History]],
+    majority: int = 1,
+) -> None:
+    """Keep reports for ever, unless enough of the replicas' folders have the log that was last in service.
+
+    A confirmed change is on a majority of the disks, so fewer can all have missed it. `majority` is by the
+    present settings, which may have more or fewer replicas than that log had.
+    """
+    latest = _last_in_service(source, last, earlier)
+    count = sum(any(each.shares_log(log) for each in folder for log in latest[:1]) for folder in replicas)
+    if count < max(majority, 2) and not any(each.is_sole for each in latest):
+        keep_reports(settings, None)
 
 
 def _revoke(settings: dict[str, Setting], ids: Collection[str]) -> None:

@@ -19,7 +19,13 @@ import msgspec
 
 from soundfix.cluster.backup.held_uplinks import hold_again
 from soundfix.cluster.backup.later_changes import LaterChanges
-from soundfix.cluster.backup.restore_settings import Outlasting, keep_reports, outlast, tokens_in_force
+from soundfix.cluster.backup.restore_settings import (
+    Outlasting,
+    keep_reports,
+    lift_doubtful_limit,
+    outlast,
+    tokens_in_force,
+)
 from soundfix.cluster.backup.stopped import (
     UNREADABLE,
     History,
@@ -106,6 +112,14 @@ class _StoppedSite:
     folders: list[Path]
     present: list[History]
     set_aside: list[History]
+    is_alone: bool
+    """Whether it is to run as one node, which will ask no other for its history."""
+
+    def lift_doubtful_limit(self, source: History, settings: dict[str, Setting]) -> None:
+        if self.is_alone:
+            histories = [*self.present, *self.set_aside]
+            folders = [[each for each in histories if folder in each.path.parents] for folder in self.folders]
+            lift_doubtful_limit(settings, source, self.present, self.set_aside, folders)
 
     @contextlib.contextmanager
     def beginning_from(
@@ -213,6 +227,7 @@ def restore(
             raise ChangesUnknown(format_time(kept.known_until_s))
         if not kept.has_witness:
             keep_reports(kept.settings, None)  # An admin may have lifted the limit since.
+        site.lift_doubtful_limit(source, kept.settings)
         _check_withdrawn(source, later)
         later.apply(kept.settings, max(time.time(), source.state.active_s))
         secrets = _issue_lacking_tokens(settings, kept, source)
@@ -270,6 +285,7 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
                     )
             same_log = [each for each in site.present if each.shares_log(source)]
             kept = outlast(source, same_log, [], keep_tokens=True)
+            site.lift_doubtful_limit(source, kept.settings)
             position = source.state.position
             with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
                 return state.position
@@ -333,7 +349,8 @@ def _stopped(settings: Settings | None, target: Path) -> Iterator[_StoppedSite]:
         for folder in others:
             locks.enter_context(locked(folder))
         folders = [target, *others]
-        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders))
+        is_alone = not settings or settings.embedded
+        yield _StoppedSite(target, folders, read_survivors(folders), read_set_aside(folders), is_alone)
 
 
 def _check_user(folders: list[Path]) -> None:

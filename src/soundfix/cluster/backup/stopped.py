@@ -10,7 +10,7 @@ import shutil
 import sqlite3
 import tempfile
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from soundfix.cluster.files.log_end import load_log_end
@@ -55,6 +55,8 @@ class History:
     """As `Origin.begun_s`."""
     is_promoted: bool = False
     """Whether it is a trial's, whose mark a restore has just removed."""
+    is_sole: bool = False
+    """Whether it is that of a site of one node, so that no other copy can have got further."""
 
     def shares_log(self, other: "History") -> bool:
         """Return whether one is a continuation of the other. Only then can their counters be compared."""
@@ -170,7 +172,8 @@ def read_survivors(folders: Sequence[Path]) -> list[History]:
             found.append(read_history(path := folder / ARCHIVE_FILE))
             # A node that has kept the end of its log has since been given another, which may have forked.
             voters = [] if load_log_end(folder) else voters_among([folder], folder)
-            found[-1] = read_history(path, rest_of_log(folder, voters))
+            whole = read_history(path, rest_of_log(folder, voters))
+            found[-1] = replace(whole, is_sole=(folder / EMBEDDED_LOG_FILE).exists())
         except UNREADABLE as error:
             if isinstance(error, sqlite3.Error) and may_pass(error) and path.exists():
                 raise OSError(
