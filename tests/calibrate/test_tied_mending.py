@@ -36,18 +36,19 @@ def test_arrays_that_were_turned_with_no_reboot_are_used_by_their_times_until_th
     assert len(errors_rad := heading_errors_rad(woods)) > 24 and np.median(errors_rad) < 0.08
 
 
-def swap_the_west(woods):
-    """Hang each western array at the next one's spot, and return them."""
+def swap_the_west(woods, aside_m=0.0):
+    """Hang each western array at the next one's spot, or so far from it, and return them."""
     west = [array for array in ALL if woods.places[array].real < 0]
     west.sort(key=lambda array: (woods.places[array].real // 275, woods.places[array].imag))
-    woods.put(west, np.roll([woods.places[array] for array in west], 1))
+    asides_m = aside_m * np.exp(2j * np.pi * np.random.default_rng(0).random(len(west)))
+    woods.put(west, np.roll([woods.places[array] for array in west], 1) + asides_m)
     woods.wait(2 * HOUR_S)
     return west
 
 
-@pytest.mark.parametrize("seed", [2, 3])
-def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed):
-    west = swap_the_west(woods := taught(seed))
+@pytest.mark.parametrize(("seed", "aside_m"), [(2, 0.0), (3, 0.0), (3, 130.0)])
+def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed, aside_m):
+    west = swap_the_west(woods := taught(seed), aside_m)
     woods.fire(-400 + 100j)
     assert (woods.last.arrays["placement"] != NO_ROW).all()
     for place in (-400 - 200j, -300, -500 + 200j):
@@ -57,12 +58,12 @@ def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_aga
         woods.fire(woods.rng.uniform([-700, -700], [300, 700]) @ [1, 1j])
     errors_m = [woods.error_m(array) for array in west if woods.last.arrays["placement"][array] != NO_ROW]
     assert len(errors_m) > 0.7 * len(west) and max(errors_m) < 50
-    # The farthest were placed one from another, so their fixes must allow for a bent map.
+    # Away from the ties, the farthest are placed one from another, so their fixes must allow for a bent map.
     west_m2, east_m2 = (
         woods.placement(pick(ALL, key=lambda array: woods.places[array].real))["shared_covariance_m2"][0, 0]
         for pick in (min, max)
     )
-    assert west_m2 > east_m2 + 25
+    assert west_m2 > east_m2 + 25 if aside_m else np.median(errors_m) < 8
 
 
 def test_an_array_that_was_carried_out_of_earshot_is_set_aside():

@@ -34,6 +34,7 @@ STATION = extended(
     ("retied_m", "f8", 2),  # from `Stay.earlier` to its tie; or zeros
     ("retied_sigma_m", "f8"),
     ("anchored", "?"),  # it is taken to stand at its tie
+    ("exchanged", "?"),  # that tie was listed for another array
     ("placed", "?"),  # it has a position, by its tie or by sounds
     ("num_direct", "i8"),
     ("doubted_s", "f8"),  # when a sound was last located only without its heading; or 0

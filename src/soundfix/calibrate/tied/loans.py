@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import SHARED_SHARE, Stay, agree
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS
 from soundfix.model import earth
@@ -36,7 +37,8 @@ class Loans:
         self._ground = [Tie(roster.arrays.names[array], *fix) for array, *fix in fixes]
         self._known = set(lender.ties[["lat", "lon"]].tolist())
         timed = np.flatnonzero(lender.arrays["clock"] != NO_ROW)
-        wanting = np.setdiff1d(timed, list(set(used["array"].tolist()) - refuted))
+        exchanged = {array for array, cause in lender.rejected_ties if cause == EXCHANGED}
+        wanting = np.setdiff1d(timed, list((set(used["array"].tolist()) | exchanged) - refuted))
         # An array that the lender's own sightings place needs no loan.
         wanting = wanting[
             np.bincount(lender.sightings["array"], minlength=len(lender.arrays))[wanting] < FEWEST_SIGHTINGS

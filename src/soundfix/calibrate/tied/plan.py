@@ -8,9 +8,12 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied import stations
 from soundfix.calibrate.tied.errors import forget_misdated
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, STATION, Evidence, Spreads
+from soundfix.calibrate.tied.exchanges import EXCHANGED, Exchanges
 from soundfix.calibrate.tied.following import move_sounds
 from soundfix.calibrate.tied.layout import origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
+from soundfix.calibrate.tied.review import SAME_BOOT_S
+from soundfix.calibrate.tied.tie_matching import Match
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, last_numbers
 from soundfix.model.noise import Noise
@@ -21,6 +24,7 @@ from soundfix.model.tie import Tie, judged
 REFUTED = "sounds show that its array is somewhere else"
 
 _AIR_LASTS_S = 86_400.0  # The air's spread is learned over days, so it does not grow within one.
+_MOST_SPOILED_SHARE = 0.25  # A fit outvotes so many of a sound's hearers.
 _RESUMED_WEIGHT = 0.5  # A sighting from an earlier epoch has this say until it has been judged again.
 
 
@@ -42,6 +46,7 @@ class Plan:
         self._previous = previous if is_from_ties(previous) else Calibration()
         self.frames = self._previous.frames
         self._changes = stations.changes_of(self._previous.placements)
+        self._exchanges = Exchanges()
         self._ties: Sequence[Tie] = ()
         self.tied = self._listed = np.zeros(0, stations.LISTED)
         """The stations that the ties give, in the ties' order, whether or not their arrays have reported."""
@@ -80,6 +85,23 @@ class Plan:
         self._changes.setdefault(array, set()).add(time_s)
         self._is_stale = True
 
+    def rematch(self, evidence: Evidence, matches: list[Match], heard: set[int]) -> None:
+        """Put some arrays at other ties or set them aside, and forget the sounds that rested on them."""
+        since_s = np.full(max(heard) + 1, np.inf)
+        for array, time_s, tie in matches:
+            self._exchanges.note(array, time_s, self.tied, tie)
+            earlier_s = {each for each in self._changes.get(array, ()) if each < time_s - SAME_BOOT_S}
+            self._changes[array], since_s[array] = (earlier_s | {time_s}) - {-np.inf}, time_s
+        seen, old = evidence.seen, evidence.stations
+        spoiled = evidence.sounds["time_s"][seen["sound"]] > since_s[seen["array"]]
+        shares = np.bincount(seen["sound"], spoiled) / np.bincount(seen["sound"]).clip(1)
+        evidence.keep(~spoiled & (shares[seen["sound"]] <= _MOST_SPOILED_SHARE))
+        evidence.stations, self._is_stale = old[old["from_s"] < since_s[old["array"]] - SAME_BOOT_S], True
+        self.lay_out(evidence, heard)
+        new = evidence.stations["from_s"] == since_s[evidence.stations["array"]]
+        lost = np.isin(evidence.stations["array"], [each.array for each in matches if each.tie == NO_ROW])
+        evidence.stations["anchored"][new] = evidence.stations["placed"][new] = ~lost[new]
+
     def untaught(self) -> Table:
         """Return the stations as the ties alone give them."""
         return recast(stations.of_arrays(self.tied, self._heard, {}), STATION)
@@ -89,6 +111,7 @@ class Plan:
         evidence.keep(np.zeros(len(evidence.seen), bool))
         evidence.stations, evidence.noise, evidence.spreads = self.untaught(), noise, Spreads()
         self._changes, self._refuted, self._is_stale = {}, set(), True
+        self._exchanges = Exchanges()
 
     def lay_out(self, evidence: Evidence, heard: set[int]) -> bool:
         """Bring the stations up to date. Return whether those that had been fitted must be fitted again."""
@@ -99,6 +122,8 @@ class Plan:
         self._is_stale = False
         self.tied["array"] = [index.get(stay.tie.array, NO_ROW) for stay in self._stays]
         self._listed, old = stations.of_arrays(self.tied, self._heard, self._changes), evidence.stations
+        self._exchanges.resume(self._under_same_ties(), self._listed, self.tied)
+        self._exchanges.apply(self._listed, self.tied)
         if resuming := not len(old):
             old = self._resume(evidence)
         evidence.stations, moved_m, moves_m = stations.carried_over(old, self._listed)
@@ -123,11 +148,22 @@ class Plan:
     def verdicts(self, table: Table) -> tuple[Table, tuple[tuple[int, str], ...]]:
         """Return a calibration's `ties` and `rejected_ties`, given the stations."""
         index, heard = self._roster.arrays.index, set(self._heard.tolist())
-        loose = set(table[~table["anchored"]][["array", "from_s"]].tolist())
-        refuted = (stay.tie for stay in self._stays if (index.get(stay.tie.array), stay.from_s) in loose)
-        causes = self._causes | dict.fromkeys(refuted, REFUTED)
+        causes = dict(self._causes)
+        for cause, rows in ((EXCHANGED, table["exchanged"]), (REFUTED, ~table["anchored"])):
+            starts = set(table[rows][["array", "from_s"]].tolist())
+            stays = (stay for stay in self._stays if (index.get(stay.tie.array), stay.from_s) in starts)
+            causes |= {stay.tie: cause for stay in stays}
         ties = (tie for tie in self._ties if index.get(tie.array) in heard)
         return judged((index[tie.array], tie, causes.get(tie, "")) for tie in ties)
+
+    def _under_same_ties(self) -> Table:
+        """Return the earlier epoch's placements, without those of arrays whose ties have been replaced."""
+        previous, index = self._previous, self._roster.arrays.index
+        if not len(previous.placements) or previous.frames[0].origin_lat_lon != self._origin:
+            return previous.placements[:0]
+        ties = {(index.get(tie.array), tie.lat, tie.lon) for tie in self._ties}
+        gone = [array for array, *_ in set(previous.ties[["array", "lat", "lon"]].tolist()) - ties]
+        return np.asarray(previous.placements[~np.isin(previous.placements["array"], gone)])
 
     def _resume(self, evidence: Evidence) -> Table:
         """Take up the earlier epoch's sounds and sightings, and return its stations."""

@@ -7,7 +7,7 @@ from soundfix.calibrate.state.gate import count_spots
 from soundfix.calibrate.tied.evidence import SPOT_M, Evidence
 from soundfix.calibrate.tied.headings import first_turned
 from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS, seek
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, has_heading
 
 _MISFITS = 3  # One sighting in ten is an echo or a stray, so this many in a row show a change.
@@ -18,7 +18,7 @@ _REFIT_M = 40.0  # A station is put where the search found it, unless it is alre
 _SEARCH_VOTES = 4e6  # A search costs about as much as so many votes.
 _AHEAD_S = 5.0  # A change is dated this much earlier, since site time and a young clock's line are rough.
 _PROVING_SPOTS = 3
-_SAME_BOOT_S = 60.0  # Later fits of its clock change the date of a boot by far less than this.
+SAME_BOOT_S = 60.0  # Later fits of its clock change the date of a boot by far less than this.
 
 
 def find_changes(evidence: Evidence, stations: Ints, runs: Table) -> list[tuple[int, float]]:
@@ -67,12 +67,10 @@ def barely_heard_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
     wanted &= count_spots(paths_m, seen["station"], len(stations)) < _PROVING_SPOTS
     first_s = np.full(len(stations), np.inf)
     np.minimum.at(first_s, seen["station"], evidence.sounds["time_s"][seen["sound"]])
-    boots = runs[np.unique(runs["array"] + 1j * runs["boot"], return_index=True)[1]]
-    boots = boots[1:][np.diff(boots["array"]) == 0]
-    begun_s, found = boots["first_s"] - boots["offset_s"] - _AHEAD_S, dict[int, float]()
+    (boots, begun_s), found = _reboots(runs), dict[int, float]()
     for row in np.flatnonzero(wanted & np.isin(stations["array"], boots["array"])).tolist():
         array, from_s, tied_s, taken_s = stations[["array", "from_s", "tied_from_s", "taken_s"]][row].item()
-        own = (boots["array"] == array) & (begun_s > max(from_s - _SAME_BOOT_S, tied_s, taken_s))
+        own = (boots["array"] == array) & (begun_s > max(from_s - SAME_BOOT_S, tied_s, taken_s))
         if (own & (begun_s < first_s[row])).any():
             found[array] = from_s
     return found
@@ -95,6 +93,29 @@ def unproven_boots(evidence: Evidence, runs: Table) -> dict[int, float]:
             boot_s = max(first_s - offset_s - _AHEAD_S, newest[array][1] + _AHEAD_S)
             boots_s[array] = min(boot_s, boots_s.get(array, np.inf))
     return boots_s
+
+
+def last_reboots_s(runs: Table, arrays: Ints) -> Floats:
+    """Return a time just before each array's newest boot, or -inf if it is the first that is known."""
+    boots, begun_s = _reboots(runs)
+    newest_s = dict(zip(boots["array"].tolist(), begun_s.tolist(), strict=True))
+    return np.array([newest_s.get(array, -np.inf) for array in arrays.tolist()])
+
+
+def _reboots(runs: Table) -> tuple[Table, Floats]:
+    """Return the first run of each boot but an array's first, in order, and a time just before it began."""
+    boots = runs[np.unique(runs["array"] + 1j * runs["boot"], return_index=True)[1]]
+    boots = boots[1:][np.diff(boots["array"]) == 0]
+    return boots, boots["first_s"] - boots["offset_s"] - _AHEAD_S
+
+
+def fitted_spots(evidence: Evidence, arrays: Ints, from_s: Floats, until_s: float) -> Floats:
+    """Return from how many spots sounds have fitted each of some rising arrays, since its own time."""
+    seen = evidence.seen[(evidence.seen["direct"] > 0.5) & np.isin(evidence.seen["array"], arrays)]
+    sounds, own = evidence.sounds[seen["sound"]], arrays.searchsorted(seen["array"])
+    during = (from_s[own] < sounds["time_s"]) & (sounds["time_s"] < until_s)
+    paths_m = sounds["position_m"] - evidence.stations["position_m"][seen["station"]]
+    return count_spots(paths_m[during], own[during], len(arrays))
 
 
 def relocate(evidence: Evidence, stations: Ints, effort: Effort) -> Ints:

@@ -20,9 +20,9 @@ _MOST_SIGHTINGS = 10  # The cost grows with their square, and the newest ten are
 _CELL_M = 16.0
 _REACH_HALF_RANGES = 1.4  # An array is seldom farther than this from a sound that it hears.
 _FADING_HALF_RANGES = 0.15  # Hearing fades over about this distance.
-_INDIRECT_SHARE = 0.2  # of the sightings of a station that is sought, which nothing has sifted yet
+INDIRECT_SHARE = 0.2  # of the sightings of a station that is sought, which nothing has sifted yet
 _STRAY_SPAN_S = 2.0  # Their times are spread over about this long.
-_BEARING_SIGMA_RAD = 0.1  # This includes what an unknown tilt does to a bearing.
+BEARING_SIGMA_RAD = 0.1  # This includes what an unknown tilt does to a bearing.
 _WILD_SHARE = 0.05
 _ASTRAY_SHARE = 0.01  # of the ties, those that are nowhere near their arrays
 _REFUTED_SHARE = 0.01  # A tie that has been set aside keeps this much of its prior, so sounds may restore it.
@@ -42,6 +42,18 @@ class Finding(NamedTuple):
         return self.at_tie < 1 - _SURE
 
 
+class Predicted(NamedTuple):
+    """(places, reports): what one array's reports would mean if it stood at each place."""
+
+    lags_s: Floats
+    time_s2: Floats
+    toward: Floats
+    """Unit vectors to the sounds, as complex numbers."""
+    bearing_rad2: Floats
+    half_ranges: Floats
+    """The sounds' distances, over those at which half of their kinds are heard."""
+
+
 def seek(evidence: Evidence, station: Table, seen: Table) -> Finding:
     """Return where some sightings, oldest first, put a station."""
     seen = seen[_from_distinct_spots(evidence.sounds[seen["sound"]])][-_MOST_SIGHTINGS:]
@@ -49,18 +61,18 @@ def seek(evidence: Evidence, station: Table, seen: Table) -> Finding:
     spots = sounds["position_m"][:, :2] @ [1, 1j]
     reach_m = _REACH_HALF_RANGES * float(evidence.noise.half_range_m[sounds["kind"]].max())
     middle = spots[np.abs(spots[:, None] - spots).sum(axis=1).argmin()]
-    points = middle + _disc(reach_m)
+    points = middle + disc(reach_m)
     priors = np.full(len(points), 1 / len(points))
     near = np.zeros(0, complex)
     if tied:
         fix_sigma_m = float(station["fix_sigma_m"])
-        near = _disc(3 * max(BLUNDER_SIGMA_M, fix_sigma_m))
+        near = disc(3 * max(BLUNDER_SIGMA_M, fix_sigma_m))
         right, slipped = (_bell(near, sigma_m) for sigma_m in (fix_sigma_m, BLUNDER_SIGMA_M))
         right *= 1 - BLUNDER_SHARE - _ASTRAY_SHARE if station["anchored"] else _REFUTED_SHARE
         points = np.concatenate([station["fix_m"][:2] @ [1, 1j] + near, points])
         priors = np.concatenate([right + BLUNDER_SHARE * slipped, _ASTRAY_SHARE * priors])
     odds = _likelihood_ratios(evidence, seen, sounds, points)
-    posterior, chance = priors * odds, _INDIRECT_SHARE ** len(seen)
+    posterior, chance = priors * odds, INDIRECT_SHARE ** len(seen)
     total = posterior.sum() + chance
     at_tie = float(right @ (odds[: len(near)] + chance) / total) if tied else 0.0
     around = np.abs(points - points[posterior.argmax()]) < _SAME_PLACE_M
@@ -78,8 +90,9 @@ def _from_distinct_spots(sounds: Table) -> Mask:
     return np.asarray(~np.triu(np.abs(spots[:, None] - spots) < SPOT_M, 1).any(axis=1))
 
 
-def _disc(radius_m: float) -> Floats:
-    axis_m = _CELL_M * np.arange(-(radius_m // _CELL_M), radius_m // _CELL_M + 1)
+def disc(radius_m: float, cell_m: float = _CELL_M) -> Floats:
+    """Return the points of a grid round the origin, as complex numbers."""
+    axis_m = cell_m * np.arange(-(radius_m // cell_m), radius_m // cell_m + 1)
     points = (axis_m[:, None] + 1j * axis_m).ravel()
     return np.asarray(points[np.abs(points) <= radius_m])
 
@@ -98,29 +111,42 @@ def _likelihood_ratios(evidence: Evidence, seen: Table, sounds: Table, points: F
     blur_m2 = sounds["sigma_m"] ** 2 + _CELL_M**2 / 12
     time_s2 = evidence.noise.sigmas(seen["reliability"], sounds["kind"], ranges_m.mean(axis=0))[0] ** 2
     time_s2 += seen["lead_sigma_s"] ** 2 + blur_m2 / air_mps[:, 0] ** 2
-    headings = toward / ranges_m * np.exp(-1j * np.arctan2(seen["doa"][:, 1], seen["doa"][:, 0]))
-    bearing_rad2, aimed = _BEARING_SIGMA_RAD**2 + blur_m2 / ranges_m**2, seen["reliability"] > 0
-    relative = ranges_m / evidence.noise.half_range_m[sounds["kind"]]
-    direct = (
-        (1 - _INDIRECT_SHARE)
-        * _STRAY_SPAN_S
-        / (1 + np.exp(((relative - 1.15) / _FADING_HALF_RANGES).clip(max=30)))
+    predicted = Predicted(
+        lags_s,
+        time_s2[None],
+        toward / ranges_m,
+        BEARING_SIGMA_RAD**2 + blur_m2 / ranges_m**2,
+        ranges_m / evidence.noise.half_range_m[sounds["kind"]],
     )
-    lag_s2, total = evidence.spreads.lag_sigma_s**2, np.zeros(len(points))
+    return joint_ratios(seen, predicted, evidence.spreads.lag_sigma_s)
+
+
+def joint_ratios(reports: Table, predicted: Predicted, lag_sigma_s: float) -> Floats:
+    """Return, for each place, how much likelier one array's reports are from there than as strays."""
+    lags_s, time_s2, toward, bearing_rad2, half_ranges = predicted
+    headings = toward * np.exp(-1j * np.arctan2(reports["doa"][:, 1], reports["doa"][:, 0]))
+    direct, aimed = direct_odds(half_ranges), reports["reliability"] > 0
+    lag_s2, total = lag_sigma_s**2, np.zeros(len(toward))
     # The first direct sighting gives the lag and the heading, so all those before it are indirect.
-    for first in range(len(seen)):
+    for first in range(len(reports)):
         own, rest = slice(first, first + 1), slice(first + 1, None)
-        share = lag_s2 / (lag_s2 + time_s2[first])
-        fits = _student(lags_s[:, rest] - share * lags_s[:, own], time_s2[rest] + share * time_s2[first])
+        share = lag_s2 / (lag_s2 + time_s2[:, own])
+        fits = student(lags_s[:, rest] - share * lags_s[:, own], time_s2[:, rest] + share * time_s2[:, own])
         chords2 = np.abs(headings[:, rest] - headings[:, own]) ** 2
-        pointing = 2 * np.pi * _student(np.sqrt(chords2), bearing_rad2[:, rest] + bearing_rad2[:, own])
+        pointing = 2 * np.pi * student(np.sqrt(chords2), bearing_rad2[:, rest] + bearing_rad2[:, own])
         fits *= np.where(aimed[rest] & aimed[first], (1 - _WILD_SHARE) * pointing + _WILD_SHARE, 1.0)
-        alone = direct[:, first] * _student(lags_s[:, first], lag_s2 + time_s2[first])
-        total += _INDIRECT_SHARE**first * alone * (_INDIRECT_SHARE + direct[:, rest] * fits).prod(axis=1)
+        alone = direct[:, first] * student(lags_s[:, first], lag_s2 + time_s2[:, first])
+        total += INDIRECT_SHARE**first * alone * (INDIRECT_SHARE + direct[:, rest] * fits).prod(axis=1)
     return total
 
 
-def _student(errors: Floats, variances: Floats) -> Floats:
+def direct_odds(half_ranges: Floats) -> Floats:
+    """Return the chance of a direct report from so far, over the density of a stray's time."""
+    fading = 1 + np.exp(((half_ranges - 1.15) / _FADING_HALF_RANGES).clip(max=30))
+    return np.asarray((1 - INDIRECT_SHARE) * _STRAY_SPAN_S / fading)
+
+
+def student(errors: Floats, variances: Floats) -> Floats:
     """Return the density of a Student-t law with five degrees of freedom, whose power is a whole one."""
     falling = 1 / (1 + errors * errors / (5 * variances))
     return np.asarray(0.38 / np.sqrt(variances) * falling * falling * falling)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.georeference.georeference import project, sigmas_m
@@ -31,6 +32,7 @@ _GIVEN = (
     "tied_from_s",
     "retied_m",
     "retied_sigma_m",
+    "exchanged",
 )
 
 LISTED = extended(STATION, ("given_rad", "f8"))
@@ -62,12 +64,12 @@ def of_arrays(tied: Table, arrays: Ints, changes: Mapping[int, Iterable[float]])
     untied = np.zeros(len(lacking := np.setdiff1d(arrays, tied["array"])), LISTED)
     untied["array"], untied["from_s"], untied["until_s"], untied["fix_m"] = lacking, -np.inf, np.inf, np.nan
     untied["altitude_sigma_m"] = np.inf
-    rows = joined(tied[np.isin(tied["array"], arrays)], _unoriented(untied))
+    rows = joined(tied[np.isin(tied["array"], arrays)], unoriented(untied))
     later = []
     for array, times_s in changes.items():
         own = rows[rows["array"] == array]
         for time_s in times_s:
-            later.append(_unoriented(own[(own["from_s"] < time_s) & (time_s < own["until_s"])]))
+            later.append(unoriented(own[(own["from_s"] < time_s) & (time_s < own["until_s"])]))
             later[-1]["from_s"] = time_s
     rows = joined(rows, *later)
     rows = rows[np.lexsort((rows["from_s"], rows["array"]))]
@@ -138,6 +140,14 @@ def present(stations: Table, num_arrays: int) -> Ints:
     return rows
 
 
+def nearest_ties(tied: Table, places_m: Floats) -> Ints:
+    """Return the row of `tied` that is at each place, or NO_ROW. A place may be NaN."""
+    rows, known = np.full(len(places_m), NO_ROW), ~np.isnan(places_m[:, 0])
+    apart_m, nearest = KDTree(tied["fix_m"][:, :2]).query(places_m[known, :2])
+    rows[known] = np.where(apart_m < SAME_PLACE_M, nearest, NO_ROW)
+    return rows
+
+
 def matched(old: Table, new: Table) -> tuple[Ints, Ints]:
     """Return the rows of two tables of placements that have the same array and start."""
     _, before, after = np.intersect1d(_keys(old, "from_s"), _keys(new, "from_s"), return_indices=True)
@@ -164,7 +174,7 @@ def _recall_ties(stations: Table, rows: Ints) -> None:
         stations["altitude_sigma_m"][rows] = np.inf
 
 
-def _unoriented(rows: Table) -> Table:
+def unoriented(rows: Table) -> Table:
     rows["frame_from_array"], rows["heading_sigma_rad"] = np.eye(3), UNKNOWN_HEADING_RAD
     rows["given_rad"] = rows["compass_rad"] = np.nan
     return rows

@@ -33,6 +33,7 @@ from soundfix.calibrate.tied.retrials import Maps, Retrials
 from soundfix.calibrate.tied.review import barely_heard_boots, unproven_boots
 from soundfix.calibrate.tied.shared_names import SharedNames
 from soundfix.calibrate.tied.tie_doubts import doubt_ties
+from soundfix.calibrate.tied.tie_matching import Site, TieMatcher
 from soundfix.calibrate.tied.unsteadiness import unsteadiness_s
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import (
@@ -90,6 +91,7 @@ class TiedMap:
         self._absences = Absences(previous)
         self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
         self._bursts, self._retrials, self._shared_names = Bursts(), Retrials(), SharedNames()
+        self._matcher = TieMatcher()
         self._test_sounds: Sequence[KnownSound] = ()
         self._unread, self._waiting = list[Table](), set[int]()
         """The arrays that have begun a boot since the last epoch."""
@@ -172,6 +174,12 @@ class TiedMap:
         places_m = np.full(len(self._roster.arrays), np.nan, complex)
         places_m[evidence.stations["array"]] = evidence.stations["fix_m"][:, :2] @ [1, 1j]
         bursts = self._bursts.take(receipts.steady_runs, places_m, now_s - learner.settling_s())
+        site = Site(evidence, self._plan.tied, receipts.steady_runs, self._habits.told_speed()[0])
+        if matches := self._matcher.judge(bursts, site, effort):
+            self._plan.rematch(evidence, matches, receipts.heard)
+            self._absences.confirm(np.array([match.array for match in matches]))
+            self._learn_again(self._matcher.bursts, now_s, effort)
+            return []
         # A restart reads old reports again, and the map may rightly have changed since those.
         newest_s = evidence.sounds["time_s"].max(initial=-np.inf)
         if not (bursts := [burst for burst in bursts if burst.time_s > newest_s + _BURST_S]):
@@ -186,7 +194,8 @@ class TiedMap:
         )
         verdict = self._retrials.judge(bursts, maps, np.array(list(boots_s), np.int64), effort)
         if verdict.lost:
-            self._start_again(verdict.lost, now_s, effort)
+            self._plan.start_again(evidence, _first_noise(self._roster))
+            self._learn_again(verdict.lost, now_s, effort)
             return []
         turned = evidence.present_of(list(verdict.turned))
         evidence.stations["doubted_s"][turned] = bursts[-1].time_s - _BURST_S
@@ -216,9 +225,8 @@ class TiedMap:
         fit_stations(evidence, self._receipts, np.flatnonzero(evidence.stations["placed"]))
         return self._calibration(now_s, evidence)
 
-    def _start_again(self, lost: list[Burst], now_s: float, effort: Effort) -> None:
-        """Begin from the ties alone, and learn first from the bursts that only they could locate."""
-        self._plan.start_again(self._evidence, _first_noise(self._roster))
+    def _learn_again(self, lost: list[Burst], now_s: float, effort: Effort) -> None:
+        """Have a map that was laid out anew learn first from the bursts that the old one got wrong."""
         reports = joined(self._learner.unsettled, *(burst.reports for burst in lost))
         self._learner = Learner(self._evidence, self._plan, self._receipts, self._habits, self._absences)
         self._learner.observe(reports[np.unique(reports["id"], return_index=True)[1]])

@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from soundfix.model import earth
-from soundfix.model.arrays import Ints, Mask
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import (
     MAP_FAULTS,
     NO_ROW,
@@ -94,16 +94,29 @@ class Epoch:
         return np.concatenate(absorbed)
 
     def discredited_since(self, earlier: "Epoch") -> Ints:
-        """Return the arrays that have been taken out of use for a fault of the map or of the survey."""
-        return np.setdiff1d(self._discredited(), earlier._discredited())
+        """Return the arrays that a fault of the map or of the survey has put out of use, or elsewhere."""
+        unused = np.setdiff1d(self._discredited(), earlier._discredited())
+        return np.union1d(unused, self._displaced_since(earlier))
+
+    def _displaced_since(self, earlier: "Epoch") -> Ints:
+        """Return the arrays that a map from ties now has far from where it had them."""
+        if not any(frame.is_surveyed for frame in self.calibration.frames):
+            return self.placed[:0]
+        arrays = np.intersect1d(self.placed, earlier.placed, assume_unique=True)
+        now, then = self._placements_of(arrays), earlier._placements_of(arrays)
+        names, old_names = (np.array([at.name for at in each.region_frames], str) for each in (self, earlier))
+        surveyed = np.array([frame.is_surveyed for frame in self.region_frames], bool)[now["region"]]
+        far = np.linalg.norm((now["position_m"] - then["position_m"])[:, :2], axis=1) > _ELSEWHERE_M
+        arrays = arrays.compress(far & surveyed & (names[now["region"]] == old_names[then["region"]]))
+        return arrays if len(arrays) > _OUTVOTED else arrays[:0]
+
+    def _placements_of(self, arrays: Ints) -> Table:
+        return self.calibration.placements.take(self.calibration.arrays["placement"][arrays])
 
     def reoriented_since(self, earlier: "Epoch") -> Ints:
         """Return the arrays that have not moved, but whose directions were read wrongly or not at all."""
         arrays = np.intersect1d(self.placed, earlier.placed, assume_unique=True)
-        now, then = (
-            each.calibration.placements.take(each.calibration.arrays["placement"][arrays])
-            for each in (self, earlier)
-        )
+        now, then = self._placements_of(arrays), earlier._placements_of(arrays)
         kept = np.array([frame.name in self.frame_names for frame in earlier.region_frames], bool)
         stayed = now["from_s"] == then["from_s"]
         return arrays.compress(stayed & is_reoriented(then, now, kept[then["region"]]))
@@ -135,6 +148,8 @@ class Epoch:
         return x_m + self._shifts_m[region], y_m + self._shifts_m[region]
 
 
+_ELSEWHERE_M = 80.0  # No refit of a right place moves it so far from one epoch to the next.
+_OUTVOTED = 2  # So few misplaced arrays were left out of their sounds, or counted for little.
 _FRAME_SPACING_M = 1e7  # wider than any site
 
 

@@ -1,0 +1,87 @@
+"""Arrays that stand at each other's ties are given those ties, after a few shots."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from soundfix.calibrate.tied.exchanges import EXCHANGED
+from soundfix.model.calibration import NO_ROW
+from soundfix.site.epochs.epoch import Epoch
+from tests.calibrate.test_tied_map import ALL, assert_located
+from tests.calibrate.test_tied_mending import swap_the_west, taught
+from tests.calibrate.woods import HOUR_S, Woods
+
+WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
+
+
+def placed(woods):
+    return np.flatnonzero(woods.last.arrays["placement"] != NO_ROW)
+
+
+def by_lines(woods):
+    return sorted(ALL, key=lambda array: (woods.places[array].real // 275, woods.places[array].imag))
+
+
+def assert_mended(woods, fewest):
+    assert len(placed(woods)) >= fewest and max(map(woods.error_m, placed(woods))) < 40
+    assert_located(woods.fire(-350 - 80j)[-1:], 30)
+
+
+def slipped(seed, step):
+    """Return a site whose file lists its arrays line by line with the names a row out, and the right file."""
+    woods = Woods(seed)
+    right = [woods.ties[array] for array in by_lines(woods)]
+    names = np.roll([tie.array for tie in right], step).tolist()
+    woods.ties = [msgspec.structs.replace(tie, array=name) for tie, name in zip(right, names, strict=True)]
+    woods.restart()
+    return woods.wait(3 * HOUR_S), right
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_names_that_have_slipped_a_row_are_put_back_and_stay_so_after_a_restart_or_a_correction(step):
+    woods, right = slipped(1, step)
+    first = Epoch(1, woods.last)
+    for place in WEST_M:
+        woods.fire(place)
+    assert_mended(woods, 20)
+    assert {array for array, cause in woods.last.rejected_ties if cause == EXCHANGED} == set(placed(woods))
+    assert set(placed(woods)) <= set(Epoch(2, woods.last).discredited_since(first))
+    verdicts = woods.last.rejected_ties
+    woods.restart()
+    assert woods.wait(HOUR_S).last.rejected_ties == verdicts
+    assert_mended(woods, 20)
+    woods.calibrator.set_ties(right)
+    assert not woods.wait(HOUR_S).last.rejected_ties
+    assert_mended(woods, len(ALL))
+
+
+def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_each_reboot():
+    woods = Woods(2).wait(3 * HOUR_S)
+    route, places = by_lines(woods)[:18], dict(woods.places)
+    for array, spot in zip(route, np.roll(route, -1), strict=True):
+        woods.put([array], [places[spot]])
+        woods.wait(1200)
+    for place in WEST_M[:3]:
+        woods.fire(place)
+    assert_mended(woods, 32)
+    assert set(woods.last.changes["array"]) == set(route) and not woods.last.rejected_ties
+
+
+def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_earlier_places():
+    before = (woods := taught(2)).last.placements["position_m"][:, :2]
+    swap_the_west(woods)
+    for place in (*WEST_M, *(woods.rng.uniform([-600, -600], [100, 600], (6, 2)) @ [1, 1j])):
+        woods.fire(place)
+    assert_mended(woods, 32)
+    first = woods.last.placements[woods.last.placements["from_s"] == -np.inf]
+    assert np.abs(first["position_m"][:, :2] - before).max() < 15
+
+
+def test_radios_with_very_unequal_lags_cost_no_array_its_tie():
+    woods = Woods(3)
+    woods.ties, woods.lags_s = [woods.ties[k] for k in by_lines(woods)], woods.rng.uniform(0.1, 0.7, len(ALL))
+    woods.restart()
+    woods.wait(3 * HOUR_S)
+    for place in WEST_M:
+        woods.fire(place)
+        assert not woods.last.rejected_ties
