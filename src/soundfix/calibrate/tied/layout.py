@@ -11,6 +11,7 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.georeference.georeference import sigmas_m
 from soundfix.calibrate.solve.partition import partition
+from soundfix.calibrate.tied.altitudes import possible_m
 from soundfix.model import earth
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import PLACEMENT, UNKNOWN_HEADING_RAD
@@ -100,14 +101,15 @@ def origin_of(ties: Sequence[Tie], before: tuple[float, float] | None) -> tuple[
     return before if before and math.hypot(*earth.projection(before)(lon, lat)) < _SAME_SITE_M else (lat, lon)
 
 
-def lay_out(stays: Sequence[Stay], origin: tuple[float, float]) -> Table:
-    """Return a `PLACEMENT` row for each, without its array."""
+def lay_out(stays: Sequence[Stay], origin: tuple[float, float]) -> tuple[Table, Mask]:
+    """Return a `PLACEMENT` row for each, without its array, and which have their ties' altitudes."""
     ties = [stay.tie for stay in stays]
     rows, sigma_m = np.zeros(len(ties), PLACEMENT), sigmas_m(ties)
     lat, lon, alt_m, heading_deg = np.array(
         [(tie.lat, tie.lon, tie.alt_m, tie.heading_deg) for tie in ties], float
     ).T
-    xy_m, measured = np.column_stack(earth.projection(origin)(lon, lat)), ~np.isnan(alt_m)
+    xy_m = np.column_stack(earth.projection(origin)(lon, lat))
+    measured = ~np.isnan(possible_m(xy_m, alt_m, _HEIGHT_PER_HORIZONTAL * sigma_m))
     rows["position_m"][:, :2] = xy_m
     if measured.any():
         rows["position_m"][:, 2] = alt_m[measured][KDTree(xy_m[measured]).query(xy_m)[1]]
@@ -121,4 +123,4 @@ def lay_out(stays: Sequence[Stay], origin: tuple[float, float]) -> Table:
     rows["tilt_sigma_rad"] = _HANGING_SIGMA_RAD
     rows["from_s"], rows["until_s"] = np.array([(stay.from_s, stay.until_s) for stay in stays]).T
     rows["region"] = partition(rows["position_m"])
-    return rows
+    return rows, measured

@@ -41,9 +41,9 @@ LISTED = extended(STATION, ("given_rad", "f8"))
 
 def listed(stays: Sequence[Stay], origin: tuple[float, float]) -> Table:
     """Return a `LISTED` row for each stay, without its array."""
-    rows, ties = recast(lay_out(stays, origin), LISTED), [stay.tie for stay in stays]
+    placements, surveyed = lay_out(stays, origin)
+    rows, ties = recast(placements, LISTED), [stay.tie for stay in stays]
     rows["fix_m"], rows["fix_sigma_m"] = rows["position_m"], own_sigma_m([tie.accuracy_m for tie in ties])
-    surveyed = np.array([tie.alt_m is not None for tie in ties])
     rows["altitude_sigma_m"] = np.where(surveyed, _HEIGHT_PER_HORIZONTAL * rows["fix_sigma_m"], np.inf)
     rows["given_rad"] = rows["compass_rad"] = np.where(has_heading(rows), heading_rad(rows), np.nan)
     rows["anchored"] = rows["placed"] = True
