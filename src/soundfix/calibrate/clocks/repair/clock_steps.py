@@ -104,6 +104,9 @@ class _Votes:
         # On a large site some suspects are so by chance, and their old clocks say nothing of this step.
         if len(pile_s) < _STEP_MARGIN * self.for_old[np.abs(shifts_s - size_s) < abs(size_s) / 2].sum():
             return None
+        # Echoes and vague onsets pile up beside a right clock, but fewer of them than fit it.
+        if len(pile_s) <= self.for_old[self.count(size_s) > 0].sum():
+            return None
         return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
 
 
@@ -323,7 +326,10 @@ class StepFinder:
         # out may only have been held up.
         slight = jumps.are_slight(group)
         alike = votes.count(step.size_s) > votes.for_old + slight
-        stepped = alike | ~slight & ~votes.acquitted & (proven | jumps.are_firm(group))
+        # A step that is too slight for receipts to show says nothing of a run that is far later.
+        tolerance_s = jumps.tolerance_s
+        apart = (abs(step.size_s) < tolerance_s) & (np.abs(jumps.shifts_s(group) - step.size_s) > tolerance_s)
+        stepped = alike | ~slight & ~votes.acquitted & (proven | jumps.are_firm(group) & ~apart)
         self._acquit(group[votes.acquitted & ~stepped])
         if not stepped.any():
             return False

@@ -1,0 +1,21 @@
+# Gateways that fell ever further behind cost their arrays their clocks
+
+- **Found by** a run of a province that lost one of six machines, and refused reports from then on. Its map decayed, and the run
+  was not kept. This is the same kind of decay on one machine. That it was the province's whole cause is not shown.
+- **How it showed.** An uneven site of 300 arrays (seed 9601) was treated as a large map, and its calibrator was restarted. Neither
+  rounds that took 40 times as long nor deliveries in bursts did any harm. Then three gateways in five fell behind, by up to 0.6 s each second.
+  In 160 s the arrays in use went from 284 to 240, up to 7 had wrong clocks, and 68 steps were recorded where there was none.
+- **Cause.** Every late array is a suspect, and its reports vote on a step. Under a right clock, the echoes and the vague onsets of
+  saws pile up 0.06 to 0.13 s aside. That pile was set against the votes for the old clocks of those arrays whose receipts showed just that step,
+  and there were none. Once the group counted as stepped, every array in it that was seconds late lost its clock.
+- **Fix.** A pile must also outnumber its own voters' votes for their old clocks. And a step that is too slight for receipts to show
+  convicts no array whose receipts are far from it. The same world then has 278 arrays `calibrated` after 160 s, and none wrong.
+- **Cost.** None was found. Five fresh worlds of `steps` and `leap`, and four cases of `bench.clock_steps` (0.1 to 1.5 s, seed 8310), score as before.
+- **Still open.** A few sounds can still fit a step of about 0.1 s in some late arrays.
+
+  | The test's world, seeds 0 to 3 | Steps recorded | Arrays left with no clock, of 160 |
+  |---|---|---|
+  | Before | 21, 41, 31, 20 | 45, 53, 45, 30 |
+  | Now | 12, 0, 4, 0 | 0, 0, 0, 0 |
+
+- **Test.** `tests/calibrate/test_growing_backlogs.py`, whose seed 0 is expected to fail.
