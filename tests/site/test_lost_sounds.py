@@ -9,6 +9,7 @@ from scipy.spatial.transform import Rotation
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
 from tests.locate.forest import START_S, drone, hear
+from tests.open_bugs import open_case
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
 
@@ -190,11 +191,54 @@ def test_a_motorbike_that_detectors_call_a_saw_gets_no_line_of_a_saw():
     assert not stage.standing("delayed")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/shots-with-no-position.md")
 def test_a_shot_that_cannot_be_located_gets_a_line_in_rain():
-    stage = stage_of(strays(6.0, 0, 200), shots(150.0))
+    stage = stage_of(strays(6.0, 0, 200), timed_truly(shots(150.0)))
     stage.until(200, step_s=1.0)
     assert stage.standing("delayed")
+
+
+def rain(per_s, from_s, until_s):
+    """Strays from all sides."""
+    drops = strays(per_s, from_s, until_s)
+    drops["doa"] = Rotation.random(len(drops), random_state=1).apply([1, 0, 0])
+    return drops
+
+
+def timed_truly(reports):
+    """The same reports on the clocks of `strays` and `heartbeats`."""
+    reports["array_time_s"] -= GROVE.clocks["offset_s"][reports["array"]]
+    return reports
+
+
+@pytest.mark.parametrize(
+    "per_s", [6.0, 15.0, open_case(30.0, reason="journal/bugs/noise-hides-an-unplaced-shot.md")]
+)
+def test_ties_show_a_shot_in_rain_from_all_sides_and_the_rain_gets_no_line(per_s):
+    stage = stage_of(rain(per_s, 0, 200), timed_truly(shot(150.0, 16)), origin=ORIGIN)
+    stage.until(200, step_s=1.0)
+    assert [line.time for line in stage.standing("delayed")] == [pytest.approx(START_S + 150, abs=1)]
+
+
+def test_a_shot_in_the_rain_of_a_backlog_gets_a_line():
+    stage = outage(strays(12.0, 140, 230), timed_truly(shot(200.0)), calibration=NO_MAP)
+    stage.until(890)
+    (line,) = stage.standing("delayed")
+    assert line.time_earliest <= START_S + 200 <= line.time_latest
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["paused", "restarted"])
+@pytest.mark.parametrize(("calibration", "stop_s"), [(NO_MAP, 63), (NO_MAP, 70), (GROVE, 63)])
+def test_a_shot_gets_one_event_though_the_site_stops_serving_just_after_it(calibration, stop_s, is_restarted):
+    stage = beating(shot(60.0), calibration=calibration)
+    stage.until(stop_s)
+    stage.leap(125)
+    if is_restarted:
+        stage.history.receive_until(START_S + 125)
+        stage.restart()
+    stage.until(200)
+    (line,) = stage.standing("located" if calibration is GROVE else "delayed")
+    assert line.time_earliest <= START_S + 60 <= line.time_latest
+    assert {each.location.event for each in stage.feed} == {line.event}
 
 
 @pytest.mark.xfail(

@@ -102,7 +102,7 @@ class Leader:
         self.narrowing = Narrowing(published, feed_writer, spans)
         self._lone_pairs = LonePairs()
         self._unsettled = Unsettled(history, published, feed_writer)
-        self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals)
+        self._unplaced = Unplaced(roster, feed_writer, published, self.withdrawals, history)
         self._inherited: dict[int, Track] = {}
         """The tracks of gained arrays that the feed has not yet been brought up to, oldest first."""
         self._disowned: list[Proposal] = []
@@ -350,6 +350,7 @@ class Leader:
         self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
         self._unsettled.inherit(checkpoint.settled_cursor)
         self.lost_sounds.inherit(checkpoint.lost_sounds)
+        self._unplaced.owe(range(checkpoint.done_report_id, stop_id))
         self.withdrawals.inherit(progress := checkpoint.withdrawals)
         cancelled = [each for each in self._withdrawn if each.cancelled and progress.get(each.name) != DONE]
         self._owe_restored(cancelled, arrays, stop_id)

@@ -14,11 +14,22 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined, recast
 from soundfix.site.bursts.background import KEPT_S, Background
-from soundfix.site.bursts.search import DETECTION, LEAST_HEARERS, LOOKS_S, WINDOW_S, Burst, Search
+from soundfix.site.bursts.scan import AFTER_S, SPAN_S, shots_in_noise
+from soundfix.site.bursts.search import (
+    DETECTION,
+    LEAST_HEARERS,
+    LEAST_NOISE,
+    LOOKS_S,
+    WINDOW_S,
+    Burst,
+    Search,
+)
 from soundfix.site.epochs.epoch import Epoch
 
 MOST_AT_ONCE = 300
-"""With more detections than this in half a minute, the site is not quiet."""
+"""With more detections than this in half a minute, they are only scanned for shots in noise."""
+MOST_SCANNED = 15_000
+"""With more than this, not even that is done."""
 _MOST_KEPT = 20_000  # Sixty arrays make so many in a fortnight. Of a longer backlog, the newest are kept.
 _DRAINED_S = 30.0  # A backlog is whole when nothing has been added to it for this long.
 _HEARTBEATS_S = 1800.0  # Every array that sends heartbeats has sent one within this.
@@ -117,3 +128,11 @@ def _find(
             yield None
         if not heard["claimed"][first]:
             yield search.burst_from(heard[start:stop], first - start, places_m, now_s - KEPT_S, now_s)
+    num_asked = 0
+    for now_s in (SPAN_S * np.unique(made_s[stops - starts > LEAST_NOISE] // SPAN_S) + AFTER_S).tolist():
+        start, stop = made_s.searchsorted([now_s - KEPT_S, now_s]).tolist()
+        if stop > num_asked:
+            new, num_asked = slice(max(start, num_asked), stop), stop
+            heard["claimed"][new] |= are_held(reports[new], now_s - AFTER_S)
+        yield from shots_in_noise(heard[start:stop], now_s - AFTER_S - SPAN_S, now_s - KEPT_S, places_m)
+        yield None

@@ -13,11 +13,13 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined, recast, widened
 from soundfix.site.bursts.background import KEPT_S, Background
-from soundfix.site.bursts.backlog import MOST_AT_ONCE, Backlog
+from soundfix.site.bursts.backlog import MOST_AT_ONCE, MOST_SCANNED, Backlog
+from soundfix.site.bursts.scan import AFTER_S, LEAST_PAST_S, SPAN_S, shots_in_noise
 from soundfix.site.bursts.search import (
     DETECTION,
     LEAST_FLANK_S,
     LEAST_HEARERS,
+    LEAST_NOISE,
     LOOKS_S,
     VOLLEY_S,
     Burst,
@@ -44,11 +46,24 @@ class Bursts:
         """In order of `made_s`."""
         self._since_s = self._now_s = math.nan
         """From when `_recent` has missed nothing, and up to when."""
+        self._scanned_s = -math.inf
+        """Shots in noise have been sought up to this time."""
+        self.missed_ids = range(0)
+        """Those of the detections that the last `advance` has dropped before they had their last look."""
 
     @property
     def is_due(self) -> bool:
         """Whether `find` has anything to look at."""
-        return len(self._recent) >= LEAST_HEARERS and bool((self._looks() > self._recent["looks"]).any())
+        if len(self._recent) < LEAST_HEARERS:
+            return False
+        return bool(
+            len(self._scans_s()) or (self._is_sparse and (self._looks() > self._recent["looks"]).any())
+        )
+
+    @property
+    def _is_sparse(self) -> bool:
+        """Whether there is time to look at each detection."""
+        return len(self._recent) <= MOST_AT_ONCE + len(self._background.present_hz) / 100
 
     def hear(self, reports: Table) -> None:
         """Take the next `REPORT` rows."""
@@ -60,12 +75,15 @@ class Bursts:
             self._since_s = self._now_s = now_s
         if num_arrays > len(self._links):
             self._links = widened(self._links, 2 * num_arrays)
-        unread, self._unread, most = self._unread, [], MOST_AT_ONCE + num_arrays / 100
-        is_whole = not unread or self._read(joined(*unread), epoch, most)
+        unread, self._unread = self._unread, []
+        is_whole = not unread or self._read(joined(*unread), epoch)
         count = int(self._recent["made_s"].searchsorted(now_s - KEPT_S))
-        if not is_whole or len(self._recent) - count > most:
+        if not is_whole or len(self._recent) - count > MOST_SCANNED:
             count, self._since_s = len(self._recent), now_s
         old, self._recent = self._recent[:count], self._recent[count:]
+        ids = old["id"][(old["looks"] < len(LOOKS_S)) & ~old["claimed"]]
+        is_missed = len(ids) >= LEAST_HEARERS and self._since_s < now_s
+        self.missed_ids = range(ids.min(), ids.max() + 1) if is_missed else range(0)
         self._background.learn(old[~old["claimed"]], max(now_s - self._now_s, 0.0), num_arrays)
         self.backlog.advance(now_s)
         self._now_s = now_s
@@ -74,10 +92,21 @@ class Bursts:
         """Yield the new bursts. `places_m` is (arrays, 3), NaN if unknown. Events have the `held` reports."""
         recent, looks, since_s = self._recent, self._looks(), max(self._since_s, self._now_s - KEPT_S)
         due, recent["looks"] = np.flatnonzero(looks > recent["looks"]), looks
-        recent["claimed"] |= [report_id in held for report_id in recent["id"].tolist()]
-        for first in due.tolist():
+        free = np.flatnonzero(~recent["claimed"])
+        recent["claimed"][free] = [report_id in held for report_id in recent["id"][free].tolist()]
+        for first in due.tolist() if self._is_sparse else ():
             if burst := self._search.burst_from(recent, first, places_m, since_s, self._now_s):
                 yield burst
+        for from_s in self._scans_s().tolist():
+            self._scanned_s = from_s + SPAN_S
+            yield from shots_in_noise(recent, from_s, since_s, places_m)
+
+    def _scans_s(self) -> Floats:
+        """Return the starts of the spans that are ready to be scanned for shots in noise."""
+        if len(self._recent) <= LEAST_NOISE:
+            return np.zeros(0)
+        from_s = max(self._scanned_s, max(self._since_s, self._now_s - KEPT_S) + LEAST_PAST_S)
+        return np.arange(from_s, self._now_s - SPAN_S - AFTER_S, SPAN_S)
 
     def _looks(self) -> Ints:
         """Return how many looks each recent detection should have had. One with no past awaits its future."""
@@ -85,7 +114,7 @@ class Bursts:
         has_flank = (made_s >= self._since_s + flank_s) | (made_s <= self._now_s - flank_s)
         return np.asarray(np.searchsorted(LOOKS_S, self._now_s - made_s) * has_flank)
 
-    def _read(self, reports: Table, epoch: Epoch, most: float) -> bool:
+    def _read(self, reports: Table, epoch: Epoch) -> bool:
         """Keep the detections. Return False, and keep none, if the prompt ones alone are too many."""
         received_s, signed_s = reports["received_s"], self._signs.read(reports)["made_s"]
         is_aged = reports["age_s"] >= LONGEST_WAY_S
@@ -96,7 +125,7 @@ class Bursts:
         )
         rows = np.flatnonzero(reports["kind"] != HEARTBEAT_KIND)
         is_prompt = ~is_held[rows] & ~np.isnan(signed_s[rows])
-        if np.count_nonzero(received_s[rows[is_prompt]] > received_s[-1] - KEPT_S) > most:
+        if np.count_nonzero(received_s[rows[is_prompt]] > received_s[-1] - KEPT_S) > MOST_SCANNED:
             return False
         detected = reports.take(rows)
         is_prompt &= ~(received_s[rows] - epoch.clock_index.read(detected)[1] >= LONGEST_WAY_S)

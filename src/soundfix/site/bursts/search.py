@@ -25,6 +25,8 @@ VOLLEY_S = 12.0
 LEAST_FLANK_S = 5.0
 """It takes this much listening, further off than that, to tell a burst from steady traffic."""
 LEAST_HEARERS = 3
+LEAST_NOISE = 12
+"""So many other detections in the last half minute can hide a shot."""
 _REACH_M = 2000.0  # between two arrays that hear one sound
 _FALSE_BURSTS_HZ = 0.001 / 86_400  # strays may make a burst of any one size this often
 _CHANCE_STRAYS = 2  # so many in the last half minute show no rise of the background
@@ -50,7 +52,6 @@ _VOLLEY_LATE_SHARE = 0.5  # of a volley's hearers come later, since its further 
 _STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound on the ground seem so high
 _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that guess at elevations
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
-_LEAST_NOISE = 12  # So many detections with other labels in the last half minute can hide a shot.
 _IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
 
 DETECTION = np.dtype(
@@ -59,6 +60,7 @@ DETECTION = np.dtype(
         ("array", "i8"),
         ("kind", "i8"),
         ("doa", "f4", 3),
+        ("level_db", "f4"),
         ("made_s", "f8"),  # when it would have come, had its radio been at its quickest
         ("looks", "i8"),
         ("waits_until_s", "f8"),  # it is of a burst that a later look must decide
@@ -80,6 +82,8 @@ class Burst(NamedTuple):
     kind: int
     heard_s: float
     """When the median hearer did."""
+    has_strays: bool = False
+    """Some of its reports may be of a noise, so it says nothing of the map."""
 
 
 class Search:
@@ -187,7 +191,7 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     share = span_s / (span_s + max(made_s - since_s, 0.0))
     others_before, others_during = (np.count_nonzero(each & ~is_shot) for each in (before, during))
     as_many = bdtrc(count - 1, num_shots, share)
-    if as_many > _IN_NOISE_CHANCE or others_before < _LEAST_NOISE:
+    if as_many > _IN_NOISE_CHANCE or others_before < LEAST_NOISE:
         return None
     # Where arrays have no places, only the number of its hearers gives thunder away.
     as_close = _closeness(firsts["array"], places_m, neighbours)[0]
@@ -271,5 +275,9 @@ def _is_aloft(hearers: Table, late_share: float, num_neighbours: int) -> bool:
     """Return whether a sound came from above, or went on further than a shot does. Each array has one row."""
     is_wide = len(hearers) > _MOST_HEARERS and late_share > _VOLLEY_LATE_SHARE
     fills_site = len(hearers) > _MOST_HEARING_SHARE * num_neighbours and late_share > _MOST_LATE_SHARE
-    is_steep = (hearers["doa"][:, 2] > _STEEP_SINE).mean() > _MOST_STEEP_SHARE
-    return bool(is_wide or fills_site or is_steep)
+    return bool(is_wide or fills_site or is_steep(hearers))
+
+
+def is_steep(hearers: Table) -> bool:
+    """Return whether most of some `DETECTION` rows came from above."""
+    return bool((hearers["doa"][:, 2] > _STEEP_SINE).mean() > _MOST_STEEP_SHARE)

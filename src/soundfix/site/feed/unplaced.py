@@ -16,6 +16,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import Roster
 from soundfix.site.bursts.dissent import dissent, point_alike
 from soundfix.site.bursts.live import LONGEST_WAY_S, Bursts
+from soundfix.site.bursts.missed import missed_bursts
 from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.bursts.search import WINDOW_S, Burst, are_near
 from soundfix.site.epochs.epoch import Epoch
@@ -31,7 +32,7 @@ from soundfix.site.feed.unsettled import UNPLACED_WAIT_S
 from soundfix.site.feed.withdrawals import Withdrawals
 from soundfix.site.health.lost_sounds import mapped
 from soundfix.site.health.regions import UNPLACED
-from soundfix.site.storage.history import Revision
+from soundfix.site.storage.history import History, Revision
 
 _FLIGHT_S = 1.5  # from a sound to its median hearer, and over the radio at its quickest
 _TIME_DOUBT_S = 5.0  # covers any such flight, and a radio that is never quicker than a few seconds
@@ -53,10 +54,17 @@ class Unplaced:
     """One leader's. Times are on the clock of `received_s`."""
 
     def __init__(
-        self, roster: Roster, feed_writer: FeedWriter, published: Published, withdrawals: Withdrawals
+        self,
+        roster: Roster,
+        feed_writer: FeedWriter,
+        published: Published,
+        withdrawals: Withdrawals,
+        history: History,
     ) -> None:
         self._kinds, self._feed_writer, self._published = roster.kinds.names, feed_writer, published
-        self._withdrawals = withdrawals
+        self._withdrawals, self._history = withdrawals, history
+        self._missed: list[range] = []
+        """The ids of reports that came promptly, and may not have been searched."""
         self._paid_until_s = -math.inf
         """When the events so far would have ended, had they kept their gap."""
         self._late: Iterator[Burst | None] | None = None
@@ -65,8 +73,13 @@ class Unplaced:
 
     @property
     def pending(self) -> bool:
-        """Whether it is searching a backlog."""
-        return self._late is not None
+        """Whether it is searching a backlog, or has reports to search again."""
+        return self._late is not None or bool(self._missed)
+
+    def owe(self, ids: range) -> None:
+        """Have the reports searched that a former owner may not have lived to look at."""
+        if ids not in self._missed:
+            self._missed.append(ids)
 
     def tell(self, bursts: Bursts, places: Places, epoch: Epoch, *, is_swept: bool) -> None:
         """Write a line for each new burst that needs one. Call it about once a second.
@@ -78,12 +91,18 @@ class Unplaced:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
                 deal(partial(self._judge, burst, places, epoch))
+        if bursts.missed_ids:
+            self.owe(bursts.missed_ids)
+        if is_swept and self._missed and not self._late:
+            places.update(epoch)
+            ids, are_held = self._missed.pop(0), partial(self._are_held, epoch)
+            self._late = missed_bursts(self._history, ids, places.xyz_m, epoch, are_held)
         if is_swept and bursts.backlog.is_due and not self._late:
             places.update(epoch)
             self._late = bursts.backlog.take(places.xyz_m, epoch, partial(self._are_held, epoch))
         for _ in range(_BACKLOG_STEPS):
             turn_s = self._paid_until_s - (_BACKLOG_AT_ONCE - 1) * _EVENT_GAP_S
-            self.idle_until_s = turn_s if self._late else bursts.backlog.due_s
+            self.idle_until_s = turn_s if self.pending else bursts.backlog.due_s
             if (
                 not (self._late and is_swept and self._feed_writer.dealer.is_open)
                 or self._feed_writer.now_s < turn_s
@@ -196,6 +215,8 @@ class Unplaced:
 
         A map that lacks headings does not claim to locate a saw, and one that has them takes its time.
         """
+        if burst.has_strays:
+            return Origin.NEAR
         hearers, is_bang = mapped(free["array"], epoch), self._kinds[burst.kind] != SAW
         origin = origin_of(free, hearers, epoch, has_onset=is_bang)
         if origin == Origin.NOWHERE or (origin == Origin.NEAR and is_bang):
