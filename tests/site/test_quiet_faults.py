@@ -9,7 +9,7 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
-from tests.open_bugs import open_bug, open_case
+from tests.open_bugs import open_case
 
 
 @pytest.fixture
@@ -33,14 +33,13 @@ def replayed(tmp_path, monkeypatch):
     [
         ("fair", 2),
         open_case("swapped", 2, reason="The first shots can fit arrays that have each moved one spot along"),
-        open_case("dropped-blasts", 1, reason="Lines of rifles miss where detectors drop the blast"),
+        ("dropped-blasts", 1),
     ],
 )
 def test_ellipses_hold(replayed, condition, seed):
     assert replayed(condition, seed).share("missed") <= LIMITS["missed"][1]
 
 
-@open_bug("On a new map from ties, second reports make second events")
 def test_a_shot_is_one_event_though_detectors_fire_twice(replayed):
     counts = replayed("retriggers", 2).counts
     assert counts["events"] <= counts["shots"] + 1

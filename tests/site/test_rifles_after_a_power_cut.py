@@ -76,8 +76,5 @@ def test_each_second_event_of_a_rifle_shot_says_that_it_may_be_one_and_no_other_
         assert sum(not line.may_repeat for line in lines) == 1
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/rifle-after-power-cut-stands-twice.md"
-)
 def test_each_rifle_shot_stands_once_in_the_worst_of_twelve_worlds():
     assert (events_by_shot(8, True) == 1).all()

@@ -6,7 +6,7 @@ report comes before the line that takes it.
 
 import math
 
-from soundfix.locate.associate.coincidences import may_be_coincidence
+from soundfix.locate.associate.coincidences import may_be_coincidence, may_be_front
 from soundfix.locate.associate.crowds import crowding, may_be_mixture
 from soundfix.locate.associate.events import (
     count_listed,
@@ -20,7 +20,7 @@ from soundfix.locate.associate.events import (
     retract,
     revise,
 )
-from soundfix.locate.associate.evidence import count_aimed
+from soundfix.locate.associate.evidence import LAST_HEARD, count_aimed
 from soundfix.locate.associate.fringe import is_fringe
 from soundfix.locate.associate.receipt_clocks import may_be_displaced
 from soundfix.locate.associate.rivals import is_contested
@@ -33,18 +33,23 @@ from soundfix.locate.fit.fuse import fit, remove_member, weigh_members
 from soundfix.locate.fit.mirror import allow_for_mirror
 from soundfix.locate.fit.misplaced import allow_for_misplacement
 from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.sources.flights import is_of_flight
 from soundfix.locate.sources.images import is_image
 from soundfix.locate.sources.mimics import find_cracks_event, may_be_mimic
 from soundfix.locate.sources.onsets import allow_for_run, is_in_beams
 from soundfix.locate.sources.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.sources.sky import may_be_sky
-from soundfix.locate.state.memory import LINE, MAX_MEMBERS, NOBODY, RIVALS_LINE, Memory, at
+from soundfix.locate.sources.tails import is_tail
+from soundfix.locate.state.memory import LINE, MAX_MEMBERS, NOBODY, RETENTION_S, RIVALS_LINE, Memory, at
 from soundfix.locate.state.scene import Scene
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
 GATHER_S = 1.5
 """Where clocks rest on receipts, a wide first line waits this long for more reports, as alerts carry it."""
+# A track of two must still be open when its wait for a third is over.
+_LEAST_LIFE_S = PAIR_WAIT_S + 0.2
+_CLOSING_SLACK_S = 0.3  # The last fit of a track may put its close this much later.
 _SHARP_SIGMA_M = 6.0  # It need not wait once its ellipse is within this sigma, which is a semi-major of 15 m.
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
@@ -59,6 +64,19 @@ _VAGUE_SHRINK = 0.9
 _PATIENCE_M = 200.0
 # A run offers thousands of chances for onsets to agree, so a bang beside one needs these log odds more.
 _BESIDE_RUN_ODDS = 3.0
+
+
+@kernel
+def closing_s(memory: Memory, track: Record) -> float:
+    """Return when a track is closed, since nearly all its reports have come."""
+    heard_s = heard_out_s(track, LAST_HEARD) + memory.scratch["usual_delay_s"]
+    return float(min(max(heard_s, track["born_s"] + _LEAST_LIFE_S), track["born_s"] + RETENTION_S / 2))
+
+
+@kernel
+def heard_out_s(track: Record, half_ranges: float) -> float:
+    """Return when the track's sound has travelled this many half ranges."""
+    return float(track["source"][3] + half_ranges * track["half_range_m"] / track["speed_mps"])
 
 
 @kernel
@@ -163,14 +181,26 @@ def _is_unproven(scene: Scene, memory: Memory, track: Record) -> bool:
 
 @kernel
 def may_be_no_bang(scene: Scene, memory: Memory, track: Record) -> bool:
-    """Return whether a quiet site's track, however well it fits, may be made of a noise or of an echo."""
-    return may_be_coincidence(scene, memory, track) or is_image(scene, memory, track)
+    """Return whether a quiet site's track, though it fits, may be of a noise, or of what a shot left."""
+    return (
+        may_be_coincidence(scene, memory, track)
+        or is_image(scene, memory, track)
+        or is_tail(memory, track)
+        or is_of_flight(scene, memory, track)
+    )
 
 
 @kernel
 def _is_gathering(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a first line should wait, since vague clocks leave it wide and more reports are due."""
-    if not is_on_quiet_site(track) or memory.scratch["now_s"] >= track["born_s"] + GATHER_S:
+    if not is_on_quiet_site(track):
+        return False
+    if memory.scratch["now_s"] < closing_s(memory, track) - _CLOSING_SLACK_S and (
+        may_be_front(memory, track)
+        or _major_sigma_m(allow_for_misplacement(scene, memory, track, (0.0, 0.0, 0.0))) > VAGUE_SIGMA_M
+    ):
+        return True
+    if memory.scratch["now_s"] >= track["born_s"] + GATHER_S:
         return False
     sigma_m = _major_sigma_m(honest_covariance(scene, memory, track))
     return bool(sigma_m > _SHARP_SIGMA_M or track["count"] <= _FEW)

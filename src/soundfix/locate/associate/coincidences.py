@@ -24,7 +24,7 @@ from soundfix.locate.associate.volleys import (
 )
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between, is_listening
 from soundfix.locate.state.scene import Scene, find_near
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
@@ -39,6 +39,11 @@ _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on t
 # The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
 # read the horizon higher, so a plain shot is doubted from the second, or the third if it is surrounded.
 _ALOFT_SINES = (0.33, 0.43, 0.64)
+# Thunder comes from within this cosine of one bearing, as a fifth of rain does, and this share tells of it.
+_CHANNEL_COSINE, _POINTING_SHARE = 0.8, 0.5
+# A sound with the first share of its hearers beyond earshot reaches over the second of the arrays within it.
+_FAR_SHARE, _NEAR_SHARE = 0.15, 0.6
+_TIMELY_S = 0.6  # However vague a fix is, a report that is further than this from its time is not on time.
 _CHANCE_STRAYS = 1  # So many in a district show no noise.
 _PASSING_S = 1.5  # A shot's cracks and first echoes come within this time of its blast.
 # Hearers surround a sound if they are so many, and the mean of their unit bearings is shorter than this.
@@ -60,16 +65,68 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     )
     if _may_be_strays(scene, memory, track):
         return True
-    if not _rests_on_vague_times(memory, track):
-        return False
+    is_vague = _rests_on_vague_times(memory, track)
     # Each array reports a saw by its own timer. Equal timers keep in step, as the shots of a volley do.
-    if track["kind"] == CHAINSAW_KIND or _goes_on(memory, track):
+    if is_vague and (track["kind"] == CHAINSAW_KIND or _goes_on(memory, track)):
         return True
     is_shot = _is_plain_shot(memory, track)
     is_sure = is_shot and _is_surrounded(memory, track)
-    if _mean_rise(memory, track) > _ALOFT_SINES[int(is_shot) + int(is_sure)]:
+    rise = max(_mean_rise(memory, track), _fitted_rise(memory, track))
+    is_high = rise > _ALOFT_SINES[int(is_shot) + int(is_sure)]
+    if rise > _ALOFT_SINES[-1] or (is_high and is_vague):
         return True
-    return not is_sure and _is_noisy_beyond_earshot(scene, memory, track)
+    if not _is_noisy_beyond_earshot(scene, memory, track):
+        return False
+    if _does_not_fade(scene, memory, track):
+        return True
+    # Bearings that agree show a source in spite of the noise, unless that is the noise's own source.
+    return not is_sure and (is_vague or is_high or _is_heard_from_afar(scene, memory, track))
+
+
+@kernel
+def may_be_front(memory: Memory, track: Record) -> bool:
+    """Return whether a track may be the first arrays that a front has reached, so that the next must tell."""
+    return _rests_on_vague_times(memory, track) and not _is_plain_shot(memory, track)
+
+
+@kernel
+def _fitted_rise(memory: Memory, track: Record) -> float:
+    """Return the mean sine of the elevations that the fit is sure of. Times show them to flat arrays too."""
+    rise, z_m = 0.0, track["source"][2] - 2 * math.sqrt(track["covariance"][2, 2])
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        rise += (z_m - heard["z_m"]) / arrival(track, heard)[0]
+    return float(rise / track["count"])
+
+
+@kernel
+def _does_not_fade(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether a track has members beyond earshot, and lacks the near ones of so loud a sound."""
+    scratch, earshot_m, num_far, num_near = memory.scratch, _EARSHOT * track["half_range_m"], 0, 0
+    for k in range(track["count"]):
+        num_far += arrival(track, at(memory.heard, track["members"][k]))[0] > earshot_m
+    for index in range(scratch["num_near"]):
+        post = scene.posts[scratch["near"][index]]
+        num_near += is_listening(memory.listeners[post["array"]]) and arrival(track, post)[0] <= earshot_m
+    is_loud = num_far >= max(2, _FAR_SHARE * track["count"])
+    return bool(is_loud and track["count"] - num_far < _NEAR_SHARE * num_near)
+
+
+@kernel
+def _is_heard_from_afar(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Return whether the arrays beyond a track's earshot point its way with much of what they report."""
+    scratch, source, count, num_pointing = memory.scratch, track["source"], 0, 0
+    for index in range(scratch["num_near"]):
+        post = scene.posts[scratch["near"][index]]
+        listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
+        if range_m > _EARSHOT * track["half_range_m"]:
+            east_m, north_m = source[0] - post["x_m"], source[1] - post["y_m"]
+            for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
+                other = at(memory.heard, listener["heard"][place % RECENT])
+                cosine = (other["east"] * east_m + other["north"] * north_m) / math.hypot(east_m, north_m)
+                count += other["aimed"]
+                num_pointing += other["aimed"] and cosine > _CHANNEL_COSINE
+    return num_pointing >= max(_FEWEST_OUTSIDERS, _POINTING_SHARE * count)
 
 
 @kernel
@@ -211,7 +268,9 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
         post = scene.posts[scratch["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
         if range_m > _EARSHOT * track["half_range_m"]:
-            slack_s = 3 * math.sqrt(listener["clock_sigma_s"] ** 2 + track["covariance"][3, 3])
+            slack_s = min(
+                3 * math.sqrt(listener["clock_sigma_s"] ** 2 + track["covariance"][3, 3]), _TIMELY_S
+            )
             has_heard_it = len(heard_between(listener, due_s - slack_s, due_s + slack_s)) > 0
             num_outsiders += 1
             if not (has_heard_it and is_known):

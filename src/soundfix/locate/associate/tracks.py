@@ -12,7 +12,6 @@ from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report
 from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
     ECHO_WINDOW_S,
-    LAST_HEARD,
     agreement,
     echo_hz,
     find_witnesses,
@@ -34,14 +33,16 @@ from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.publish import (
     GATHER_S,
-    PAIR_WAIT_S,
     can_be_located,
+    closing_s,
     deserves_revision,
+    heard_out_s,
     may_be_no_bang,
     publish,
     would_list,
 )
 from soundfix.locate.sources.cracks import has_rifles, is_crack, note_shot, trace_bullet
+from soundfix.locate.sources.flights import seek_flight
 from soundfix.locate.sources.mimics import give_way
 from soundfix.locate.sources.readings import weigh_readings
 from soundfix.locate.state.memory import (
@@ -51,7 +52,6 @@ from soundfix.locate.state.memory import (
     MAX_MEMBERS,
     NOBODY,
     RECENT,
-    RETENTION_S,
     Memory,
     at,
     heard_between,
@@ -64,8 +64,8 @@ from soundfix.locate.state.scene import Scene
 _FADING = 0.7
 # Odds that no silence could undo, so they need not be worked out again while the reports are many.
 _CERTAIN_ODDS = 60.0
-# A track of two must still be open when its wait for a third is over.
-_LEAST_LIFE_S = PAIR_WAIT_S + 0.2
+# With these log odds on a bullet, the members that it shows to be cracks leave their track.
+_FLIGHT_ODDS = 3.0
 
 
 @kernel
@@ -91,7 +91,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     track["serial"] = scratch["last_track"] = serial
     track["number"], track["born_s"] = NOBODY, scratch["now_s"]
     track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
-    track["fading_s"] = _heard_out_s(track, _FADING) + scratch["median_delay_s"]
+    track["fading_s"] = heard_out_s(track, _FADING) + scratch["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
     push_deadline(memory, scratch["now_s"] + FIRST_CHECK_S, serial)
@@ -197,7 +197,7 @@ def _review(scene: Scene, memory: Memory, track: Record, least_odds: float) -> N
 def _survives(scene: Scene, memory: Memory, track: Record, least_odds: float) -> bool:
     """Dissolve a track that has just been judged, unless it has the reports and the odds to go on."""
     published = track["number"] != NOBODY
-    if memory.scratch["now_s"] >= _close_s(memory, track):
+    if memory.scratch["now_s"] >= closing_s(memory, track):
         refuted = published and (is_displaced(scene, memory, track) or may_be_no_bang(scene, memory, track))
         least_odds = math.inf if refuted else max(least_odds, scene.options["closing_odds"])
     if track["count"] >= 3:
@@ -235,7 +235,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     """Meet a track's deadline: count the silence since the last one, or close the track."""
     scratch, options = memory.scratch, scene.options
     fetch(track, TRACK_LINES)
-    close_s = _close_s(memory, track)
+    close_s = closing_s(memory, track)
     age_s, closing = scratch["now_s"] - track["born_s"], scratch["now_s"] >= close_s
     if closing:
         fetch_members(memory, track)
@@ -247,7 +247,10 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
             _dissolve(memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
             if track["count"] > YOUNG:
-                note_shot(scratch, track["family"], _set_cracks_aside(scene, memory, track))
+                had_bullet = _part_from_flight(scene, memory, track) or _set_cracks_aside(
+                    scene, memory, track
+                )
+                note_shot(scratch, track["family"], had_bullet)
             if not scratch["streaming"]:
                 weigh_readings(scene, memory, track)
             _learn_from(scene, memory, track)
@@ -291,6 +294,24 @@ def _set_cracks_aside(scene: Scene, memory: Memory, track: Record) -> bool:
             heard["usable"] = False
     if track["count"] < count:
         _judge(scene, memory, track)
+    return True
+
+
+@kernel
+def _part_from_flight(scene: Scene, memory: Memory, track: Record) -> bool:
+    """Do the same where vague clocks have let cracks in, and take the blasts whose places they had."""
+    (odds, cracks), pool = seek_flight(scene, memory, track), memory.drafts[CRACKS]
+    if odds < _FLIGHT_ODDS:
+        return False
+    for k in range(pool["count"]):
+        heard = at(memory.heard, pool["members"][k])
+        if cracks >> k & 1:
+            if heard["track"] == track["serial"] and track["count"] > YOUNG + 1:
+                _give_up(memory, track, heard)
+            heard["usable"] &= heard["track"] != NOBODY
+    _judge(scene, memory, track)
+    _gather(scene, memory, track)
+    _judge(scene, memory, track)
     return True
 
 
@@ -342,18 +363,6 @@ def _become(memory: Memory, track: Record, draft: Record) -> None:
     _empty(memory, track)
     memory.tracks[track["serial"] & (len(memory.tracks) - 1)] = draft
     _claim_members(memory, track)
-
-
-@kernel
-def _close_s(memory: Memory, track: Record) -> float:
-    heard_s = _heard_out_s(track, LAST_HEARD) + memory.scratch["usual_delay_s"]
-    return float(min(max(heard_s, track["born_s"] + _LEAST_LIFE_S), track["born_s"] + RETENTION_S / 2))
-
-
-@kernel
-def _heard_out_s(track: Record, half_ranges: float) -> float:
-    """Return when the track's sound has travelled this many half ranges."""
-    return float(track["source"][3] + half_ranges * track["half_range_m"] / track["speed_mps"])
 
 
 @kernel

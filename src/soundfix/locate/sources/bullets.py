@@ -53,6 +53,12 @@ def cone_rad(along_m: float) -> float:
 
 
 @kernel
+def flight_chance(along_m: float) -> float:
+    """Return the chance that a bullet flies at least this far."""
+    return math.exp(-max(along_m, 0.0) / _FLIGHT_M)
+
+
+@kernel
 def aim_shot(scene: Scene, memory: Memory, muzzle: Record, heading_rad: float) -> None:
     """Start a shot from a track or a draft, whose source and covariance are the prior on the muzzle."""
     shot, memory.drafts[STAND_IN] = memory.scratch["shot"], muzzle

@@ -7,10 +7,9 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 
 import math
 
-from soundfix.locate.associate.drafts import gain_by_joining
+from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
-from soundfix.locate.fit.hills import height_var_m2
 from soundfix.locate.fit.measure import Row, arrival, detection, spread
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.bullets import (
@@ -25,6 +24,7 @@ from soundfix.locate.sources.bullets import (
     turn_between,
 )
 from soundfix.locate.sources.cracks import MOST_CRACKS, bullet_share, has_rifles
+from soundfix.locate.sources.flights import has_few_sounds, loosen_muzzle, seek_flight
 from soundfix.locate.state.memory import (
     CARRIES,
     CRACKS,
@@ -40,8 +40,8 @@ from soundfix.locate.state.scene import Scene
 
 # Among more reports than this the blasts outvote any crack, unless all are cracks from one side of the path.
 _MOST_REPORTS = 5
-# The muzzle is sought about a point this far up range of the bang, with these sigmas of place and time.
-_SETBACK_M, _MUZZLE_SIGMA_M, _MUZZLE_SIGMA_S = 100.0, 180.0, 10.0
+# The muzzle is sought about a point this far up range of the bang.
+_SETBACK_M = 100.0
 # Cracks alone may be of a bullet that has already flown any of these distances. Where it falls to the speed
 # of sound, its last cracks all come from one point, as a bang's reports do.
 _SETBACKS_M = (_SETBACK_M, 700.0, 400.0, 1000.0)
@@ -56,8 +56,6 @@ _UNHEARD_SHARE = 0.05
 # Cracks show the bullet's speed where they were shed. A faster one that had flown farther sheds the same, so
 # with no blast the muzzle has this sigma along the path, and this share of its distance on each axis.
 _UNHEARD_ALONG_M, _UNHEARD_SKEW = 150.0, 0.25
-# The ground at the muzzle is known as well as at this distance from the bang.
-_GROUND_M = 80.0
 # A fit starts this far up range for each crack in its reading.
 _START_M = 40.0
 # Two cracks' headings differ by this much through the bullet's unknown speed alone, as a sigma.
@@ -74,6 +72,10 @@ _MOST_DETECTION, _LATE_S = 0.85, 0.03
 _PAIRED_ODDS = 1.0
 # A reading is far from the bang if its muzzle may be this far off.
 _FAR_M = 100.0
+# A site with few sounds cannot show that it has no rifles, so a line of few reports covers from this chance.
+_SCANT_DOUBT = 0.005
+# From the first chance of a flight, the variance gains the second share of the squared way to its muzzle.
+_FLIGHT_DOUBT, _SHIFT_SHARE = 0.3, 0.5
 
 
 @kernel
@@ -81,6 +83,7 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
     """Return the chance that a fitted line is of a shot far off. Set its `crack_spread` to cover the rest."""
     scratch, widening = memory.scratch, line["crack_spread"]
     widening[0] = widening[1] = widening[2] = 0.0
+    _cover_flight(scene, memory, line)
     family = line["family"]
     for k in range(line["count"]):
         label = at(memory.heard, line["members"][k])["family"]
@@ -98,6 +101,17 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
     if line["count"] == 3 and has_rifles(scratch, family) and scratch["bullets_seen"][family] > 0:
         paired = bullet_share(scratch, family) * math.exp(_PAIRED_ODDS - line["odds"])
     return float(_widen(scene, line, scratch["shot"]["readings"], count) + paired)
+
+
+@kernel
+def _cover_flight(scene: Scene, memory: Memory, line: Record) -> None:
+    """Set a line's `crack_spread` to hold the muzzle of any bullet whose cracks are among its members."""
+    odds = seek_flight(scene, memory, line)[0]
+    if odds > -_HOPELESS:
+        muzzle, widening = memory.scratch["shot"]["state"], line["crack_spread"]
+        weight = _SHIFT_SHARE * min(1 / (1 + math.exp(-odds)) / _FLIGHT_DOUBT, 1.0) ** 2
+        x_m, y_m = muzzle[0] - line["source"][0], muzzle[1] - line["source"][1]
+        widening[0], widening[1], widening[2] = weight * x_m * x_m, weight * x_m * y_m, weight * y_m * y_m
 
 
 @kernel
@@ -203,18 +217,11 @@ def _start(
     scene: Scene, memory: Memory, line: Record, family: int, heading_rad: float, cracks: int, setback_m: float
 ) -> None:
     """Start a shot with a vague muzzle, up range of the bang."""
-    muzzle, memory.drafts[CRACKS] = memory.drafts[CRACKS], line
-    covariance, laws = muzzle["covariance"], scene.laws
+    loosen_muzzle(scene, memory, line)
+    muzzle, laws = memory.drafts[CRACKS], scene.laws
     if family != line["family"]:
         muzzle["family"], muzzle["half_range_m"] = family, laws["half_range_m"][family]
         muzzle["onset_var"] = laws["onset_sigma_s"][family] ** 2
-    for i in range(4):
-        for j in range(4):
-            covariance[i, j] = 0.0
-    covariance[0, 0] = covariance[1, 1] = _MUZZLE_SIGMA_M**2
-    height_var = height_var_m2(line, line["source"][2] - line["ground_m"])
-    covariance[2, 2] = (height_var + (laws["ground_slope"] * _GROUND_M) ** 2) / TAILS
-    covariance[3, 3], muzzle["source"][2] = _MUZZLE_SIGMA_S**2, line["ground_m"]
     if cracks == (1 << line["count"]) - 1:
         _bring_near(memory, muzzle)
     aim_shot(scene, memory, muzzle, heading_rad)
@@ -328,6 +335,8 @@ def _widen(scene: Scene, line: Record, readings: Record, count: int) -> float:
     for k in range(count):
         total += readings[k]["odds"]
     own_m2 = TAILS * (line["covariance"][0, 0] + line["covariance"][1, 1])
+    is_scant = line["count"] <= YOUNG and has_few_sounds(scene)
+    doubt = _SCANT_DOUBT if is_scant else scene.options["crack_doubt"]
     for far in (False, True):
         chance, xx, xy, yy = 1e-30, 0.0, 0.0, 0.0
         for k in range(count):
@@ -335,7 +344,7 @@ def _widen(scene: Scene, line: Record, readings: Record, count: int) -> float:
             if (square[0] + square[2] > _FAR_M**2 + TAILS * own_m2) == far:
                 chance, far_chance = chance + share, far_chance + far * share * readings[k]["urge"]
                 xx, xy, yy = xx + share * square[0], xy + share * square[1], yy + share * square[2]
-        weight = min(chance / scene.options["crack_doubt"], 1.0) ** 2 / chance
+        weight = min(chance / doubt, 1.0) ** 2 / chance
         for place, moment in enumerate((xx, xy, yy)):
             line["crack_spread"][place] += weight * moment
     return far_chance

@@ -1,0 +1,213 @@
+"""Tells a track that is made of a shot's retriggers, on a quiet site that has had no time to learn them.
+
+Every array times the gap between two shots on its own clock, so all find it the same, to within the sharpness
+of an onset. If a second gun stands a little aside, the gaps vary smoothly with the bearing. Detectors that
+fire again in the tail of one shot do so after gaps that are only roughly alike.
+See journal/bugs/retriggers-on-a-new-map.md.
+"""
+
+import math
+
+from soundfix.compiler.small_matrices import invert
+from soundfix.locate.associate.evidence import place_of_array
+from soundfix.locate.associate.volleys import is_on_quiet_site
+from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S, LONGEST_GAP_S
+from soundfix.locate.fit.beyond import ramp
+from soundfix.locate.kernels.kernel import Record, kernel
+from soundfix.locate.state.memory import (
+    LISTED,
+    MAX_MEMBERS,
+    NOBODY,
+    RECENT,
+    WITHOUT,
+    Memory,
+    at,
+    heard_between,
+)
+from soundfix.model.report import GUNSHOT_KIND
+from soundfix.model.vectors import dot, vector
+
+_SAME_PLACE_M, _SAME_PLACE_SIGMAS = 50.0, 1.5  # Retriggers fit a place within the sum of these of their shot.
+_ALIKE_COSINE = 0.6  # A tail is faint and blurred, so its direction is only roughly its shot's.
+_VOLLEY_S = 3.0  # An earlier shot of the same volley is sought within this time.
+_SHOT_SIGMAS_S = (0.005, 0.012)  # of a gap between two shots, for sharp detectors and for blunt ones
+_TAIL_SPREAD, _LEAST_TAIL_SIGMA_S = 0.16, 0.025  # the sigma of retriggers' gaps, as a share of them
+# This share of the gaps fit. The rest follow an echo, or a report that was lost, and have this density.
+_FITTING_SHARE, _ODD_HZ = 0.85, 0.1
+# A tail is fainter than its shot, and one gun's shots are alike. Between these falls it gains these odds.
+_FAINTER_DB, _FAINTER_ODDS = (2.0, 6.0), 3.0
+_ASIDE_S = 0.12  # A second gun that all arrays hear from the same side is about this far off, for sound.
+_FAR_ASIDE_S, _FAR_SIGMA_S = 0.5, 0.06  # The gaps of one that is this far off are linear only to this sigma.
+# To lose a shot is worse than to count one twice, so retriggers must be likelier by these log odds. A second
+# shot from one gun is far more common than a second gun.
+_OVER_SAME_GUN, _OVER_SECOND_GUN = 0.5, -1.0
+
+
+@kernel
+def is_tail(memory: Memory, track: Record) -> bool:
+    """Return whether a track's reports are the retriggers of another track's shot."""
+    serial = _shot_before(memory, track) if is_on_quiet_site(track) else NOBODY
+    shot = at(memory.tracks, serial)
+    if serial == NOBODY or _stand_apart(track, shot):
+        return False
+    # A track prefers reports with equal gaps, so those that it has left out are judged with it.
+    pool, memory.drafts[LISTED] = memory.drafts[LISTED], track
+    for k in range(shot["count"]):
+        heard = at(memory.heard, shot["members"][k])
+        listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+        for place in heard_between(listener, time_s + FASTEST_FIRE_S, time_s + LONGEST_GAP_S):
+            is_new = place_of_array(memory, pool, heard["array"]) == pool["count"] < MAX_MEMBERS
+            if is_new and _are_alike(memory, heard, listener["heard"][place % RECENT]):
+                pool["members"][pool["count"]] = listener["heard"][place % RECENT]
+                pool["count"] += 1
+    return _has_rough_gaps(memory, pool)
+
+
+@kernel
+def _stand_apart(track: Record, shot: Record) -> bool:
+    variance = track["covariance"][0, 0] + track["covariance"][1, 1]
+    apart_m = math.hypot(track["source"][0] - shot["source"][0], track["source"][1] - shot["source"][1])
+    return apart_m > _SAME_PLACE_M + _SAME_PLACE_SIGMAS * math.sqrt(variance)
+
+
+@kernel
+def _has_rough_gaps(memory: Memory, track: Record) -> bool:
+    """Return whether the members' gaps are more like those of retriggers than like those of a second shot."""
+    as_tail = same_gun = second_gun = -math.inf
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        as_tail = max(as_tail, _nats_as_tail(memory, track, _gap_s(memory, heard)))
+        listener = memory.listeners[heard["array"]]
+        for place in heard_between(listener, heard["time_s"] - _VOLLEY_S, heard["time_s"] - FASTEST_FIRE_S):
+            for sigma_s in _SHOT_SIGMAS_S:
+                gap_s = heard["time_s"] - listener["heard_s"][place % RECENT]
+                same_gun = max(same_gun, _nats_as_same_gun(memory, track, gap_s, sigma_s))
+    for stranger in range(-1, track["count"]):
+        for sigma_s in _SHOT_SIGMAS_S:
+            second_gun = max(second_gun, _nats_as_second_gun(memory, track, stranger, sigma_s, _ASIDE_S))
+    second_gun = max(second_gun, _nats_as_second_gun(memory, track, -1, _FAR_SIGMA_S, _FAR_ASIDE_S))
+    same_gun -= _FAINTER_ODDS * ramp(_fall_db(memory, track), _FAINTER_DB)
+    return as_tail > max(same_gun + _OVER_SAME_GUN, second_gun + _OVER_SECOND_GUN)
+
+
+@kernel
+def _shot_before(memory: Memory, track: Record) -> int:
+    """Return the serial of a shot whose reports most of a track's members follow, or NOBODY."""
+    for j in range(track["count"]):
+        serial = _forerunner(memory, at(memory.heard, track["members"][j]))
+        number = NOBODY if serial == NOBODY else at(memory.heard, serial)["track"]
+        shot, count = at(memory.tracks, number), 0
+        if number != NOBODY and shot["kind"] == GUNSHOT_KIND and shot["odds"] > 0:
+            for k in range(track["count"]):
+                other = _forerunner(memory, at(memory.heard, track["members"][k]))
+                count += other != NOBODY and at(memory.heard, other)["track"] == number
+        if 2 * count > track["count"]:
+            return int(number)
+    return NOBODY
+
+
+@kernel
+def _forerunner(memory: Memory, heard: Record) -> int:
+    """Return the serial of the last report of which one could be a retrigger, or NOBODY."""
+    listener, found = memory.listeners[heard["array"]], NOBODY
+    for place in heard_between(listener, heard["time_s"] - LONGEST_GAP_S, heard["time_s"] - FASTEST_FIRE_S):
+        serial = listener["heard"][place % RECENT]
+        if _are_alike(memory, heard, serial):
+            found = serial
+    return found
+
+
+@kernel
+def _are_alike(memory: Memory, heard: Record, serial: int) -> bool:
+    """A report with no direction is like any other."""
+    one, other = at(memory.reports, heard["serial"]), at(memory.reports, serial)
+    is_blind = one["reliability"] == 0 or other["reliability"] == 0
+    return bool(is_blind or dot(vector(one["doa"]), vector(other["doa"])) > _ALIKE_COSINE)
+
+
+@kernel
+def _gap_s(memory: Memory, heard: Record) -> float:
+    """Return the time since a report's forerunner, or infinity."""
+    serial = _forerunner(memory, heard)
+    return math.inf if serial == NOBODY else float(heard["time_s"] - at(memory.heard, serial)["time_s"])
+
+
+@kernel
+def _nats_as_tail(memory: Memory, track: Record, usual_s: float) -> float:
+    """Return the log density of the members' gaps, if detectors fire again after about so long."""
+    if usual_s == math.inf:
+        return -math.inf
+    sigma_s = max(_TAIL_SPREAD * usual_s, _LEAST_TAIL_SIGMA_S)
+    nats = _nats_of_choice(track, sigma_s)
+    for k in range(track["count"]):
+        error_s = _gap_s(memory, at(memory.heard, track["members"][k])) - usual_s
+        nats += math.log(_FITTING_SHARE * _bell(error_s, sigma_s) + _ODD_HZ)
+    return nats
+
+
+@kernel
+def _nats_as_same_gun(memory: Memory, track: Record, gap_s: float, sigma_s: float) -> float:
+    """Return the same if the gun fired so long before. Other reports may have come in between."""
+    nats = _nats_of_choice(track, sigma_s)
+    for k in range(track["count"]):
+        heard, density = at(memory.heard, track["members"][k]), 0.0
+        listener, due_s = memory.listeners[heard["array"]], heard["time_s"] - gap_s
+        for place in heard_between(listener, due_s - 4 * sigma_s, due_s + 4 * sigma_s):
+            if _are_alike(memory, heard, listener["heard"][place % RECENT]):
+                density = max(density, _bell(listener["heard_s"][place % RECENT] - due_s, sigma_s))
+        nats += math.log(_FITTING_SHARE * density + _ODD_HZ)
+    return nats
+
+
+@kernel
+def _fall_db(memory: Memory, track: Record) -> float:
+    """Return by how much the members are fainter than their forerunners, or 0 if they have no levels."""
+    total_db, count = 0.0, 0
+    for k in range(track["count"]):
+        serial = _forerunner(memory, at(memory.heard, track["members"][k]))
+        fall_db = at(memory.reports, serial)["level_db"] - at(memory.reports, track["members"][k])["level_db"]
+        if serial != NOBODY and not math.isnan(fall_db):
+            total_db, count = total_db + fall_db, count + 1
+    return total_db / max(count, 1)
+
+
+@kernel
+def _nats_as_second_gun(
+    memory: Memory, track: Record, stranger: int, sigma_s: float, aside_s: float
+) -> float:
+    """Return the same if the gaps are linear in the directions to the source, but for one member's."""
+    information, sums = memory.drafts[WITHOUT]["covariance"], memory.drafts[WITHOUT]["source"]
+    for i in range(3):
+        sums[i] = 0.0
+        for j in range(3):
+            information[i, j] = (i == j) / (aside_s if i else LONGEST_GAP_S / 2) ** 2
+    nats = -math.log(aside_s**2 * LONGEST_GAP_S / 2)
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        gap_s = _gap_s(memory, heard)
+        if k == stranger or gap_s == math.inf:
+            nats += math.log(_ODD_HZ)
+            continue
+        bearing_rad = math.atan2(heard["y_m"] - track["source"][1], heard["x_m"] - track["source"][0])
+        slopes = 1.0, math.cos(bearing_rad), math.sin(bearing_rad)
+        nats += math.log(_FITTING_SHARE * _bell(0.0, sigma_s)) - (gap_s / sigma_s) ** 2 / 2
+        for i in range(3):
+            sums[i] += slopes[i] * gap_s / sigma_s**2
+            for j in range(3):
+                information[i, j] += slopes[i] * slopes[j] / sigma_s**2
+    nats -= math.log(invert(information, 3)) / 2
+    for i in range(3):
+        for j in range(3):
+            nats += sums[i] * information[i, j] * sums[j] / 2
+    return nats
+
+
+@kernel
+def _nats_of_choice(track: Record, sigma_s: float) -> float:
+    """Return the log of the share of all gaps that fit as well as the best one."""
+    return math.log(sigma_s * math.sqrt(math.tau / track["count"]) / LONGEST_GAP_S)
+
+
+@kernel
+def _bell(error_s: float, sigma_s: float) -> float:
+    return math.exp(-((error_s / sigma_s) ** 2) / 2) / (sigma_s * math.sqrt(math.tau))
