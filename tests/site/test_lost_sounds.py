@@ -140,6 +140,29 @@ def test_a_shot_that_cannot_be_located_gets_a_line_beside_a_saw():
     assert line.time_earliest <= START_S + 150 <= line.time_latest
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_shot_gets_a_line_though_it_startles_birds(seed):
+    calls, rng = np.repeat(shot(60.0), 6), np.random.default_rng(seed)
+    calls["kind"], calls["doa"] = OTHER_KIND, rng.permutation(calls["doa"])
+    later_s = 0.3 + rng.exponential(4, len(calls))
+    for column in ("array_time_s", "received_s"):
+        calls[column] += later_s
+    stage = stage_of(timed_truly(shot(60.0)), timed_truly(calls))
+    stage.until(100, step_s=1.0)
+    assert [line.kind for line in stage.standing("delayed")] == ["gunshot"]
+
+
+@pytest.mark.parametrize(("second_s", "num_delayed"), [(None, 0), (58.0, 1), (61.5, 1), (63.0, 1)])
+def test_a_second_gun_among_arrays_that_are_off_the_map_gets_a_line(second_s, num_delayed):
+    arrays = GROVE.arrays.copy()
+    arrays[["placement", "clock"]][28:] = NO_ROW, NO_ROW
+    half = replace(GROVE, arrays=arrays, placements=GROVE.placements[:28], clocks=GROVE.clocks[:28])
+    sounds = [(-500, 0, 60.0, 12), (750, 0, second_s, 10)] if second_s else [(0, 0, 60.0, 24)]
+    stage = beating(*(hear(GROVE, *each) for each in sounds), calibration=half)
+    stage.until(100)
+    assert (len(stage.standing()), len(stage.standing("delayed"))) == (1, num_delayed)
+
+
 def outage(*reports, calibration):
     """Nothing comes from 100 s until 700 s."""
     beats = heartbeats(np.arange(0.0, 900.0, 30.0))

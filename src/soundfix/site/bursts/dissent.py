@@ -17,6 +17,7 @@ from soundfix.site.epochs.epoch import Epoch
 _FIT_S, _FIT_SHARE, _FIT_SIGMAS = 0.08, 0.03, 2.5
 _FIT_COSINE = 0.9  # Its bearing must agree too, if that counts.
 _TAIL_S = 0.7  # A detector may fire again for this long after a sound.
+_APART_S = 0.7  # Arrays on the far side of a map's edge hear its sounds up to this much later than the rest.
 _LOCATING_S = 3.5  # A younger report may be of a shot that is still to be published.
 _EARSHOT_QUANTILE = 0.9  # of the ranges of a line's own arrays
 
@@ -59,6 +60,14 @@ def dissent(lines: list[tuple[Location, Table]], free: Table, epoch: Epoch, now_
     within, beyond = (np.setdiff1d(free["array"][chosen], agreeing) for chosen in (is_within, ~is_within))
     repeating = np.unique(free["array"][is_alike & ~is_tail & (free["received_s"] < now_s - _LOCATING_S)])
     return Dissent(agreeing, within, beyond, repeating)
+
+
+def heard_apart(own: Table, others: Table) -> bool:
+    """Return whether some reports came too far from a sound's own to be of it. It needs no map."""
+    times_s = own["received_s"], others["received_s"]
+    # The median of so many times has about this sigma.
+    sigmas_s = [np.ptp(np.quantile(each, [0.25, 0.75])) / np.sqrt(len(each)) for each in times_s]
+    return bool(np.ptp([np.median(each) for each in times_s]) > _APART_S + np.hypot(*sigmas_s))
 
 
 def point_alike(reports: Table, others: Table) -> Mask:

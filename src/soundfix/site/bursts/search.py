@@ -52,6 +52,7 @@ _VOLLEY_LATE_SHARE = 0.5  # of a volley's hearers come later, since its further 
 _STEEP_SINE = 0.4  # of an elevation; the tilt of an array seldom makes a sound on the ground seem so high
 _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that guess at elevations
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
+_AFTERMATH_CHANCE = 1e-3  # One noise may have more shots among its first labels with this chance.
 _IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
 
 DETECTION = np.dtype(
@@ -121,6 +122,9 @@ class Search:
         if len(firsts := so_far[so_far["made_s"] <= made_s + WINDOW_S]) < LEAST_HEARERS:
             return None
         kind, flank = int(np.bincount(firsts["kind"]).argmax()), heard[near & (np.abs(after_s) > VOLLEY_S)]
+        if kind == GUNSHOT_KIND and _has_aftermath(firsts, heard[following]):
+            free &= (heard["kind"] == kind) | np.isin(heard["id"], firsts["id"]) | (after_s < 0)
+            following &= free
         flank_s = max(made_s - VOLLEY_S - since_s, 0.0) + max(now_s - made_s - VOLLEY_S, 0.0)
         if self._chance_hz(firsts, kind, flank["array"], flank_s, neighbours) > _FALSE_BURSTS_HZ:
             return None
@@ -227,6 +231,12 @@ def are_near(places_m: Floats, place_m: Floats) -> Mask:
 def _firsts(heard: Table) -> Table:
     """Return each array's first detection, in order."""
     return heard.take(np.sort(np.unique(heard["array"], return_index=True)[1]))
+
+
+def _has_aftermath(firsts: Table, following: Table) -> bool:
+    """Return whether arrays began with a shot and went on with something else, such as startled birds."""
+    num_first, num_shots = (np.count_nonzero(each["kind"] == GUNSHOT_KIND) for each in (firsts, following))
+    return bool(bdtrc(num_first - 1, len(firsts), num_shots / len(following)) < _AFTERMATH_CHANCE)
 
 
 def _chance_as_brief(times_s: Floats, firsts: Table, until_s: float) -> float:

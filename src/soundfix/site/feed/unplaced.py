@@ -13,8 +13,9 @@ from functools import partial
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
-from soundfix.site.bursts.dissent import dissent, point_alike
+from soundfix.site.bursts.dissent import dissent, heard_apart, point_alike
 from soundfix.site.bursts.live import LONGEST_WAY_S, Bursts
 from soundfix.site.bursts.missed import missed_bursts
 from soundfix.site.bursts.origins import Origin, origin_of
@@ -145,6 +146,12 @@ class Unplaced:
         """Deal with what some located bangs have left over. Mostly that is only their echoes."""
         time_s, labels = burst.heard_s - _FLIGHT_S, self._feed_writer.labels
         lines = [(each.location, labels.reports(each.report_ids)) for each in bangs]
+        unread = free[(epoch.clock_index.read(free)[0] == NO_ROW) & (free["kind"] == burst.kind)]
+        if len(np.unique(unread["array"])) >= _FEWEST_DISSENTING and all(
+            heard_apart(own, unread) for _, own in lines
+        ):
+            self._write(burst._replace(hearers=unread["array"]), unread, time_s, places)
+            free = free[~np.isin(free["id"], unread["id"])]
         found = dissent(lines, free, epoch, self._feed_writer.now_s)
         others = np.union1d(found.within, found.beyond)
         if len(others) >= max(_FEWEST_DISSENTING, _DISSENTING_SHARE * len(found.agreeing)):
