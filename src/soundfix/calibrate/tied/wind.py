@@ -13,6 +13,7 @@ from soundfix.model.arrays import Floats
 _MOST_SOUNDS = 20
 _WEATHER_S = 2 * 86_400.0  # An older sound says nothing of how windy it is now,
 _STEADY_S = 8 * 3600.0  # and the wind keeps its direction for about this long.
+_ONE_WIND_S = 1800.0  # If all the sounds came within this time, their usual wind is the present one.
 _GUST_SHARE = 0.25  # of its variance, which is new with every sound
 _STRENGTHS = {1.0: 0.9, 2.0: 0.08, 4.0: 0.02}  # factors on the usual sigma, and the share of days with each
 
@@ -22,7 +23,8 @@ def present_wind_mps(evidence: Evidence, now_s: float) -> tuple[Floats, float]:
     usual_mps, sounds = evidence.spreads.air_mps[1:], evidence.sounds[-_MOST_SOUNDS:]
     usual_mps2 = float(np.square(evidence.spreads.air_sigma_mps[1:]).mean())
     is_fitted = (sounds["air_precision"][:, 1:] > 0).all(axis=1)
-    if not len(sounds := sounds[is_fitted & (np.abs(now_s - sounds["time_s"]) < _WEATHER_S)]):
+    sounds = sounds[is_fitted & (np.abs(now_s - sounds["time_s"]) < _WEATHER_S)]
+    if not len(sounds) or np.ptp(evidence.sounds["time_s"][-_MOST_SOUNDS:]) < _ONE_WIND_S:
         return usual_mps, usual_mps2**0.5
     times_s = np.append(sounds["time_s"], now_s)
     alike = (1 - _GUST_SHARE) * np.exp(-np.abs(times_s[:, None] - times_s) / _STEADY_S)
