@@ -12,3 +12,18 @@
 is always 0.8 to 2 s slower. Their clocks take that delay in, so no receipt shows a step, and 10 to 100% of the shots stayed doubled in six
 worlds of seven. One pair of events cannot tell the two cases apart. Several sounds that split into the same two groups could, which has
 not been tried. The code is in commit b6234d1a.
+
+## Asking the other sounds
+
+A slower link holds up every sound alike. So `were_timed_apart` now measures the gap between the two groups of arrays in each kept sound that both heard, by their receipts alone.
+Two events stay apart if their own reports came further apart than most of those sounds explain. These figures are from six worlds of each kind, with 42 arrays and plain physics.
+
+| Worlds | Located: before | now | Merges: before | now | Twins: before | now |
+|---|---|---|---|---|---|---|
+| Volleys, and a dead time of 1 s | 155 of 177 | 159 | 7 | 0 | 0 | 0 |
+| The eastern half is 0.8 to 2 s slower | 84 of 84 | 84 | 73 | 77 | 1 | 2 |
+| A random half is | 84 of 84 | 84 | 145 | 150 | 0 | 1 |
+
+The later figures include wider first ellipses, which were then dropped. The two new twins were not traced.
+
+**Open:** Two shots are still merged if no kept sound was heard by two arrays of each. The other 18 shots never get an event, since the silence of the deaf arrays counts against them.

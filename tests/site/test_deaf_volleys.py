@@ -1,11 +1,15 @@
 """On a quiet site whose dead time is not yet known, each array may report only one of two shots."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soundfix.model.sightings import KEPT_SOUND, SIGHTING
+from soundfix.model.tables import recast
 from soundfix.site.backfill.copies import find_copies
-from tests.locate.forest import START_S, changed, hear, numbered
+from tests.locate.forest import SPEED_MPS, START_S, changed, hear, numbered
 from tests.locate.test_coincidences import QUIET
 from tests.open_bugs import open_bug
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
@@ -34,6 +38,22 @@ def parted(gap_s):
     return numbered(reports), reports["array"][::3]
 
 
+def after_a_shot(slow_arrays, link_s):
+    """Return the calibration with an earlier shot, which some arrays' receipts date this much late."""
+    reports, sounds = hear(GROVE, *SPOTS_M[0], 0, count=14), np.zeros(1, KEPT_SOUND)
+    sounds["time_s"], sounds["position_m"][:, :2], sounds["air_mps"][:, 0] = START_S, SPOTS_M[0], SPEED_MPS
+    seen = recast(reports, SIGHTING)
+    seen["lead_s"] = GROVE.clocks["offset_s"][seen["array"]] - link_s * np.isin(seen["array"], slow_arrays)
+    return dataclasses.replace(VAGUE, kept_sounds=sounds, sightings=seen)
+
+
+@pytest.mark.parametrize("gap_s", [0.4, 0.9])
+def test_two_shots_stay_two_unless_an_earlier_one_was_split_alike(gap_s):
+    reports, arrays = parted(gap_s)
+    assert count_copies(reports, after_a_shot(arrays, 0.0)) == 0
+    assert count_copies(reports, after_a_shot(arrays, gap_s)) == 1
+
+
 @open_bug("journal/bugs/deaf-volley-is-merged.md")
 @pytest.mark.parametrize("gap_s", [0.4, 0.9])
 def test_two_shots_stay_two(gap_s):
@@ -43,7 +63,7 @@ def test_two_shots_stay_two(gap_s):
 def test_copies_are_merged_if_receipts_show_a_step():
     reports, arrays = parted(1.2)
     reports["received_s"] -= 1.2 * np.isin(reports["array"], arrays)
-    assert count_copies(reports) == 1
+    assert count_copies(reports) == count_copies(reports, after_a_shot(arrays, 0.0)) == 1
 
 
 def test_copies_are_merged_if_the_newer_clocks_bring_them_together():

@@ -29,7 +29,7 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.second_look import Opener
-from soundfix.site.backfill.unreported import were_deaf, were_lost, were_received_apart
+from soundfix.site.backfill.unreported import were_deaf, were_lost, were_received_apart, were_timed_apart
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.dealer import Bookmark
@@ -315,6 +315,8 @@ def _show_two_sounds(parts: list[_Part], apart_s: float, history: History) -> bo
     """Return whether two events are two sounds, although no array reported both."""
     (earlier, first, epoch), (_, second, last) = sorted(parts, key=lambda part: part[0].time or 0.0)
     if were_lost(first, second, history) or were_deaf(earlier, first, second, apart_s, epoch):
+        return True
+    if were_timed_apart(first, second, apart_s, (epoch, last)):
         return True
     # Between two epochs, a clock may have been mended.
     return epoch is last and were_received_apart(first, second, apart_s, epoch)

@@ -12,6 +12,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.location import Location
+from soundfix.model.tables import equal_pairs
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
@@ -29,6 +30,13 @@ _NEARER_SHARE = 0.9
 _STEP_SIGMAS, _STEP_SHARE = 5.0, 0.25
 # Two gateways' usual delays may differ by this sigma, which no number of reports averages away.
 _GATEWAY_SIGMA_S = 0.05
+# A link may have changed by less than this since the last sound, unseen.
+_LEAST_GAP_S = 0.3
+# Reports that all took longer than this to come were queued, so their receipts show nothing.
+_BACKLOG_S = 15.0
+# Three sigmas of a median are about so many median deviations, over the root of the count.
+_MEDIAN_SCATTERS = 5.0
+_FEWEST_HEARERS = 2  # One may have heard only an echo.
 
 
 def were_lost(first: Table, second: Table, history: History) -> bool:
@@ -79,6 +87,54 @@ def were_received_apart(first: Table, second: Table, apart_s: float, epoch: Epoc
         variance += clock_sigma_s(calibration.clocks[rows], reports["array_time_s"]).max() ** 2
     step_s = delays_s[0].mean() - delays_s[1].mean()
     return bool(abs(step_s) < _STEP_SHARE * apart_s and apart_s - step_s > _STEP_SIGMAS * math.sqrt(variance))
+
+
+def were_timed_apart(first: Table, second: Table, apart_s: float, epochs: tuple[Epoch, Epoch]) -> bool:
+    """Return whether two events' reports came further apart than their arrays' links explain.
+
+    Where clocks follow receipts, a slower link makes copies. But it holds up every sound alike, so the kept
+    sounds that both groups of arrays heard show how much of the gap is the links'.
+    """
+    # The present calibration is passed with the number 0.
+    newest = max(epochs, key=lambda each: each.number or math.inf)
+    if apart_s < _LEAST_GAP_S or not len(newest.calibration.sightings):
+        return False
+    delays_s = [
+        reports["received_s"] - epoch.clock_index.read(reports)[1]
+        for reports, epoch in zip((first, second), epochs, strict=True)
+    ]
+    if not all(each.min() < _BACKLOG_S for each in delays_s):
+        return False
+    links_s = _lags_s(second, newest) - _lags_s(first, newest)
+    left_s = apart_s + np.median(delays_s[1]) - np.median(delays_s[0]) - links_s[np.isfinite(links_s)]
+    scatter_s = np.median(np.abs(np.concatenate([each - np.median(each) for each in delays_s])))
+    least_s = max(apart_s / 2, _MEDIAN_SCATTERS * scatter_s * math.sqrt(1 / len(first) + 1 / len(second)))
+    return bool(2 * np.count_nonzero(left_s > least_s) > len(left_s))
+
+
+def _lags_s(reports: Table, epoch: Epoch) -> Floats:
+    """Return how late by their receipts these reports' clocks had each kept sound; NaN if few heard it."""
+    calibration, rows = epoch.calibration, epoch.clock_index.read(reports)[0]
+    clocks, seen = calibration.clocks[rows[rows != NO_ROW]], calibration.sightings
+    sighting, clock = equal_pairs(seen["array"], clocks["array"])
+    clocks, seen = clocks[clock], seen[sighting]
+    # A link may have changed wherever a clock began or ended.
+    own = (seen["boot"] == clocks["boot"]) & (seen["array_time_s"] >= clocks["from_array_time_s"])
+    own &= seen["array_time_s"] < clocks["until_array_time_s"]
+    sounds, lags_s = calibration.kept_sounds[seen["sound"]], np.full(len(calibration.kept_sounds), np.nan)
+    paths_m = calibration.placements["position_m"][clocks["placement"]] - sounds["position_m"]
+    due_s = sounds["time_s"] + np.linalg.norm(paths_m, axis=1) / sounds["air_mps"][:, 0]
+    late_s = seen["array_time_s"] - seen["lead_s"] - due_s
+    for sound in np.flatnonzero(np.bincount(seen["sound"][own]) >= _FEWEST_HEARERS):
+        lags_s[sound] = np.median(late_s[own & (seen["sound"] == sound)])
+    return np.asarray(lags_s + _link_s(clocks, calibration.link_delays))
+
+
+def _link_s(clocks: Table, links: Table) -> float:
+    """Return the usual delay that has been taken off some clocks' receipts, as that of a changed link."""
+    keys = ["array", "boot", "first_id"]
+    links_s = dict(zip(links[keys].tolist(), links["link_s"].tolist(), strict=True))
+    return float(np.median([links_s.get(key, 0.0) for key in clocks[keys].tolist()] or [0.0]))
 
 
 def _ranges_m(reports: Table, line: Location, epoch: Epoch) -> Floats:
