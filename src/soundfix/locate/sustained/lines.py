@@ -20,6 +20,7 @@ from soundfix.locate.sustained.listen import NEVER, listen
 from soundfix.locate.sustained.volley import volley_odds
 from soundfix.locate.sustained.workspace import ALOFT, LAG_S, MOVING, ON_TRIAL, STILL
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.report import OTHER_KIND
 
 # A still run has a line in each slot of the first length, and any other in each of the second.
 STILL_SLOT_S, SLOT_S = 8.0, 4.0
@@ -59,6 +60,8 @@ _VAGUEST_M = 170.0
 # With a sigma above this, as on a young map, the reports of a neighbour or a far saw's echoes fit as well as
 # the run's own. After its first, such a run gets a line at this gap, and only from this many reports.
 _VAGUE_M, _VAGUE_GAP_S, _LEAST_VAGUE_REPORTS = 27.0, 30.0, 9
+# With a sigma above this, as by headings that rest on one sound, the rays of separate birds cross by chance.
+_ROUGH_CROSSING_M = 70.0
 # With fewer reports than this, a moving run's line covers a longer stretch of its track.
 _AMPLE_REPORTS = 16
 # An aircraft is heard well beyond its beams, by arrays whose rays may all pass over a run. So where the
@@ -152,6 +155,8 @@ def propose(
         return False
     if _is_vague(scene, work, line) and not _needs_vague_line(memory, line, overflown):
         return False
+    if _may_be_chorus(scene, memory, line, covariance):
+        return False
     run["shown_s"] = memory.scratch["now_s"]
     mistaken, first = work["mistaken"], run["number"] == NOBODY
     number = name_run(memory, run, mistaken[0] if first and work["num_mistaken"] else NOBODY)
@@ -207,6 +212,16 @@ def _needs_vague_line(memory: Memory, line: Record, overflown: bool) -> bool:
     return bool(
         line["count"] >= _LEAST_VAGUE_REPORTS and memory.scratch["now_s"] >= line["shown_s"] + _VAGUE_GAP_S
     )
+
+
+@kernel
+def _may_be_chorus(
+    scene: Scene, memory: Memory, line: Record, covariance: tuple[float, float, float]
+) -> bool:
+    """Return whether a second look at a quiet site has only found some birds whose rays roughly cross."""
+    is_late_find = line["number"] == NOBODY and not memory.scratch["streaming"]
+    is_rough = covariance[0] + covariance[2] > _ROUGH_CROSSING_M**2 and line["kind"] == OTHER_KIND
+    return bool(is_late_find and is_rough and scene.regions[line["region"]]["by_receipts"])
 
 
 @kernel
