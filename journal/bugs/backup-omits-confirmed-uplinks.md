@@ -6,5 +6,8 @@
 - **Cause:** A backup read only the archive and the logs. Such uplinks are in a file of their own.
 - **Fix:** The backup first reads that file of every node on its machine, running or not, and carries the uplinks with the
   settings. A restore adds them to its node's file. They state no age, since the two machines' clocks may differ.
+- **A fault of the first fix:** The uplinks got receipts past the `until` of a later withdrawal, so a forged shot returned.
+  Those that such a withdrawal may have covered are now stored as withdrawn, which can be cancelled. This goes by the
+  withdrawals that the restoring machine knows.
 - **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
 - **Test:** `tests/cluster/test_backed_up_uplinks.py`.

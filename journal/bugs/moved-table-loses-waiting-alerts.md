@@ -7,4 +7,6 @@
   left one place behind, and a table that parted from another began as a new tool.
 - **Fix:** A table that leaves a place takes along the records of its kinds that are still owed, and the lines that were
   not read yet. Those are stored before either place is renamed, so a new leader repeats a move that was cut short.
+- **A fault of the first fix:** Phones are numbered by their lines, so an edit of their file passed for moves, and one
+  phone's record replaced another's waiting gunshot. Moves now go by the name in the settings, and replace nothing owed.
 - **Test:** `test_a_table_takes_its_waiting_alerts_to_its_new_address` in `tests/connectors/test_tables_of_one_tool.py`.

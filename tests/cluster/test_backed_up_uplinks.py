@@ -1,11 +1,15 @@
 """A backup carries the uplinks that a node confirmed while the log could not take them."""
 
 import contextlib
+import time
 
+import msgspec
 import pytest
 
+from soundfix.store.records import Put
+from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
-from tests.cluster.folders import RESTORE_REAL, soundfix
+from tests.cluster.folders import RESTORE_REAL, soundfix, writing
 from tests.cluster.test_lineage import backed_up
 
 EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
@@ -26,3 +30,20 @@ def test_a_restored_node_holds_the_uplinks_that_any_node_held_at_the_backup(tmp_
     assert found == (
         ([EARLIER], {}, {}) if is_new_folder else ([LATER, EARLIER], {LATER: 5}, {"mqtt/north": 2})
     )
+
+
+def test_an_uplink_that_a_later_withdrawal_may_have_covered_does_not_return_under_its_token(tmp_path, ports):
+    site = backed_up(tmp_path, ports, 1)
+    with contextlib.closing(UplinkFile(site.n1 / HOLD_FILE)) as file:
+        file.change((), {EARLIER: None, LATER: None}, {})
+        soundfix("backup", tmp_path / "held", "--dir", site.dir)
+        file.change([EARLIER, LATER], {}, {})
+    now_s = time.time()
+    made = Withdrawal(id="w", array="oak", since=0.0, until=now_s, time=now_s, by="Ada", first_report=0)
+    with writing(site.n1) as store:
+        store.apply(Put(WITHDRAWAL_PREFIX + made.id, 0, msgspec.msgpack.encode(made)))
+    soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
+    assert [each.sender for each in UplinkFile(site.n1 / HOLD_FILE).look()] == [
+        "restored/mqtt/north",
+        "mqtt/north",
+    ]

@@ -4,10 +4,13 @@ import contextlib
 import json
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from soundfix.connectors import outbox
+from soundfix.connectors.tables import find_moves
+from soundfix.connectors.told import Place
 from soundfix.store.records import LEADER
 from tests.connectors.test_alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.connectors.test_outbox import DAY_S
@@ -210,6 +213,17 @@ def test_a_table_takes_its_waiting_alerts_to_its_new_address(site, way):  # noqa
     told = {each["data"]["incident"] for each in live.by_id.values() if each["data"]["kind"] == "gunshot"}
     assert told == {waiting.incident, missed.incident}
     assert any(each["data"]["kind"] == "other" for each in live.by_id.values()) == (other is live)
+
+
+@pytest.mark.parametrize("phones", [["bob"], ["new", "ada", "bob"], ["bob", "ada"]])
+def test_a_phone_that_only_changes_its_line_takes_no_other_phones_alerts(phones):
+    before = {
+        key: Place(tool="apprise", address=key, names=[name], cursor=1, epoch=1)
+        for key, name in [("ada", "sms"), ("bob", "sms.2")]
+    }
+    names = ["sms", "sms.2", "sms.3"][: len(phones)]
+    after = [SimpleNamespace(tables=[name], names=[name], tool_kind="apprise") for name in names]
+    assert not any(find_moves(after, [key if key in before else None for key in phones], before))
 
 
 @pytest.mark.parametrize("removed", ["table", "kind"])

@@ -113,7 +113,7 @@ class Shelf:
         ]
         await self.read(records, map(page_of, waiting))
         for name in waiting:
-            if name not in records or not records[name].sent:
+            if name not in records or not (records[name].sent or records[name].owed):
                 records[name] = theirs[name]
                 records.touch(name)
 

@@ -131,16 +131,23 @@ def find_moves(
     destinations: Sequence[Destination], keys: Sequence[str | None], places: Mapping[str, Place]
 ) -> list[list[tuple[str, Table]]]:
     """Return by destination the tables that have left other places for it, with those places' keys."""
-    staying = {key: destination.names for key, destination in zip(keys, destinations, strict=True)}
+    staying = {
+        key: _unnumbered(destination.names) for key, destination in zip(keys, destinations, strict=True)
+    }
     latest_first = sorted(places.items(), key=lambda each: (each[1].absent, -each[1].cursor))
     moves: list[list[tuple[str, Table]]] = [[] for _ in destinations]
     for key, destination, came in zip(keys, destinations, moves, strict=True):
-        settled = places[key].names if key and not places[key].absent else []
-        for table, name in zip(destination.tables, destination.names, strict=True):
+        settled = _unnumbered(places[key].names) if key and not places[key].absent else []
+        for table, name in zip(destination.tables, _unnumbered(destination.names), strict=True):
             came += [
                 (former, table)
                 for former, place in latest_first
-                if place.tool == destination.tool_kind and name in place.names
+                if place.tool == destination.tool_kind and name in _unnumbered(place.names)
                 if name not in (*settled, *staying.get(former, ()))
             ][:1]
     return moves
+
+
+def _unnumbered(names: Iterable[str]) -> list[str]:
+    """Return tables' names as the settings have them. A phone's also has its line in the file of URLs."""
+    return [name.partition(".")[0] for name in names]

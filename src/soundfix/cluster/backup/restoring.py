@@ -238,7 +238,7 @@ def restore(
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later) as state:
             is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
             if carried and carried.uplinks:
-                hold_again(target, carried.uplinks)
+                hold_again(target, carried, kept.settings)
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
