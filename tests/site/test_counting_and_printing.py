@@ -37,6 +37,15 @@ def test_two_devices_with_one_name_are_found_although_each_counts_by_kind():
     assert shared_names(reports) == [17]
 
 
+def test_two_devices_with_one_name_are_found_although_the_lower_counter_has_the_slower_clock():
+    reports = grove().reports[:400].copy()
+    count, is_second = np.divmod(np.arange(400), 2)
+    reports["array"], reports["boot"], reports["kind"] = 0, 0, reports["kind"].max()
+    reports["seq"], reports["received_s"] = 30 + count - 20 * is_second, reports["received_s"][0] + count
+    reports["array_time_s"] = reports["received_s"] - 3 * is_second
+    assert shared_names(reports) == [0]
+
+
 def unpadded(reports, digits, every):
     """As `printf("%d.%d")` gives the times of some arrays."""
     reports, rows = reports.copy(), reports["array"] % every == 0

@@ -69,6 +69,8 @@ _KIND = np.dtype(
 _NAME = np.dtype(
     [
         ("kinds", _KIND, _KINDS),  # the last report of each kind
+        ("used_kinds", "i4", _USED_SEQS),  # of the first report with each recent value of the counter
+        ("num_reused_alike", "i8"),  # how many of the values that were reused had the same kind both times
         ("live", _MARK),  # the last report that was not late
         ("gap", _MARK, 2),  # the last two such in a row that had many counts between them, and one clock
         ("streams", _STREAM, 2),
@@ -196,6 +198,7 @@ def _is_straggler(name: Table, report: Table) -> bool:
 @kernel
 def _note_reuse(name: Table, report: Table, is_contradicted: bool) -> None:
     behind, lead_s = name["top_seq"] - report["seq"], report["array_time_s"] - report["received_s"]
+    slot = report["seq"] % _USED_SEQS
     # A backlog from before a wrap goes over the same values too, but much later.
     if not -_USED_SEQS < behind < _USED_SEQS or abs(lead_s - name["top_lead_s"]) > _LOST_S:
         name["top_seq"], name["top_lead_s"], name["used"], name["num_reused"] = report["seq"], lead_s, 1, 0
@@ -206,10 +209,14 @@ def _note_reuse(name: Table, report: Table, is_contradicted: bool) -> None:
         in_order = 0 < report["seq"] - name["reused_seq"] <= _NEXT_SEQS
         name["num_reused"] = name["num_reused"] + name["risen"] if in_order else name["num_reused"] // 2
         name["reused_seq"], name["risen"] = report["seq"], False
-        if is_contradicted and name["num_reused"] >= _REUSED_SEQS:
+        num_alike = name["num_reused_alike"] + (name["used_kinds"][slot] == report["kind"])
+        name["num_reused_alike"] = min(num_alike, name["num_reused"])
+        if name["num_reused"] >= _REUSED_SEQS and (is_contradicted or 3 * num_alike >= name["num_reused"]):
             name["shared"], name["turned_s"], name["num_alone"] = True, report["received_s"], 0
+        return
     else:
         name["used"] |= 1 << behind
+    name["used_kinds"][slot] = report["kind"]
 
 
 @kernel
