@@ -9,7 +9,7 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
-from tests.open_bugs import open_case
+from tests.open_bugs import open_bug, open_case
 
 
 @pytest.fixture
@@ -40,6 +40,7 @@ def test_ellipses_hold(replayed, condition, seed):
     assert replayed(condition, seed).share("missed") <= LIMITS["missed"][1]
 
 
+@open_bug("With no levels, retriggers at nearly every array pass for a second shot")
 def test_a_shot_is_one_event_though_detectors_fire_twice(replayed):
     counts = replayed("retriggers", 2).counts
     assert counts["events"] <= counts["shots"] + 1

@@ -2,7 +2,7 @@
 
 Every array times the gap between two shots on its own clock, so all find it the same, to within the sharpness
 of an onset. If a second gun stands a little aside, the gaps vary smoothly with the bearing. Detectors that
-fire again in the tail of one shot do so after gaps that are only roughly alike.
+fire again in the tail of one shot do so after gaps that are only roughly alike, and more faintly.
 See journal/bugs/retriggers-on-a-new-map.md.
 """
 
@@ -12,7 +12,6 @@ from soundfix.compiler.small_matrices import invert
 from soundfix.locate.associate.evidence import place_of_array
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S, LONGEST_GAP_S
-from soundfix.locate.fit.beyond import ramp
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import (
     LISTED,
@@ -30,17 +29,16 @@ from soundfix.model.vectors import dot, vector
 _SAME_PLACE_M, _SAME_PLACE_SIGMAS = 50.0, 1.5  # Retriggers fit a place within the sum of these of their shot.
 _ALIKE_COSINE = 0.6  # A tail is faint and blurred, so its direction is only roughly its shot's.
 _VOLLEY_S = 3.0  # An earlier shot of the same volley is sought within this time.
-_SHOT_SIGMAS_S = (0.005, 0.012)  # of a gap between two shots, for sharp detectors and for blunt ones
+_SHOT_SIGMAS_S = (0.005, 0.012, 0.03)  # of a gap between two shots, for sharp, blunt and rough detectors
 _TAIL_SPREAD, _LEAST_TAIL_SIGMA_S = 0.16, 0.025  # the sigma of retriggers' gaps, as a share of them
 # This share of the gaps fit. The rest follow an echo, or a report that was lost, and have this density.
 _FITTING_SHARE, _ODD_HZ = 0.85, 0.1
-# A tail is fainter than its shot, and one gun's shots are alike. Between these falls it gains these odds.
-_FAINTER_DB, _FAINTER_ODDS = (2.0, 6.0), 3.0
+# Retriggers are at least this much fainter than their shot, and often number no more than this share.
+_FAINTER_DB, _SCARCE_SHARE = 2.5, 0.65
 _ASIDE_S = 0.12  # A second gun that all arrays hear from the same side is about this far off, for sound.
 _FAR_ASIDE_S, _FAR_SIGMA_S = 0.5, 0.06  # The gaps of one that is this far off are linear only to this sigma.
-# To lose a shot is worse than to count one twice, so retriggers must be likelier by these log odds. A second
-# shot from one gun is far more common than a second gun.
-_OVER_SAME_GUN, _OVER_SECOND_GUN = 0.5, -1.0
+# To lose a shot is worse than to count one twice, so with neither sign they need these log odds.
+_OVER_LIKE_SHOT = 2.0
 
 
 @kernel
@@ -60,7 +58,7 @@ def is_tail(memory: Memory, track: Record) -> bool:
             if is_new and _are_alike(memory, heard, listener["heard"][place % RECENT]):
                 pool["members"][pool["count"]] = listener["heard"][place % RECENT]
                 pool["count"] += 1
-    return _has_rough_gaps(memory, pool)
+    return _has_rough_gaps(memory, pool, shot)
 
 
 @kernel
@@ -71,23 +69,27 @@ def _stand_apart(track: Record, shot: Record) -> bool:
 
 
 @kernel
-def _has_rough_gaps(memory: Memory, track: Record) -> bool:
+def _has_rough_gaps(memory: Memory, track: Record, shot: Record) -> bool:
     """Return whether the members' gaps are more like those of retriggers than like those of a second shot."""
-    as_tail = same_gun = second_gun = -math.inf
+    fall_db = _fall_db(memory, track, shot)
+    if fall_db < _FAINTER_DB:
+        return False
+    # What is neither fainter nor scarcer than the shot may be another, at detectors with rough onsets.
+    is_weaker = fall_db >= _FAINTER_DB or track["count"] <= _SCARCE_SHARE * shot["count"]
+    as_tail, as_shot = -math.inf, _nats_as_second_gun(memory, track, shot, _FAR_SIGMA_S, _FAR_ASIDE_S)
     for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        as_tail = max(as_tail, _nats_as_tail(memory, track, _gap_s(memory, heard)))
-        listener = memory.listeners[heard["array"]]
-        for place in heard_between(listener, heard["time_s"] - _VOLLEY_S, heard["time_s"] - FASTEST_FIRE_S):
-            for sigma_s in _SHOT_SIGMAS_S:
-                gap_s = heard["time_s"] - listener["heard_s"][place % RECENT]
-                same_gun = max(same_gun, _nats_as_same_gun(memory, track, gap_s, sigma_s))
-    for stranger in range(-1, track["count"]):
-        for sigma_s in _SHOT_SIGMAS_S:
-            second_gun = max(second_gun, _nats_as_second_gun(memory, track, stranger, sigma_s, _ASIDE_S))
-    second_gun = max(second_gun, _nats_as_second_gun(memory, track, -1, _FAR_SIGMA_S, _FAR_ASIDE_S))
-    same_gun -= _FAINTER_ODDS * ramp(_fall_db(memory, track), _FAINTER_DB)
-    return as_tail > max(same_gun + _OVER_SAME_GUN, second_gun + _OVER_SECOND_GUN)
+        gap_s = _gap_s(memory, shot, at(memory.heard, track["members"][k]))
+        as_tail = max(as_tail, _nats_as_tail(memory, track, shot, gap_s))
+    for index in range(len(_SHOT_SIGMAS_S) - int(is_weaker)):
+        sigma_s = _SHOT_SIGMAS_S[index]
+        as_shot = max(as_shot, _nats_as_second_gun(memory, track, shot, sigma_s, _ASIDE_S))
+        for k in range(track["count"]):
+            heard = at(memory.heard, track["members"][k])
+            listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+            for place in heard_between(listener, time_s - _VOLLEY_S, time_s - FASTEST_FIRE_S):
+                gap_s = time_s - listener["heard_s"][place % RECENT]
+                as_shot = max(as_shot, _nats_as_same_gun(memory, track, gap_s, sigma_s))
+    return as_tail > as_shot + (0.0 if is_weaker else _OVER_LIKE_SHOT)
 
 
 @kernel
@@ -126,21 +128,23 @@ def _are_alike(memory: Memory, heard: Record, serial: int) -> bool:
 
 
 @kernel
-def _gap_s(memory: Memory, heard: Record) -> float:
-    """Return the time since a report's forerunner, or infinity."""
-    serial = _forerunner(memory, heard)
-    return math.inf if serial == NOBODY else float(heard["time_s"] - at(memory.heard, serial)["time_s"])
+def _gap_s(memory: Memory, shot: Record, heard: Record) -> float:
+    """Return the time since a report's array reported a shot, or infinity."""
+    place = place_of_array(memory, shot, heard["array"])
+    if place == shot["count"]:
+        return math.inf
+    return float(heard["time_s"] - at(memory.heard, shot["members"][place])["time_s"])
 
 
 @kernel
-def _nats_as_tail(memory: Memory, track: Record, usual_s: float) -> float:
+def _nats_as_tail(memory: Memory, track: Record, shot: Record, usual_s: float) -> float:
     """Return the log density of the members' gaps, if detectors fire again after about so long."""
     if usual_s == math.inf:
         return -math.inf
     sigma_s = max(_TAIL_SPREAD * usual_s, _LEAST_TAIL_SIGMA_S)
     nats = _nats_of_choice(track, sigma_s)
     for k in range(track["count"]):
-        error_s = _gap_s(memory, at(memory.heard, track["members"][k])) - usual_s
+        error_s = _gap_s(memory, shot, at(memory.heard, track["members"][k])) - usual_s
         nats += math.log(_FITTING_SHARE * _bell(error_s, sigma_s) + _ODD_HZ)
     return nats
 
@@ -160,22 +164,38 @@ def _nats_as_same_gun(memory: Memory, track: Record, gap_s: float, sigma_s: floa
 
 
 @kernel
-def _fall_db(memory: Memory, track: Record) -> float:
-    """Return by how much the members are fainter than their forerunners, or 0 if they have no levels."""
+def _fall_db(memory: Memory, track: Record, shot: Record) -> float:
+    """Return by how much the members are fainter than a shot's reports, or NaN if they have no levels."""
     total_db, count = 0.0, 0
     for k in range(track["count"]):
-        serial = _forerunner(memory, at(memory.heard, track["members"][k]))
-        fall_db = at(memory.reports, serial)["level_db"] - at(memory.reports, track["members"][k])["level_db"]
-        if serial != NOBODY and not math.isnan(fall_db):
-            total_db, count = total_db + fall_db, count + 1
-    return total_db / max(count, 1)
+        report = at(memory.reports, track["members"][k])
+        place = place_of_array(memory, shot, report["array"])
+        if place < shot["count"]:
+            fall_db = at(memory.reports, shot["members"][place])["level_db"] - report["level_db"]
+            if not math.isnan(fall_db):
+                total_db, count = total_db + fall_db, count + 1
+    return total_db / count if count else math.nan
 
 
 @kernel
-def _nats_as_second_gun(
-    memory: Memory, track: Record, stranger: int, sigma_s: float, aside_s: float
+def _nats_as_second_gun(memory: Memory, track: Record, shot: Record, sigma_s: float, aside_s: float) -> float:
+    """Return the log density of the gaps from a second gun. Members that are likelier as strangers are so."""
+    strangers, best = 0, _nats_as_linear(memory, track, shot, 0, sigma_s, aside_s)
+    while True:
+        known = strangers
+        for k in range(track["count"]):
+            nats = _nats_as_linear(memory, track, shot, known | 1 << k, sigma_s, aside_s)
+            if nats > best:
+                best, strangers = nats, known | 1 << k
+        if strangers == known:
+            return best
+
+
+@kernel
+def _nats_as_linear(
+    memory: Memory, track: Record, shot: Record, strangers: int, sigma_s: float, aside_s: float
 ) -> float:
-    """Return the same if the gaps are linear in the directions to the source, but for one member's."""
+    """Return that density if the gaps are linear in the directions to the source, but for some bits."""
     information, sums = memory.drafts[WITHOUT]["covariance"], memory.drafts[WITHOUT]["source"]
     for i in range(3):
         sums[i] = 0.0
@@ -184,8 +204,8 @@ def _nats_as_second_gun(
     nats = -math.log(aside_s**2 * LONGEST_GAP_S / 2)
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
-        gap_s = _gap_s(memory, heard)
-        if k == stranger or gap_s == math.inf:
+        gap_s = _gap_s(memory, shot, heard)
+        if strangers >> k & 1 or gap_s == math.inf:
             nats += math.log(_ODD_HZ)
             continue
         bearing_rad = math.atan2(heard["y_m"] - track["source"][1], heard["x_m"] - track["source"][0])
