@@ -17,3 +17,7 @@ Only the wall clock spans a reboot, and if that is put forward, the arrays seem 
   four minutes off every age. The moment of the last uplink is now kept too, to within ten minutes.
 - **Left.** If the two clocks had disagreed, a wall clock that the reboot put right gives the same input as a slow link. A wall clock that is behind after the reboot hides as much of a wait.
 - **Tests.** The four after that one. The first replaces an expected failure which gave the clock no kept arrays, and so had the same input as a test that asks for the opposite.
+
+That fix at first followed the machine's own clock. An independent test of it (by a model) restarted one node of three with a clock that was 30 s fast. Receipts are by the median clock, so all
+251 reports got a false age, and four shots were dated outside their bounds. The ages now follow the service's clock once the node is ready, and that case has none.
+The test is `test_a_machine_whose_clock_the_others_outvote_states_only_true_waits`.

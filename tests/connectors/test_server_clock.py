@@ -68,17 +68,18 @@ def test_after_a_restart_the_arrays_still_tell_a_slow_link_from_a_clock_that_was
     assert ages_s[0 if waited_s else 40 :] == pytest.approx([waited_s] * (80 if waited_s else 40), abs=0.1)
 
 
-def restarted(zero_s, before_s, since_s=0.0):
+def restarted(zero_s, before_s, since_s=0.0, error_s=0.0):
     """Return the clock of a node that heard 40 arrays from an uptime on, and then began again.
 
     The wall clock showed `before_s` at an uptime of 0, and `zero_s` gives what it shows for that now.
+    It is now `error_s` ahead of the service's clock.
     """
     stored_s = {}
     clock = ServerClock({}, lambda name, lead_s: stored_s.update({name: lead_s}), lambda: before_s)
     for step in range(40):
         take(clock, since_s + step, array=f"a{step}")
     leads_s = {name: lead_s + before_s - zero_s() for name, lead_s in stored_s.items() if lead_s is not None}
-    return ServerClock(leads_s, zero_s=zero_s)
+    return ServerClock(leads_s, zero_s=lambda: zero_s() - error_s, wall_zero_s=zero_s())
 
 
 def ages_after_a_reboot_s(clock, since_s=100, **given):
@@ -104,6 +105,12 @@ def test_ages_follow_a_wall_clock_that_is_put_right_some_time_after_a_reboot(wai
     assert ages_after_a_reboot_s(clock, waited_s=waited_s) == pytest.approx([20 + waited_s] * 80, abs=0.1)
     zeros_s.append(5060.0)
     assert ages_after_a_reboot_s(clock, 500, waited_s=waited_s) == pytest.approx([waited_s] * 80, abs=0.1)
+
+
+@pytest.mark.parametrize(("waited_s", "error_s"), [(0, 30), (5, 30), (5, -30)])
+def test_a_machine_whose_clock_the_others_outvote_states_only_true_waits(waited_s, error_s):
+    clock = restarted(lambda: 5060.0 + error_s, 5000.0, error_s=error_s)
+    assert ages_after_a_reboot_s(clock, waited_s=waited_s) == pytest.approx([waited_s] * 80, abs=0.1)
 
 
 def test_a_restart_on_a_machine_that_has_been_up_for_months_keeps_the_ages():

@@ -5,8 +5,8 @@ uplink late by those too. Where they cannot, a wait is not told if anything spea
 no age is dated more slowly, but one with a false age is dated wrongly.
 
 Only this machine's wall clock spans a reboot, and it may have been set then. So what was known before one is
-believed only if the server agreed with that clock, which shows that both were right. It then follows every
-setting of the wall clock, until an uplink comes promptly.
+believed only if the server agreed with that clock, which shows that both were right. It then follows the
+service's clock, which other machines may keep right, until an uplink comes promptly.
 
 One sender may stand for several servers, each with its own error. So an array whose uplinks seem to wait
 while the link is prompt gets a clock of its own, until one of them is prompt too.
@@ -62,10 +62,11 @@ class ServerClock:
         leads_s: Mapping[str, float] = {},
         keep: Callable[[str, float | None], None] = lambda *_: None,
         zero_s: Callable[[], float] = lambda: 0.0,
+        wall_zero_s: float = 0.0,
     ) -> None:
         """`leads_s` is what `keep` was given before a restart. It dates the queue that has built up since.
 
-        `zero_s` gives the wall clock's time at an uptime of 0.
+        `zero_s` gives the service's time at an uptime of 0. The leads were read by the wall clock's.
         """
         self._keep, self._zero_s = keep, zero_s
         self.least_s = leads_s.get(SERVER, math.inf)
@@ -84,16 +85,16 @@ class ServerClock:
         """By boot and array, of a few: how far uptime was ahead of its own clock when it came promptly."""
         self._kept_s, self._is_checked = -math.inf, False
         self._followed_zero_s: float | None = None
-        """While the leads rest on the wall clock: its `zero_s` when they last followed it."""
+        """While the leads rest on the wall clock: the `zero_s` that they last followed."""
         if abs(leads_s.get(_UPTIME, math.inf)) > _PROMPT_S:
-            if abs(self.least_s + zero_s()) < _AGREEING_S:
-                self._followed_zero_s = zero_s()
+            if abs(self.least_s + wall_zero_s) < _AGREEING_S:
+                self._followed_zero_s = wall_zero_s
             else:
                 self._leave_wall_clock()
 
     def waited_s(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         """Take an uplink that the server stamped with one time, and that came at another."""
-        self._follow_wall_clock()
+        self._follow_service_clock()
         wait_s = self._judge(stamped_s, uptime_s, array, frame)
         self._keep(SERVER, self.least_s)
         if uptime_s >= self._kept_noted_s + _KEEP_EVERY_S:
@@ -101,7 +102,7 @@ class ServerClock:
             self._keep(_NOTED, uptime_s)
         return wait_s
 
-    def _follow_wall_clock(self) -> None:
+    def _follow_service_clock(self) -> None:
         if self._followed_zero_s is None:
             return
         set_s = self._zero_s() - self._followed_zero_s

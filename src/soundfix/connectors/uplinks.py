@@ -105,12 +105,19 @@ class Uplinks:
                 clock = self._clocks[sender.name] = ServerClock(
                     self.hold.leads_of(sender.name),
                     functools.partial(self.hold.note_lead, sender.name),
-                    uptime_zero_s,
+                    self._zero_s,
+                    uptime_zero_s(),
                 )
             heard_s -= clock.waited_s(found.stamped_s, heard_s, found.array, found.frame)
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)
+
+    def _zero_s(self) -> float:
+        """Return the service's time at an uptime of 0, or this machine's until that is known."""
+        if (service := self._service) and service.ready:
+            return service.now_s() - time.monotonic()
+        return uptime_zero_s()
 
     def take(self, arrival: Arrival, sender: Sender) -> Held:
         """Hold an uplink until the log has it or refuses it. Raises `Overloaded` if there is no room."""
