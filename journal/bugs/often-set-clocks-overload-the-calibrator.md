@@ -14,3 +14,9 @@ These are untied replays of 36 arrays for 900 s. Each cell has release 0.6.0, th
 | 0.08 | 35, 147, 50 | 0.14, 0.29, 0.24 | 100, 100, 100 | 99, 87, 95 |
 | 0.3 | 43, 192, 75 | 0.30, 0.34, 0.60 | 100, 100, 100 | 70, 63, 65 |
 | 1 | 53, 121, 95 | 0.97, 1.05, 0.64 | 99.5, 100, 100 | 25, 25, 29 |
+
+## A backlog waited for the allowance
+
+An independent test of this fix (by a model) cut off a third of the arrays, which each stepped slightly, and then another third, which stepped by 0.4 s. The first steps spent the allowance,
+and 28 of 294 shots stayed doubled for over five minutes. A step of over 0.2 s now needs none if over a quarter of its stretch is backlog, and no shot is doubled after a minute.
+Exempting slighter steps too had each report of the first test heard seven times. The second test in that file has the case.

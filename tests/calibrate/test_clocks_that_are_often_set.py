@@ -28,3 +28,13 @@ def test_dating_their_steps_hears_each_report_only_a_few_times_and_a_long_step_d
     last = Drive(world, troubles.reports).until(620).last
     assert 0 < sum(counts) < 4 * len(world.reports)
     assert troubles.share_right(last, 470, 530) > 0.99
+
+
+def test_a_slight_step_in_an_outage_does_not_wait_for_the_allowance_that_earlier_ones_have_spent():
+    troubles, rng = Troubles(world := grove(5, duration_s=620.0, num_arrays=30)), np.random.default_rng(0)
+    first, second = np.arange(0, 30, 3), np.arange(1, 30, 3)
+    for array in first:
+        troubles.step(rng.uniform(200, 350), rng.normal(0, 0.15), [array])
+    troubles.cut_off(200, 350, arrays=first).step(420, 0.4, second).cut_off(370, 520, arrays=second)
+    errors_s = troubles.errors_s(Drive(world, troubles.reports).until(600).last, 430, 520)
+    assert np.mean(np.abs(errors_s - np.nanmedian(errors_s)) < 0.2) > 0.97

@@ -45,6 +45,8 @@ _MOST_MOMENTS = 500
 # clocks, and what each second adds. That is about what following the site's sounds takes.
 _MOST_ALLOWANCE = 600.0
 _ALLOWANCE_HZ = 1.0
+_BACKLOG_SHARE = 0.25  # The long stretch of a step that receipts hide has fewer late reports with no outage.
+_TWINNING_STEP_S = 0.2  # The locator mostly makes one sound of closer twins, so their backlog can wait.
 _SCORING_WORK = 5  # This is for each stretch, in the work of fitting one report.
 _TICK_S = 1e-5
 
@@ -91,9 +93,12 @@ class StepDater:
         self._first_s, self._last_s = now_s, np.inf
 
     def _date_if_allowed(self, group: list[Stretch], now_s: float, effort: Effort) -> bool:
-        """A backlog across a plain step needs no allowance, since all of it may be on the wrong side."""
+        """A backlog across a step needs no allowance, since all of it may be on the wrong side."""
         working_map, is_hidden = self._working_map, self._is_hidden(group)
-        if not is_hidden and any(self._are_late(each.reports).any() for each in group):
+        least_share = _BACKLOG_SHARE * is_hidden
+        if abs(group[0].step["size_s"]) > _TWINNING_STEP_S and any(
+            self._are_late(each.reports).sum() > least_share * len(each.reports) for each in group
+        ):
             self._date_group(group, effort)
             return True
         if now_s < self._spent_until_s[is_hidden]:
