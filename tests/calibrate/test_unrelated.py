@@ -8,6 +8,7 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.working_map import WorkingMap
 from tests.calibrate.test_map_evidence import LATER_S, calibrated_plain
 from tests.locate.forest import CHAINSAW
+from tests.open_bugs import open_case
 
 
 @pytest.fixture
@@ -39,6 +40,17 @@ def hear(plain, working_map, add):
 
 def test_no_clock_is_learned_from_a_running_saw(quiet):
     assert hear(*quiet, saw) == 0
+
+
+@pytest.mark.parametrize(
+    "most", [15, open_case(0, reason="journal/bugs/saws-in-a-quiet-forest-unplace-arrays.md")]
+)
+def test_few_clocks_are_learned_from_two_saws_at_once(quiet, most):
+    def saws(plain, since_s, place):
+        for aside_m in (-150, 150):
+            saw(plain, since_s, place + aside_m)
+
+    assert hear(*quiet, saws) <= most
 
 
 def test_clocks_are_learned_from_every_shot_of_a_volley(quiet):

@@ -32,7 +32,7 @@ def test_both_shots_of_a_pair_stand(apart_m, apart_s):
     assert len(standing(pairs(apart_m, apart_s)[0])) == 2 * NUM_PAIRS
 
 
-@pytest.mark.parametrize(("apart_m", "apart_s"), [(200, 1.5), pytest.param(46, 0.06, marks=OPEN)])
+@pytest.mark.parametrize(("apart_m", "apart_s"), [(200, 1.5), (46, 0.06)])
 def test_most_reports_of_every_line_are_of_one_shot(apart_m, apart_s):
     proposals, shots = pairs(apart_m, apart_s)
     lines = [shots[each.report_ids] for each in proposals if each.report_ids]

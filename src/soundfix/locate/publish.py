@@ -7,7 +7,7 @@ report comes before the line that takes it.
 import math
 
 from soundfix.locate.associate.coincidences import may_be_coincidence, may_be_front
-from soundfix.locate.associate.crowds import crowding, may_be_mixture
+from soundfix.locate.associate.crowds import are_doubled, crowding, may_be_mixture
 from soundfix.locate.associate.events import (
     count_listed,
     event_of,
@@ -109,6 +109,8 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
         return False
     # While they are few, the newest reports may be another sound's, and the next will soon say.
     if prompted and not fading and 3 <= shown < count < _FEW:
+        return False
+    if shown == 3 and count == 4 and not fading and are_doubled(memory, track):
         return False
     if shown == 3 and count == 4 and crowding(scene, memory, track) > _CROWDED:
         return bool(_shift(track, event) > _CROWDED_SHIFT * options["revise_shift"])

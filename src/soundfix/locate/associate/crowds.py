@@ -9,7 +9,7 @@ import math
 
 from soundfix.locate.associate.evidence import nearest_listener, neighbours
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
+from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
 
 LONE_HZ = 0.4
@@ -28,6 +28,7 @@ _MIXED_M = 200.0
 # The log odds more that a first line needs for each unit of crowding. A mixture is seldom surer than that.
 # Where the wait would make the sound late, only the second is asked, which stops the likeliest mixtures.
 _FIRST_ODDS, _HURRIED_ODDS = 5.0, 2.0
+_OVERLAP_S = 0.25  # Two sounds that reach the arrays within this time of each other can trade reports.
 # By this age most true tracks have another report, and most mixtures have lost theirs to the true sounds.
 _LONGEST_WAIT_S = 0.23  # It is just before a track's second check.
 # A sound is promised within 2 s. This leaves room for the error of its time, and for the way to the feed.
@@ -85,3 +86,14 @@ def may_be_mixture(scene: Scene, memory: Memory, track: Record) -> bool:
         return False
     more = (_HURRIED_ODDS if is_hurried(memory, track) else _FIRST_ODDS) * _mixing(scene, memory, track)
     return bool(more and track["odds"] < scene.options["publish_odds"] + more)
+
+
+@kernel
+def are_doubled(memory: Memory, track: Record) -> bool:
+    """Return whether half of the members' arrays have reported twice at once, as for two guns together."""
+    count = 0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+        count += len(heard_between(listener, time_s - _OVERLAP_S, time_s + _OVERLAP_S)) > 1
+    return bool(2 * count >= track["count"])
