@@ -23,3 +23,11 @@ A backlog has no such receipts, and these two histories give the same reports. I
 and those five arrays lose their first report and the other nine their second. With no neighbouring report a counter shows nothing, since it may start anywhere. At any rate of loss,
 every array loses exactly one of two at most once in 16,000 pairs, so they are merged. That case is a test again, expected to fail. So is that of two close guns
 before the dead time is learned, where the second is never published and so nothing is merged.
+
+## A ring of arrays, before the dead time is learned
+
+If a faint shot deafens its arrays, those that report a louder one make a ring round them. Stepped clocks are mixed among the rest, or lie to one side. So such a ring now keeps two events apart
+for up to 1.5 s, whatever dead time has been learned. `test_a_faint_shot_is_no_copy_of_a_loud_one_before_the_dead_time_has_been_learned` passes.
+
+The cost was counted on drawn layouts, with no replay. Of true copies, under 0.2% make a ring where the stepped clocks are scattered, and none where they are 30 or more neighbours.
+Where they are 12 neighbours 0.8% do, and where they are 6, 3.7%. This rule no longer merges those.

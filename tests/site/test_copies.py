@@ -218,9 +218,6 @@ def test_a_step_that_is_as_long_as_a_volley_s_gaps_adds_no_shot_to_it():
     assert stage.times_s() == [20, 21, 22]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/faint-shot-merged-into-loud-one.md"
-)
 def test_a_faint_shot_is_no_copy_of_a_loud_one_before_the_dead_time_has_been_learned():
     faint, loud = (hear(GROVE, *SPOTS_M[0], time_s, count) for time_s, count in ((20, 5), (20.6, 20)))
     stage = Stage(held_until(numbered(faint, loud[5:]), 100))

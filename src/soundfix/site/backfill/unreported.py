@@ -26,6 +26,11 @@ _LEAST_LOG_ODDS = 3.0
 _DEAD_MARGIN = 1.5
 # Among pairs of arrays, one that heard the first sound is the nearer in at least this share, if it was faint.
 _NEARER_SHARE = 0.9
+# Detectors are deaf for no longer than this. Arrays make a ring if it has no wider gap than the next, and
+# it is no chance if they could have been divided in so many ways.
+_LONGEST_DEAD_S = 1.5
+_WIDEST_GAP_RAD = math.radians(120.0)
+_LEAST_DIVISIONS = 1000
 # Receipts rule out a step if they are this many sigmas from it, and within this share of it from none.
 _STEP_SIGMAS, _STEP_SHARE = 5.0, 0.25
 # Two gateways' usual delays may differ by this sigma, which no number of reports averages away.
@@ -62,11 +67,26 @@ def were_lost(first: Table, second: Table, history: History) -> bool:
 
 
 def were_deaf(earlier: Location, first: Table, second: Table, apart_s: float, epoch: Epoch) -> bool:
-    """Return whether a faint sound left its arrays deaf to a louder one, which only those beyond reported."""
-    if apart_s > _DEAD_MARGIN * epoch.calibration.noise.dead_s:
+    """Return whether a faint sound left its arrays deaf to a louder one, which only those beyond reported.
+
+    Past the dead time that has been learned, those must make a ring. Stepped clocks are mixed among the rest,
+    or lie to one side.
+    """
+    is_in_dead_time = apart_s <= _DEAD_MARGIN * epoch.calibration.noise.dead_s
+    if not is_in_dead_time and apart_s > _LONGEST_DEAD_S:
         return False
-    near_m, far_m = (_ranges_m(each, earlier, epoch) for each in (first, second))
-    return bool(np.count_nonzero(near_m[:, None] < far_m) > _NEARER_SHARE * len(first) * len(second))
+    paths_m = [_paths_m(each, earlier, epoch) for each in (first, second)]
+    near_m, far_m = (np.linalg.norm(each, axis=1) for each in paths_m)
+    if np.count_nonzero(near_m[:, None] < far_m) <= _NEARER_SHARE * len(first) * len(second):
+        return False
+    num_divisions = math.comb(len(first) + len(second), len(first))
+    return is_in_dead_time or (num_divisions > _LEAST_DIVISIONS and _surround(paths_m[1]))
+
+
+def _surround(paths_m: Floats) -> bool:
+    """Return whether (n, 3) paths from one spot leave no wide gap round it."""
+    ways_rad = np.sort(np.arctan2(paths_m[:, 1], paths_m[:, 0]))
+    return bool(np.diff(ways_rad, append=ways_rad[0] + 2 * math.pi).max() < _WIDEST_GAP_RAD)
 
 
 def were_received_apart(first: Table, second: Table, apart_s: float, epoch: Epoch) -> bool:
@@ -137,8 +157,8 @@ def _link_s(clocks: Table, links: Table) -> float:
     return float(np.median([links_s.get(key, 0.0) for key in clocks[keys].tolist()] or [0.0]))
 
 
-def _ranges_m(reports: Table, line: Location, epoch: Epoch) -> Floats:
-    """Return the distances to a line's position from those reports that the epoch can read."""
+def _paths_m(reports: Table, line: Location, epoch: Epoch) -> Floats:
+    """Return (n, 3): the paths from a line's position to those reports that the epoch can read."""
     calibration, rows = epoch.calibration, epoch.clock_index.read(reports)[0]
     places_m = calibration.placements["position_m"][calibration.clocks["placement"][rows[rows != NO_ROW]]]
-    return np.asarray(np.linalg.norm(places_m - (line.x, line.y, line.z), axis=1))
+    return np.asarray(places_m - (line.x, line.y, line.z))
