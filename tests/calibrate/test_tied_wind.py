@@ -4,6 +4,7 @@ import numpy as np
 
 from tests.calibrate.plain import GUNSHOT, SPEED_MPS
 from tests.calibrate.woods import HOUR_S, Woods
+from tests.open_bugs import open_bug
 
 
 class Windy(Woods):
@@ -34,3 +35,12 @@ def test_two_shots_show_a_gale_and_it_is_forgotten_in_days():
     assert error_mps < min(7, 2 * sigma_mps)
     woods.wind_mps = 0j
     assert woods.wait(30 * HOUR_S, 3 * HOUR_S).wind_error()[0] < 3
+
+
+@open_bug("journal/bugs/gale-over-a-quiet-site.md")
+def test_the_first_shot_in_a_gale_lies_in_its_ellipse():
+    woods = Windy(2).wait(6 * HOUR_S)
+    woods.volley(20)
+    woods.wind_mps = 10 + 4j
+    error_m, major_m = woods.fire()[-1]
+    assert error_m < major_m

@@ -5,7 +5,6 @@ by the right reading, and two by the wrong one. Every such burst is tried both w
 """
 
 from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 
@@ -23,14 +22,6 @@ _TOGETHER_S = 3 * 3600.0  # and their first receipts come within this time.
 _OPEN_S = 14 * 86_400.0  # An older step has had its sounds, and is not tried again.
 _MOST_TRIALS = 3  # for one burst
 _LEAST_GAIN = 2.0  # The other reading must join more than so many times as many hearers.
-_FEWEST_JOINED, _LEAST_NATS = 3, 4.0  # Or else it must join so many, and fit them so much better.
-
-
-class _Sound(NamedTuple):
-    hearers: int
-    joined: int
-    """The lesser of the numbers of hearers inside and outside a group of arrays."""
-    log_odds: float
 
 
 def link_delays_of(runs: Table) -> Table:
@@ -51,20 +42,6 @@ def first_link_s(run: Table, runs: Table) -> float:
     return float(known_s[apart_s.argmin()] if is_known else run["former_link_s"])
 
 
-def first_shared_links(rows: Ints, runs: Table) -> tuple[Ints, Floats]:
-    """Return the runs that one slight step has begun, and their `link_s` until a sound shows another.
-
-    Clocks seldom step by so little all alike, so it is their link's. Any that showed it alone, before the
-    new `rows` did, are read the same way. But if those are the most, their reading stands.
-    """
-    first = runs[rows[0]]
-    earlier = _are_alike(runs, first) & (runs["step_s"] * first["step_s"] > 0)
-    earlier[rows] = False
-    by_clock = np.flatnonzero(earlier & (runs["link_s"] == runs["former_link_s"]))
-    rows = rows[:0] if len(by_clock) > len(rows) else np.append(by_clock, rows)
-    return rows, runs["former_link_s"][rows] - first["step_s"]
-
-
 def misread_steps(
     burst: Burst, runs: Table, present: Ints, calibration: Calibration, effort: Effort
 ) -> tuple[Ints, Floats]:
@@ -83,23 +60,23 @@ def misread_steps(
         links_s = group["former_link_s"] - by_clock * np.median(group["step_s"])
         clocks, own = calibration.clocks.copy(), calibration.arrays["clock"][group["array"]]
         clocks["offset_s"][own[own != NO_ROW]] += (links_s - group["link_s"])[own != NO_ROW]
-        now = _largest_sound(burst, group["array"], calibration, effort)
-        other = _largest_sound(burst, group["array"], replace(calibration, clocks=clocks), effort)
-        joins = other.hearers > now.hearers and other.joined > max(_LEAST_GAIN * now.joined, len(group) > 1)
-        # A slight step leaves the sound whole by either reading, but it fits the right one better.
-        fits = other.joined >= _FEWEST_JOINED and other.log_odds > now.log_odds + _LEAST_NATS
-        if other.hearers >= max(FEWEST_HEARERS, now.hearers) and (joins or fits):
+        hearers_now, joined_now = _largest_sound(burst, group["array"], calibration, effort)
+        other = replace(calibration, clocks=clocks)
+        hearers_then, joined_then = _largest_sound(burst, group["array"], other, effort)
+        if hearers_then >= max(FEWEST_HEARERS, hearers_now + 1) and joined_then > max(
+            _LEAST_GAIN * joined_now, len(group) > 1
+        ):
             return rows[together], links_s
         rows = rows[~together]
     return rows[:0], np.zeros(0)
 
 
-def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: Effort) -> _Sound:
+def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: Effort) -> tuple[int, int]:
+    """Return the number of its hearers, and the lesser of those inside and outside a group of arrays."""
     heard = Association.of(burst.reports, WorkingMap.resume(calibration), effort).trusted()
     largest = np.bincount(heard.matches["sound"], minlength=1).argmax()
     inside = np.isin(np.unique(heard.reports["array"][heard.matches["sound"] == largest]), group)
-    log_odds = float(heard.sounds["log_odds"][largest]) if len(inside) else 0.0
-    return _Sound(len(inside), int(min(inside.sum(), (~inside).sum())), log_odds)
+    return len(inside), int(min(inside.sum(), (~inside).sum()))
 
 
 def _stepped_s(runs: Table) -> Floats:

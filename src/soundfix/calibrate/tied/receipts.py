@@ -16,12 +16,10 @@ from soundfix.calibrate.tied.backlogs import QUEUED_S, are_queued, rest_on_queue
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
-from soundfix.calibrate.tied.first_spread import BUNCHED_S, FIRST_SPREAD_S, first_spread_s
-from soundfix.calibrate.tied.links import first_link_s, first_shared_links
+from soundfix.calibrate.tied.links import first_link_s
 from soundfix.calibrate.tied.runs import (
     RECEIPT,
     RUN,
-    hastened,
     leads_s,
     least_delays_s,
     made_s,
@@ -29,7 +27,6 @@ from soundfix.calibrate.tied.runs import (
     runs_of,
     standing_for,
 )
-from soundfix.calibrate.tied.slight_steps import find_slight_step
 from soundfix.calibrate.tied.steps import find_steps
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
@@ -46,6 +43,10 @@ _POOL_EDGES_S = 3600.0 * np.array([0.15, 0.4, 0.8, 1.5, 2.5, 4, 6, 8, 11, 14, 17
 _NUM_POOLS = len(_POOL_EDGES_S) + 1
 _SINGLE_RECEIPTS = 96  # A run keeps so many as they came. Older ones are summed by the hour.
 _LEAST_RECEIPTS = 24  # A run keeps so many, however old they are.
+_FIRST_SPREAD_S = 0.4  # The radio is taken to be this uneven until some array has delivered twice.
+_FIRST_PAIRS = 5  # That first guess counts as so many pairs of receipts.
+_DIFFERENCE_PER_SPREAD = 0.8  # Two delays typically differ by this share of the span of the middle half.
+_BUNCHED_S = 5.0  # A radio's own unevenness brings reports nearer to each other by up to this much.
 _LAW_RECEIPTS = 200  # The law's shape is learned once there are so many, in runs of at least `_LAW_RUN`.
 _LAW_RUN = 8
 _MOST_LAW_RECEIPTS = 3000  # More would add cost and no precision.
@@ -74,7 +75,7 @@ class Receipts:
     """Give it every report, and call `fit` before reading `runs`. True clocks are not fitted."""
 
     def __init__(self, previous: Calibration, true_clocks: bool) -> None:
-        self.true_clocks, self.law, self.crystals = true_clocks, DelayLaw.guess(FIRST_SPREAD_S), Crystals()
+        self.true_clocks, self.law, self.crystals = true_clocks, DelayLaw.guess(_FIRST_SPREAD_S), Crystals()
         self.runs = runs_of(previous)
         """In order of their first reports."""
         self.runs["stored"] &= not true_clocks
@@ -89,9 +90,7 @@ class Receipts:
         self._base_s = np.zeros(0)
         self.log_scatters = np.zeros(0)
         """By array: the logarithm of how much more than the site's law its delays are spread."""
-        self.unclear_step_s = 0.0
-        """The size of a slight step that some leads have taken, while it is not yet clear which."""
-        self._swing_s = self._fitted_s = self._sought_s = -np.inf
+        self._swing_s = self._fitted_s = -np.inf
         self._law_learned, self._num_fitted, self._num_daily = False, 0, 0
 
     @property
@@ -141,7 +140,7 @@ class Receipts:
         arrivals["run"], arrivals["id"] = [self._newest[key] for key in keys], reports["id"]
         arrivals["received_s"] = reports["received_s"] - reports["age_s"]
         arrivals["lead_s"] = reports["array_time_s"] - arrivals["received_s"]
-        arrivals["held"] = reports["age_s"] > BUNCHED_S
+        arrivals["held"] = reports["age_s"] > _BUNCHED_S
         beats, whole = reports["kind"] == HEARTBEAT_KIND, reports["array_time_s"] % 1 == 0
         arrivals["beat"], arrivals["coarse"] = beats & ~whole, beats & whole
         self._arrivals.append(arrivals)
@@ -179,7 +178,8 @@ class Receipts:
         slower_s[rows], runs["link_s"][rows] = links_s - runs["link_s"][rows], links_s
         runs["offset_s"] += slower_s
         runs["heard_s"] -= slower_s
-        self._receipts = hastened(receipts, slower_s[receipts["run"]])
+        for name, sign in (("received_s", -1), ("lead_s", 1), ("fitted_s", 1)):
+            receipts[name] += sign * slower_s[receipts["run"]]
         fitted = self._fit_rows != NO_ROW
         self._base_s[self._fit_rows[fitted]] += slower_s[fitted]
 
@@ -235,8 +235,6 @@ class Receipts:
         elif len(arrivals):
             self._receipts = joined(self._receipts, arrivals)
             self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
-            if now_s >= self._sought_s + _FIT_GAP_S:
-                self._split_at_slight_step(now_s)
             self._split_at_steps()
             # A late receipt of a remembered run is from a backlog, or else its clock has gone back. That will
             # show as a step. Meanwhile the row must stay, since it dates the sounds of the past.
@@ -294,55 +292,24 @@ class Receipts:
         single = receipts[(receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]]]
         lasting = ended | (np.bincount(receipts["run"], receipts["pooled"], len(self.runs)) > 0)
         for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters), lasting):
-            # The first clocks to show a shared step alone are those that overstate it.
-            if abs(step_s) < 2 * self.unclear_step_s:
-                continue
-            row = self._split(first, step_s)
-            if (link_s := first_link_s(self.runs[row], self.runs)) != self.runs["link_s"][row]:
-                self.set_links(np.array([row]), np.array([link_s]))
-
-    def _split_at_slight_step(self, now_s: float) -> None:
-        """Do the same for the runs that have taken a slight step together."""
-        receipts, present = self._receipts, self.present(int(self.runs["array"].max()) + 1)
-        usable = np.isin(np.arange(len(self.runs)), present) & self.runs["fitted"] & ~self._remembered
-        single = (receipts["pooled"] == 0) & ~receipts["coarse"] & (receipts["beat"] | (not self.has_beats))
-        step = find_slight_step(
-            receipts[single & usable[receipts["run"]]], self.runs, self.law.spread_s, self.crystals
-        )
-        self.unclear_step_s, self._sought_s = abs(step.step_s) if step and not step.is_clear else 0.0, now_s
-        if not (step and step.is_clear):
-            return
-        own, is_later = np.isin(receipts["run"], step.runs), receipts["received_s"] >= step.received_s
-        before, later = receipts[own & ~is_later & ~are_queued(receipts)], receipts[own & is_later & single]
-        rows = np.full(len(self.runs), NO_ROW)
-        for first in later[np.unique(later["run"], return_index=True)[1]]:
-            rows[first["run"]] = self._split(first, step.step_s)
-        # So many runs measure the step closely, so each new one goes on from what is known of its crystal.
-        before = before[rows[before["run"]] != NO_ROW]
-        pools = pooled_by_hour(before, *self._weigh(before))
-        pools["run"] = rows[pools["run"]]
-        self._receipts = joined(hastened(pools, step.step_s), receipts)
-        self.set_links(*first_shared_links(rows[rows != NO_ROW], self.runs))
-
-    def _split(self, first: Table, step_s: float) -> int:
-        """Return the row of a new run, which has this receipt and the later ones of its run."""
-        row, time_s, receipts = int(first["run"]), float(made_s(first)), self._receipts
-        later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-        before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max(
-            initial=self.runs["last_s"][row] if self._remembered[row] else -np.inf
-        )
-        run = self.runs[[row]]
-        run["ended"] = run["stored"] = False
-        run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
-        run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
-        run["from_array_time_s"] = min(time_s, before_s + step_s)
-        run["last_s"], run["heard_s"] = made_s(receipts[later]).max(), receipts["received_s"][later].max()
-        self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
-        self.runs["heard_s"][row] = first["received_s"]
-        self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
-        run["former_link_s"], run["step_s"] = run["link_s"], step_s * (abs(step_s) < LONGEST_DELAY_S)
-        self._add(run)
-        return len(self.runs) - 1
+            row, time_s = int(first["run"]), float(made_s(first))
+            later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
+            before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max(
+                initial=self.runs["last_s"][row] if ended[row] else -np.inf
+            )
+            run = self.runs[[row]]
+            run["ended"] = run["stored"] = False
+            run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
+            run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
+            run["from_array_time_s"] = min(time_s, before_s + step_s)
+            run["last_s"], run["heard_s"] = made_s(receipts[later]).max(), receipts["received_s"][later].max()
+            self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
+            self.runs["heard_s"][row] = first["received_s"]
+            self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
+            run["former_link_s"], run["step_s"] = run["link_s"], step_s * (abs(step_s) < LONGEST_DELAY_S)
+            self._add(run)
+            if (link_s := first_link_s(run[0], self.runs)) != run["link_s"][0]:
+                self.set_links(np.array([len(self.runs) - 1]), np.array([link_s]))
 
     def _refit(self, now_s: float) -> None:
         receipts, runs = self._receipts, self.runs
@@ -351,7 +318,7 @@ class Receipts:
         counts = np.bincount(run, ~are_queued(receipts) & ~receipts["coarse"]).clip(1)
         single = (receipts["pooled"] == 0) & ~receipts["coarse"]
         if not self._law_learned:
-            self.law = DelayLaw.guess(first_spread_s(receipts[single]))
+            self.law = DelayLaw.guess(_spread_s(receipts[single]))
         # A young run's line may rest on late receipts alone, so it begins again from the fastest.
         young = ~runs["fitted"][rows] | runs["queued"][rows] | (counts < _LAW_RUN)
         if (rough := young[run]).any():
@@ -493,3 +460,14 @@ def write_lines(clocks: Table, array_times_s: Floats, offsets_s: Floats, covaria
     # A row has no covariance of offset and drift, so the drift's sigma also covers the growth of the error.
     growth_s2 = np.maximum(now_s2 + later_s2 - 2 * shared_s2, later_s2 - now_s2)
     clocks["drift_sigma"] = np.sqrt(growth_s2.clip(0)) / AHEAD_S
+
+
+def _spread_s(receipts: Table) -> float:
+    """Return the span of the middle half of the delays, from the differences of receipts in a row."""
+    receipts = receipts[np.argsort(receipts["run"], kind="stable")]
+    near = (np.diff(receipts["run"]) == 0) & (np.diff(receipts["received_s"]) < 2 * AHEAD_S)
+    differences_s = np.abs(np.diff(receipts["lead_s"]))[near]
+    # A queue that drains delivers reports in far less time than lay between them.
+    gaps_s = np.diff(receipts["received_s"])[near]
+    differences_s = differences_s[differences_s < np.clip(gaps_s, _BUNCHED_S, QUEUED_S)]
+    return float(np.median([*differences_s / _DIFFERENCE_PER_SPREAD, *[_FIRST_SPREAD_S] * _FIRST_PAIRS]))

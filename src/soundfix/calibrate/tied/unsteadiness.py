@@ -13,9 +13,6 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.tied.evidence import AZIMUTH, SPOT_M, TIME, Evidence
 from soundfix.model.arrays import Mask, Table
 
-COVERED_SHARE = 0.6
-"""Neighbours are out alike, so only this share of a gap between clocks, as a sigma, covers a fix."""
-
 _SOUNDS = 20  # Only some sounds reach arrays on both links, so this many of the newest are asked.
 _QUIET_S = 1800.0  # If so many come within this time, they keep the clocks right themselves.
 _SETTLED_SIGHTINGS = 3  # With fewer, a station's lag may be an echo's.
@@ -27,6 +24,7 @@ _FEWEST_ARRAYS = 4  # Fewer that are early may have wrong ties.
 # Of so many sounds' sightings, right clocks make a smaller share than this early by so many sigmas. Near
 # the border between two links a few are very early. On it, the sound's fit leaves many that are slightly so.
 _EARLY_TESTS = (_SOUNDS, 0.03, 3.0), (8, 0.05, 2.0)
+_COVERED_SHARE = 0.6  # Neighbours are out alike, so only this share of the gap, as a sigma, covers a fix.
 
 
 def unsteadiness_s(evidence: Evidence) -> float:
@@ -34,7 +32,7 @@ def unsteadiness_s(evidence: Evidence) -> float:
     if not len(sounds := evidence.sounds[-_SOUNDS:]) or np.ptp(sounds["time_s"]) < _QUIET_S:
         return 0.0
     gaps_s = [_early_s(evidence, *test) for test in _EARLY_TESTS]
-    return COVERED_SHARE * max(*gaps_s, float(sounds["twin_s"].max()))
+    return _COVERED_SHARE * max(*gaps_s, float(sounds["twin_s"].max()))
 
 
 def note_twins(evidence: Evidence, heard: Association) -> None:
