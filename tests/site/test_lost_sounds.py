@@ -220,6 +220,15 @@ def test_a_shot_that_cannot_be_located_gets_a_line_in_rain():
     assert stage.standing("delayed")
 
 
+def test_lone_strays_that_a_resting_site_never_looked_at_are_not_read_again():
+    stage, starts = stage_of(strays(0.01, 100, 6000)), []
+    stage.until(60)
+    read = stage.history.reports_by_id
+    stage.history.reports_by_id = lambda start, stop: starts.append(start) or read(start, stop)
+    stage.until(6000, step_s=600.0)
+    assert 0 not in starts
+
+
 def rain(per_s, from_s, until_s):
     """Strays from all sides."""
     drops = strays(per_s, from_s, until_s)

@@ -20,9 +20,9 @@ from soundfix.site.bursts.search import (
     LEAST_HEARERS,
     LEAST_NOISE,
     LOOKS_S,
-    WINDOW_S,
     Burst,
     Search,
+    begin_crowds,
 )
 from soundfix.site.epochs.epoch import Epoch
 
@@ -118,9 +118,8 @@ def _find(
     heard = recast(reports, DETECTION)
     heard["made_s"], until_s = made_s, made_s + LOOKS_S[-1] + 1
     starts, stops = made_s.searchsorted(until_s - KEPT_S), made_s.searchsorted(until_s)
-    num_following = made_s.searchsorted(made_s + WINDOW_S) - np.arange(len(made_s))
     num_asked = 0
-    for first in np.flatnonzero((num_following >= LEAST_HEARERS) & (stops - starts <= MOST_AT_ONCE)).tolist():
+    for first in np.flatnonzero(begin_crowds(made_s) & (stops - starts <= MOST_AT_ONCE)).tolist():
         start, stop, now_s = int(starts[first]), int(stops[first]), float(until_s[first])
         if stop > num_asked:
             new, num_asked = slice(max(start, num_asked), stop), stop

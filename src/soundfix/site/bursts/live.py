@@ -24,6 +24,7 @@ from soundfix.site.bursts.search import (
     VOLLEY_S,
     Burst,
     Search,
+    begin_crowds,
 )
 from soundfix.site.epochs.epoch import Epoch
 
@@ -81,8 +82,9 @@ class Bursts:
         if not is_whole or len(self._recent) - count > MOST_SCANNED:
             count, self._since_s = len(self._recent), now_s
         old, self._recent = self._recent[:count], self._recent[count:]
-        ids = old["id"][(old["looks"] < len(LOOKS_S)) & ~old["claimed"]]
-        is_missed = len(ids) >= LEAST_HEARERS and self._since_s < now_s
+        is_owed = (old["looks"] < len(LOOKS_S)) & ~old["claimed"]
+        ids = old["id"][is_owed]
+        is_missed = self._since_s < now_s and begin_crowds(old["made_s"][is_owed]).any()
         self.missed_ids = range(ids.min(), ids.max() + 1) if is_missed else range(0)
         self._background.learn(old[~old["claimed"]], max(now_s - self._now_s, 0.0), num_arrays)
         self.backlog.advance(now_s)

@@ -223,6 +223,11 @@ def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) 
     return Burst(report_ids, earlier_ids, firsts["array"], kind, heard_s)
 
 
+def begin_crowds(times_s: Floats) -> Mask:
+    """Return which of some rising times are followed closely by enough others for a burst."""
+    return np.asarray(times_s.searchsorted(times_s + WINDOW_S) - np.arange(len(times_s)) >= LEAST_HEARERS)
+
+
 def are_near(places_m: Floats, place_m: Floats) -> Mask:
     """Return which arrays could hear a sound with one at a place. One with no place may be near any other."""
     return np.asarray(~(np.linalg.norm(places_m - place_m, axis=1) > _REACH_M))
