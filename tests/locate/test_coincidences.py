@@ -64,6 +64,12 @@ def test_thunder_is_not_put_on_the_ground(is_flat):
     assert located(NEW, reports) == (0, 0)
 
 
+def test_a_loud_shot_is_located_though_many_hearers_call_it_something_else():
+    reports = hear(GROVE, *SPOTS_M[2], 60.0, 45)
+    reports["kind"][np.arange(45) % 5 > 2] = OTHER_KIND
+    assert located(QUIET, reports) == (1, 1)
+
+
 def test_the_echo_from_a_rock_face_is_no_second_shot():
     face_m = GROVE.placements["position_m"][:, 0].max() + 60
     assert located(

@@ -3,6 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
+from tests.open_bugs import open_case
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
 
@@ -39,3 +40,11 @@ def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):
 
 def test_a_second_look_makes_no_run_of_a_dawn_chorus(tmp_path):
     assert run_trial(tmp_path, "thin-chorus", 3000, 0, 3).failures == []
+
+
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [("thunder", 24), open_case("drifting-storm", 29, reason="journal/bugs/thunder-on-a-tied-map.md")],
+)
+def test_the_storm_of_a_new_site_gets_no_line(tmp_path, name, seed):
+    assert run_trial(tmp_path, name, seed, 0, 0.02).counts["events"] == 0

@@ -39,8 +39,6 @@ _KNOWN_SHARE = 0.7  # Detectors agree so well on a shot's label, and seldom on t
 # The arrays' tilts and the ground's slope leave a mean elevation well under the first sine. Flat arrays may
 # read the horizon higher, so a plain shot is doubted from the second, or the third if it is surrounded.
 _ALOFT_SINES = (0.33, 0.43, 0.64)
-# Thunder comes from within this cosine of one bearing, as a fifth of rain does, and this share tells of it.
-_CHANNEL_COSINE, _POINTING_SHARE = 0.8, 0.5
 # A sound with the first share of its hearers beyond earshot reaches over the second of the arrays within it.
 _FAR_SHARE, _NEAR_SHARE = 0.15, 0.6
 _TIMELY_S = 0.6  # However vague a fix is, a report that is further than this from its time is not on time.
@@ -73,14 +71,11 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
     is_sure = is_shot and _is_surrounded(memory, track)
     rise = max(_mean_rise(memory, track), _fitted_rise(memory, track))
     is_high = rise > _ALOFT_SINES[int(is_shot) + int(is_sure)]
-    if rise > _ALOFT_SINES[-1] or (is_high and is_vague):
+    if is_high and (is_vague or (rise > _ALOFT_SINES[-1] and track["count"] >= _FEWEST_AROUND)):
         return True
     if not _is_noisy_beyond_earshot(scene, memory, track):
         return False
-    if _does_not_fade(scene, memory, track):
-        return True
-    # Bearings that agree show a source in spite of the noise, unless that is the noise's own source.
-    return not is_sure and (is_vague or is_high or _is_heard_from_afar(scene, memory, track))
+    return (is_vague and not is_sure) or _does_not_fade(scene, memory, track)
 
 
 @kernel
@@ -110,23 +105,6 @@ def _does_not_fade(scene: Scene, memory: Memory, track: Record) -> bool:
         num_near += is_listening(memory.listeners[post["array"]]) and arrival(track, post)[0] <= earshot_m
     is_loud = num_far >= max(2, _FAR_SHARE * track["count"])
     return bool(is_loud and track["count"] - num_far < _NEAR_SHARE * num_near)
-
-
-@kernel
-def _is_heard_from_afar(scene: Scene, memory: Memory, track: Record) -> bool:
-    """Return whether the arrays beyond a track's earshot point its way with much of what they report."""
-    scratch, source, count, num_pointing = memory.scratch, track["source"], 0, 0
-    for index in range(scratch["num_near"]):
-        post = scene.posts[scratch["near"][index]]
-        listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
-        if range_m > _EARSHOT * track["half_range_m"]:
-            east_m, north_m = source[0] - post["x_m"], source[1] - post["y_m"]
-            for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
-                other = at(memory.heard, listener["heard"][place % RECENT])
-                cosine = (other["east"] * east_m + other["north"] * north_m) / math.hypot(east_m, north_m)
-                count += other["aimed"]
-                num_pointing += other["aimed"] and cosine > _CHANNEL_COSINE
-    return num_pointing >= max(_FEWEST_OUTSIDERS, _POINTING_SHARE * count)
 
 
 @kernel
