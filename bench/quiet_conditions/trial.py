@@ -53,18 +53,17 @@ def run_trial(folder, condition, seed, calm_days, days):
     write_world(generate(names, seed, calm_days, days), folder)
     options = "--out", folder / "result", "--ties", folder / "ties.csv", "--workers=1"
     call(*SOUNDFIX, "replay", folder / "reports.jsonl", *options)
-    return tally(folder, calm_days, is_locatable="swapped" not in names)
+    return tally(folder, calm_days, is_locatable="swapped" not in names, is_mirrored="mirrored" in names)
 
 
-def tally(folder, calm_days, is_locatable=True):
+def tally(folder, calm_days, is_locatable=True, is_mirrored=False):
     """Unless the world `is_locatable`, a line with no position will do for a shot."""
     world = load_world(folder)
     onset_s = world.header.start + FIRST_ONSET_S + calm_days * DAY_S
     feed = load_feed(folder / "result" / "locations.jsonl", world)
-    # Lines with no latitude, as those of a mirrored site, are judged by the maps of their frames.
-    has_untied = np.isnan(feed.lines["lon_lat"][feed.located]).any()
+    # A mirrored site rightly has no latitudes, so its lines are judged by the maps of their frames.
     path = folder / "result" / "calibration.jsonl"
-    maps = load_maps(path, world, feed.frames, Names()) if has_untied else []
+    maps = load_maps(path, world, feed.frames, Names()) if is_mirrored else []
     lines, events, verdicts = feed.lines, world.events, judge(world, feed, maps)
     kinds = np.array(world.roster.kinds.names)
     is_shot = (kinds[events["kind"]] == "gunshot") & (world.num_direct() >= LEAST_HEARERS)
