@@ -58,6 +58,7 @@ def test_a_node_with_an_empty_disk_serves_while_old_history_is_out_of_reach(site
     shutil.rmtree(last["dir"])
     oldest = [segment_file(path, "reports", 0) for path in others]
     hidden = [path.rename(tmp_path / str(number)) for number, path in enumerate(oldest)]
+    assert status_of(site, first, "/v1/reports", "admin") == 503  # So it knows that it lacks that segment.
 
     site.restart(last)
     live = b'{"array":"b","boot":1,"seq":1,"time":%d,"kind":"heartbeat"}' % time.time()

@@ -1,12 +1,13 @@
 """Which election timeout follows from the links and the disks."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.settings import LogSettings, NodeSettings
-from soundfix.cluster.quorum.links import Links
+from soundfix.cluster.quorum.links import Links, _time_round_trip
 
 NEAR = {"n2": 0.001, "n3": 0.001}
 
@@ -43,3 +44,13 @@ def test_a_delay_that_wavers_restarts_no_member(links, delay_s):
     timeout_s = links.election_timeout_s
     for links.delay_s in (0.6 * delay_s, 2 * delay_s):
         assert not links.is_too_short(timeout_s) and not links.is_too_long(timeout_s)
+
+
+@pytest.mark.parametrize(
+    ("took_s", "found_s"),
+    [([0.3, 0.6, 0.6, 0.6], 0.6), ([0.03, 0.3, 0.6, 0.6, 0.6], 0.6), ([0.03, 0.5, 0.4, 0.01], 0.01)],
+)
+def test_a_probe_that_the_onset_of_a_delay_overtook_does_not_count(monkeypatch, took_s, found_s):
+    readings_s = (reading_s for each_s in took_s for reading_s in (0.0, each_s))
+    monkeypatch.setattr("soundfix.cluster.quorum.links.time", Mock(monotonic=readings_s.__next__))
+    assert _time_round_trip(Mock()) == found_s

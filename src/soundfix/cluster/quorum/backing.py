@@ -376,8 +376,10 @@ class Replicated:
         peers, own = await self._live_peers(), self.progress()
         self._folder.check_site([peer.site for peer in peers.values()])
         base, live = self._folder.origin.base, peers | {self._name: own}
+        # Once the site has served, a majority had every segment. One that is gone since must stop no node.
+        has_served = any(each.is_ready or each.archived > base for each in live.values())
         copies = sum(
-            live[node.name].archived >= base and not live[node.name].lacks_base
+            live[node.name].archived >= base and (has_served or not live[node.name].lacks_base)
             for node in self._settings.replicas
             if node.name in live
         )

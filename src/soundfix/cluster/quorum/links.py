@@ -26,6 +26,7 @@ _PROBE_TIMEOUT_S = 5.0  # etcd itself gives up on a link that is silent for this
 # Whatever else holds a probe up only adds to its time. So one that is not quick is the least of a few.
 _QUICK_S = 0.02
 _NUM_PROBES = 3
+_PARTIAL_SHARE = 0.75
 _ROUND_TRIPS_A_CALL = 4  # A new connection takes three to give its first answer.
 # A member must hear from a majority once in each election timeout, so that must exceed their delay by the
 # first factor. Candidates seldom split the vote if it does so by the second.
@@ -147,6 +148,9 @@ def _time_round_trip(link: http.client.HTTPSConnection) -> float:
         link.request("GET", "/version")
         link.getresponse().read()
         times_s.append(time.monotonic() - asked_s)
+        # The link may have turned slow while the first was on its way, which then shows half of the delay.
+        if len(times_s) == _NUM_PROBES and times_s[0] < _PARTIAL_SHARE * min(times_s[1:]):
+            del times_s[0]
     return min(times_s)
 
 
