@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
 from bench import odds
 from bench.locator import figures, judge, learned_calibration, stream
@@ -75,6 +76,19 @@ def test_the_lines_of_two_close_saws_hold_at_least_one_of_them(apart_m):
             if line.time_s > START_S + 20
         ]
     assert len(missed) > 100 and np.mean(missed) <= 0.02
+
+
+def test_a_lone_saw_keeps_its_lines_though_its_bearings_are_noisy():
+    counts = []
+    for seed in range(8):
+        reports, rng = (
+            drone(SITE, np.array([100.0, 60.0, 0.0]), 0, 70, seed=seed),
+            np.random.default_rng(seed),
+        )
+        turns = Rotation.from_euler("z", rng.normal(0, 6, (len(reports), 1)), degrees=True)
+        reports["doa"] = turns.apply(reports["doa"])
+        counts.append(len(standing(play(Locator(SITE), numbered(reports[reports["array"] % 2 == 0])))))
+    assert np.median(counts) >= 8
 
 
 @falls_short("each array reports a steady sound only every few seconds, and three rays can meet by chance")

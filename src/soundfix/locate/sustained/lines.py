@@ -148,12 +148,10 @@ def propose(
         return False
     move_to(line, (first_s + last_s) / 2)
     learn_extent(scene, memory, line)
-    covariance = fit_line(scene, memory, work, line, (first_s, last_s), _is_settled(run))
-    for index in range(len(run["extent_odds"])):
-        run["extent_odds"][index] = line["extent_odds"][index]
+    covariance, is_vague = _fit_with_extent(scene, memory, work, run, line, (first_s, last_s))
     if math.isnan(covariance[0]) or may_be_crag(scene, memory, work, run, line):
         return False
-    if _is_vague(scene, work, line) and not _needs_vague_line(memory, line, overflown):
+    if is_vague and not _needs_vague_line(memory, line, overflown):
         return False
     if _may_be_chorus(scene, memory, line, covariance):
         return False
@@ -193,6 +191,27 @@ def fit_line(
     # It is still sounding, so its time is that of the newest sound that the line rests on.
     line["source"][3] = last_s
     return covariance
+
+
+@kernel
+def _fit_with_extent(
+    scene: Scene, memory: Memory, work: Record, run: Record, line: Record, span_s: tuple[float, float]
+) -> tuple[tuple[float, float, float], bool]:
+    """Fit a line, and give its run what it has learned of the extent. Also return whether it is vague.
+
+    That is judged without what was learned, since a source that is known to be wide is no less certain.
+    """
+    is_wide = False
+    for index in range(len(run["extent_odds"])):
+        is_wide |= line["extent_odds"][index] > 0
+        run["extent_odds"][index], line["extent_odds"][index] = line["extent_odds"][index], 0.0
+    covariance = fit_line(scene, memory, work, line, span_s, _is_settled(run))
+    is_vague = math.isnan(covariance[0]) or _is_vague(scene, work, line)
+    if is_wide and not math.isnan(covariance[0]):
+        for index in range(len(run["extent_odds"])):
+            line["extent_odds"][index] = run["extent_odds"][index]
+        covariance = fit_line(scene, memory, work, line, span_s, _is_settled(run))
+    return covariance, is_vague
 
 
 @kernel
