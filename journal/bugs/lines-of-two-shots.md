@@ -22,3 +22,8 @@ A rare habit cannot be learned before it does harm, and the lost shot is within 
 At one spot the two are the same input: two guns 30 ms apart, or one gun and detectors that fire again after 30 ms. Farther apart the gaps vary with the bearing, and a test for that was not built.
 
 Sharing out two sounds' reports jointly (`locate/associate/overlap.py`) needs three of each, and the mixed lines have two. Nothing more was tried for those.
+
+## Holding the fourth report
+
+The mixed lines of the pair at 46 m and 0.06 s were revisions from three reports to four. Such a revision now waits while half of its arrays have reported twice within 0.25 s.
+That test passes. On three worlds of `camps`, the locator's misses, ghosts, recall and waits were the same. A first line can still mix two shots, and seed 7129 is still open.

@@ -9,3 +9,24 @@
 - **Wrong guess:** That labels and timing would keep out thunder where arrays have no places. Two of twelve new storms got a false line, so there a shot may now reach only half the arrays.
 - **Open:** Rain stayed at 16 of 21. Where a noise gives two "shots" a second, a dozen more come by chance about once a day, so counts alone cannot tell.
 - **Tests:** `tests/site/test_lost_sounds.py`.
+
+## A noise that is called shots
+
+Counts alone could not tell, and above 10 detections a second nothing was searched at all. `site/bursts/scan.py` now weighs each place and moment by the arrays' times of receipt,
+their levels, and whether each direction is new to its array. It runs up to 500 detections a second, and on backlogs. Its bursts do not count against the map, since they may hold strays.
+
+The search alone ran on four worlds of each kind, with 56 shots moved into or just after the spell. These are the shots with a line, before and after. They were measured before the last tuning, which added the test of other labels.
+
+| Noise | With places | With none |
+|---|---|---|
+| Drizzle | 10, 48 | 20, 30 |
+| Thunder in drizzle | 6, 35 | 8, 11 |
+| Dawn chorus | 4, 46 | 4, 20 |
+| Thin chorus | 30, 55 | 41, 47 |
+| Helicopter | 44, 51 | 46, 50 |
+| Heavy rain, of 53 | 28, 30 | 28, 28 |
+
+With no shots, the scan made no line in 24 worlds each of rain, chorus, helicopter, thunder and a drifting storm, with places. Thunder had made 3, until a shot had to beat the odds of the other labels at its moment.
+
+- **Open.** From about 0.6 detections a second at each array, a usual shot is no likelier than the best of ten days of rain. That case is an expected failure.
+- **A changed test.** The test of a shot in rain gave each array one clock for its strays, and another for the shot that was up to 3 s away. Both now use one clock. The shot and the rain are the same.

@@ -36,3 +36,6 @@
 Three reports that fit both a bang and a bullet's cracks are the same input in both histories, so only a wider ellipse for both can help. Covering a reading from a chance of 0.5%, and not 5%,
 took that test's misses from 24% to none. But on `fernmoor` 54101, which has no rifles, the 90th percentile of first ellipses grew from 52 to 71 m and from 92 to 123 m on the two generators,
 and the 99th from 400 to 840 m and from 570 to 980 m. On `rifles` the 90th grew from 142 to 362 m, for misses of 1.48% in place of 1.54%. Recall and ghosts were the same. It was not kept.
+
+A site with few sounds now does cover a reading from 0.5%, in lines of three or four reports, since it has few of those and cannot learn that it has no rifles.
+The test's misses there fell from 8.5% to under 5% (`tests/locate/test_flights.py`). Busy sites are as they were.

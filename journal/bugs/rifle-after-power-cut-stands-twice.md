@@ -29,3 +29,7 @@
   Seed 8, the worst, is a test of that, and is expected to fail on the count of events.
 - **Marked.** The second event now [says `may_repeat`](../marking-what-may-be-wrong.md). The shot with no event [now gets a `delayed` line](busy-spell-hides-bursts.md).
 - **Test.** `tests/site/test_rifles_after_a_power_cut.py`.
+
+## Fitting the bullet
+
+A track whose reports are the [cracks of a larger shot's flight](cracks-on-vague-clocks.md) now gets no line, and nothing is merged. Every shot of seed 8, the worst, stands once, and its test now passes. The other worlds but the first were not played again.

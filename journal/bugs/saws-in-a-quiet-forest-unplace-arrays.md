@@ -10,3 +10,8 @@
 - **Wrong guess.** That repeats are rare enough by chance. On a busy site they took sounds from young clocks, and changed two tests' cold starts. A repeat now counts only where repeats outnumber the array's other reports.
 - **Limits.** Two saws at once may therefore get through. The locator may still publish a saw's first seconds as bangs.
 - **Tests.** `tests/calibrate/test_unrelated.py`. Without the fix 149 false bangs are trusted.
+
+## Two saws at once
+
+Each saw's reports counted against the repeats of the other's, so 132 false bangs were trusted in 30 hearings. Reports that are called saws, and are themselves repeated twice,
+no longer count. That leaves 8, which is an expected failure. Asking for only one repeat left 3, but chance gives that on a busy site. With reports of any label exempt, a cold start of `camps` had 0.17% ghosts, against 0.04%.
