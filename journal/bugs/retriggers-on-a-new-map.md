@@ -6,6 +6,7 @@
 - **Fix.** `locate/sources/tails.py` judges each pair of tracks by itself. Two shots have one gap at every array, or one that varies smoothly with the bearing.
   A track at the same place whose gaps are only roughly alike gets no line. Reports that are as loud as the first are never taken for retriggers.
 - **Result.** Those worlds have 228 events, and a median ellipse of 26 m against 31 m. As many shots are located, but the one that is not, in a volley, has lost its `delayed` line.
+- **New seeds.** Six fresh worlds have 149 events for 106 shots, against 182. Five shots of one world get no line, as before.
 - **A regression, mended.** The first version left 209 events, but an independent test of it (by a model) lost real second shots: 9 of 38 from a second gun among echoes,
   and 22 of 38 where onsets were vague by 20 ms. Gaps are now measured from the shot's own reports, a second gun may have any number of strangers,
   and rough onsets are allowed for unless the later reports are fainter or far fewer. That test now loses none.

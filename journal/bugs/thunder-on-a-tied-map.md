@@ -7,6 +7,7 @@
 - **Fix.** In `locate/associate/coincidences.py`, no fix on a quiet site may come from overhead, by its directions or by its fit. Nor may it have hearers beyond
   earshot while it lacks the near ones, amid a noise. A vague track that is no plain shot, or that misfits the ties, waits until it has been heard out, which takes a second or two more.
 - **Result.** `thunder` had 1 miss and 7 false alerts, and `drifting-storm` 5 and 5, with every shot located. These figures include the rule below.
+- **New seeds.** Without that rule, six fresh worlds of `drifting-storm` had 1 miss and 1 false alert, against 10 and 3. One of 104 shots had only a `delayed` line, against none.
 - **Tried, and undone.** A fix with mixed labels was vetoed if the far arrays pointed at it. An independent test (by a model) then lost 11 of 18 loud shots.
 - **Open.** Lightning that strikes among the arrays is a real bang, and alerts if detectors call it a shot. A far clap that they agree on can still get a line that misses it.
 - **Tests.** `test_the_storm_of_a_new_site_gets_no_line` in `tests/site/test_quiet_conditions.py`, one of whose cases is expected to fail, and the loud shot in `tests/locate/test_coincidences.py`.
