@@ -241,7 +241,9 @@ class Leader:
         self._feed_writer.advance(now_s)
         while self._misreadings.unlocated:
             bursts.backlog.put_back(self._misreadings.unlocated.pop())
-        self._unplaced.tell(bursts, places, self._epoch, is_swept=self.backfill.settled)
+        # Until missed epochs are read, an event that a wrong clock dated elsewhere may hold any old report.
+        is_swept = self.backfill.settled and not self._invalidations.is_reading
+        self._unplaced.tell(bursts, places, self._epoch, is_swept=is_swept)
 
     def do_chores(
         self,
