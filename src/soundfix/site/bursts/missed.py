@@ -1,5 +1,6 @@
 """Finds the bursts that no leader looked at in time, because the site stopped serving just after them."""
 
+import math
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -10,7 +11,7 @@ from soundfix.site.bursts.background import KEPT_S
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.search import LEAST_HEARERS, Burst
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History
+from soundfix.site.storage.history import CLOCK_SLACK_S, History
 
 _BEFORE, _AFTER = 2000, 4000  # So many reports are read to either side. The earlier ones show the background.
 _LEARNING_STEPS = 20  # They are taken in so many parts.
@@ -35,6 +36,13 @@ def missed_bursts(
     before_s = np.linspace(min(received_s[0], from_s), from_s, _LEARNING_STEPS)
     times_s = np.union1d(before_s, np.unique(np.ceil(owed_s))[:, None] + np.arange(KEPT_S))
     bursts, held, start = Bursts(), set[int](), 0
+    # An event that a wrong clock dated is not found by its time, but it was published after its reports came.
+    cursor, published_s = history.head().cursor + 1, math.inf
+    while cursor and published_s >= from_s - KEPT_S - CLOCK_SLACK_S:
+        page = history.page_before(cursor)
+        cursor, published_s = page.cursor, page.published_s
+        held.update(page.report_ids(int(reports["id"][0])))
+        yield None
     for now_s in times_s[times_s >= received_s[0]].tolist():
         if len(new := reports[start : (stop := int(received_s.searchsorted(now_s, "right")))]):
             bursts.hear(new)
