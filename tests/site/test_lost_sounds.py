@@ -9,7 +9,8 @@ from scipy.spatial.transform import Rotation
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
 from tests.locate.forest import START_S, drone, hear
-from tests.open_bugs import open_case
+from tests.locate.test_coincidences import NEW
+from tests.open_bugs import open_bug, open_case
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
 
@@ -249,6 +250,16 @@ def test_ties_show_a_shot_in_rain_from_all_sides_and_the_rain_gets_no_line(per_s
     stage = stage_of(rain(per_s, 0, 200), timed_truly(shot(150.0, 16)), origin=ORIGIN)
     stage.until(200, step_s=1.0)
     assert [line.time for line in stage.standing("delayed")] == [pytest.approx(START_S + 150, abs=1)]
+
+
+@open_bug("journal/bugs/noise-hides-an-unplaced-shot.md")
+def test_a_shot_from_far_outside_a_new_site_gets_no_rough_area_in_drizzle():
+    drops = rain(1.5, 0, 200)
+    drops["array_time_s"] += GROVE.clocks["offset_s"][drops["array"]]
+    for count in (8, 12, 16):
+        stage = stage_of(drops, hear(GROVE, -5000.0, 0.0, 140.0, count), calibration=NEW, origin=ORIGIN)
+        stage.until(200, step_s=1.0)
+        assert not stage.standing("delayed")
 
 
 def test_a_shot_in_the_rain_of_a_backlog_gets_a_line():
