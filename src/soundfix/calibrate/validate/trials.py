@@ -37,6 +37,10 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 # or noise of its own. Its misses say nothing about the map.
 _SWAMPED_RATIO = 2.0
 _SWAMPED_REPORTS = 4
+# A detector is dead for a moment after each report. Where that takes this share of its time, as in a crowd,
+# a sound that came in such a moment is no miss. Elsewhere the report may be that sound's, on a wrong map.
+_OFTEN_DEAD_SHARE = 0.2
+_ONSET_ERROR_S = 0.03  # A vague onset and the error of a fix move a sound's arrival by about this much.
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
 # Where over this share of the sounds have fewer reports than this, as among birds, many of those owe one to
@@ -82,6 +86,10 @@ def hold_trials(heard: Association, trusted: Association, working_map: WorkingMa
     # In a downpour every array is swamped alike, and is deaf for half the time after its own false reports.
     wet = swamped(heard, working_map)[clocked]
     missed &= _count_around(sender[wet], sent_s[wet], near, tested_s) == 0
+    dead_s = working_map.calibration.noise.dead_s
+    due_s = tested_s + range_m[tested, rank] / working_map.regions["speed_mps"][sounds["region"][tested]]
+    was_dead = _count_around(sender, sent_s, near, due_s - dead_s / 2, dead_s / 2 + _ONSET_ERROR_S) > 0
+    missed &= ~(was_dead & (sent * dead_s > _OFTEN_DEAD_SHARE * 2 * _MOMENT_S))
 
     late_s, sigma_s = (trusted.matches[name][:, 0] for name in ("residual", "sigma"))
     trials = np.zeros(len(sound) + missed.sum(), TRIAL)
@@ -150,8 +158,10 @@ def _renumbered(trials: Table) -> Table:
     return trials
 
 
-def _count_around(sender: Ints, sent_s: Floats, asked: Ints, asked_s: Floats) -> Ints:
+def _count_around(
+    sender: Ints, sent_s: Floats, asked: Ints, asked_s: Floats, within_s: float = _MOMENT_S
+) -> Ints:
     """Return how many reports each asked placement sent about its moment."""
     sent = np.sort(sender + 1j * sent_s)
-    first, stop = (np.searchsorted(sent, asked + 1j * (asked_s + lag_s)) for lag_s in (-_MOMENT_S, _MOMENT_S))
+    first, stop = (np.searchsorted(sent, asked + 1j * (asked_s + lag_s)) for lag_s in (-within_s, within_s))
     return np.asarray(stop - first)
