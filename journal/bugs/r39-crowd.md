@@ -33,4 +33,19 @@ Cells give the lost sounds that were found, and then the new ghosts.
 | `islands` | 99.65%, 0.24% | 13 | 2, 3 | 2, 3 | 6, 126 |
 
 At best a crowd's recall would be 97.0%, with 0.9% ghosts, so both would still miss their targets. Faint sounds gain almost nothing. A `delayed` line for each find would be a false alert as often.
-It was not kept. Marking a crowded region `degraded` was not tried.
+It was not kept.
+
+## Saying so
+
+A region that lost one sound in eight said `healthy`. It now says `unconfirmed`, with the reason `crowded`. `degraded` would have marked every line of
+200 arrays `delayed`, though nearly all are in time. A fixed limit of 5 sounds a second and km² missed the worst world, whose detectors are dead for 0.3 s
+and so locate fewer. The limit therefore goes by the dead time. The test is `tests/site/test_crowding.py`.
+
+| World, its busiest region | Sounds while `healthy`, and the share lost | While marked |
+|---|---|---|
+| `deaf-crowd` 8315, third generator | 200, 14.5% | 1,384, 13.5% |
+| `crowds` 8314 | 20 or fewer | 4,141, 5.0% |
+| `crowds` 8203, second generator | 117, 0.9% | 8,343, 1.3% |
+| `crowds` 8313, which is **not marked** | 2,003, 3.1% | none |
+
+One world each of `camps`, `rifles`, `rain` and `spots` was never marked.

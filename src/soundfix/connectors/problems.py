@@ -43,7 +43,10 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
     "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
-_CAUSES = {"unlocated": "shots were heard that could not be located, so positions there may be wrong"}
+_CAUSES = {
+    "unlocated": "shots were heard that could not be located, so positions there may be wrong",
+    "crowded": "so many sounds that faint ones may be missed",
+}
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
 _NODE_LASTS_S = 120.0  # longer than a restart
 

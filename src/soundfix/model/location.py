@@ -123,6 +123,8 @@ class RegionReason(StrEnum):
     """Its ties do not show where it now lies on the Earth."""
     REBOOTED = "rebooted"
     """Most of its arrays have rebooted, and no sound has shown that they still stand where they stood."""
+    CROWDED = "crowded"
+    """Sounds follow each other so fast somewhere in it that faint ones cannot be told from chance."""
     DEAFENED = "deafened"
     """Most of its arrays are swamped by false reports, as in heavy rain."""
     DETACHED = "detached"
@@ -144,7 +146,7 @@ class RegionState(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True)
 
     region: str
     state: Literal["calibrating", "healthy", "unconfirmed", "degraded"]
-    """An `unconfirmed` region has no known fault, but nothing recent shows that it works."""
+    """An `unconfirmed` region has no known fault, but nothing recent shows that it locates every sound."""
     reason: str | None = None
     """Why it is not healthy: a word of `RegionReason`, or one that a later release has added."""
     reachable: float

@@ -31,6 +31,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
+from soundfix.site.health.crowding import Crowding
 from soundfix.site.health.deafness import Deafness
 from soundfix.site.health.own_regions import OwnRegions, keepers, overloaded
 from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability, Survey
@@ -123,6 +124,7 @@ class Site:
         self._checkpoint: bytes | None = None
         self._leader: Leader | None = None
         self._deafness: Deafness | None = None
+        self._crowding: Crowding | None = None
         self._proposals: list[Proposal] = []
         """Those that the leader has yet to be given."""
         self._begin(_REREAD_S)
@@ -273,14 +275,13 @@ class Site:
         )
         self._leader.withdraw(self._local_withdrawals(), self.next_report_id)
         self._take_over(self._leader)
-        self._deafness = Deafness(
-            [each for states in self._history.head().regions.values() for each in states]
-        )
+        published = [each for states in self._history.head().regions.values() for each in states]
+        self._deafness, self._crowding = Deafness(published), Crowding(published)
         self._chores_s = -math.inf
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = self._deafness = self._checkpoint = None
+        self._leader = self._deafness = self._crowding = self._checkpoint = None
         self._published.abandon_draft()
 
     def locate(self, now_s: float) -> None:
@@ -449,6 +450,8 @@ class Site:
         self._reachability.witness(proposals, self._epoch)
         if self._deafness:
             self._deafness.witness(proposals)
+        if self._crowding:
+            self._crowding.witness(proposals, self._epoch)
         return proposals
 
     def _do_chores(self, now_s: float) -> None:
@@ -463,6 +466,8 @@ class Site:
         states = self._prepared.regions.states(reachable, overdue, now_s, present)
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, epoch)
+        if self._crowding:
+            states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise.dead_s)
         if self._leader:
             self._leader.tell_unplaced(self._bursts, self._places, now_s)
             states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)

@@ -12,6 +12,7 @@ const REASONS = {
     "New ties disagree with the older ones, or most arrays were rehung after their ties were taken, in",
     "Ellipses are wide until the operator removes any wrong ties, or sends new ones with “The arrays were moved” ticked.",
   ],
+  crowded: ["Sounds follow each other very fast in", "Faint sounds among them may be missed."],
   unserved: ["No server is locating sounds in", "Sounds there will be located once one is back."],
   deafened: ["Rain or other noise deafens the arrays in", "Faint sounds there are missed."],
   overloaded: ["There are more sounds than can be located at once in", "Some come late."],

@@ -1,0 +1,75 @@
+"""Which regions are crowded: sounds follow each other so fast somewhere in them that faint ones are lost.
+
+Many of a sound's arrays are still dead from the last one, and three or four reports also meet by chance.
+The other sounds are located as usual and in time, so the region is not degraded.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.location import RegionReason, RegionState
+from soundfix.site.epochs.epoch import Epoch
+
+_SQUARE_M = 800.0  # The sounds in a square of this side reach much the same arrays.
+_LATELY_S = 20.0
+# A square is crowded once a km² of it has so many sounds in one dead time. About one in 30 is then lost.
+_SOUNDS_PER_DEAD_TIME = 0.55
+_CROWDED_HZ_PER_KM2 = (1.5, 5.0)  # Whatever the dead time, that takes three to ten times Fernmoor's peak.
+_EASED_SHARE = 0.6  # It stays crowded down to this share of the limit.
+
+
+class _Sound(NamedTuple):
+    decided_s: float
+    region: str
+    square: tuple[str, float, float]
+    """Its frame's name, its column and its row."""
+
+
+class Crowding:
+    """Follows every region while this node leads. Times are on the clock of `received_s`."""
+
+    def __init__(self, published: Sequence[RegionState]) -> None:
+        """The verdicts of the last leader stand until this one has counted for long enough."""
+        self._crowded = {state.region for state in published if state.reason == RegionReason.CROWDED}
+        self._sounds: dict[int, _Sound] = {}
+        """By track."""
+        self._began_s = -math.inf
+
+    def witness(self, proposals: list[Proposal], epoch: Epoch) -> None:
+        """Take located sounds."""
+        for proposal in proposals:
+            if (fix := proposal.fix) is None:
+                self._sounds.pop(proposal.track, None)
+            elif proposal.sort == Sort.BANG and proposal.track not in self._sounds:
+                frame, region = epoch.region_frames[proposal.region], epoch.region_names[proposal.region]
+                square = frame.name, fix.x_m // _SQUARE_M, fix.y_m // _SQUARE_M
+                self._sounds[proposal.track] = _Sound(proposal.decided_s, region, square)
+
+    def mark(self, states: list[RegionState], now_s: float, dead_s: float) -> list[RegionState]:
+        """Return the states, with the healthy regions unconfirmed where crowded."""
+        least, most = _CROWDED_HZ_PER_KM2
+        hz_per_km2 = max(least, _SOUNDS_PER_DEAD_TIME / max(dead_s, _SOUNDS_PER_DEAD_TIME / most))
+        self._judge(now_s, hz_per_km2 * _LATELY_S * (_SQUARE_M / 1000) ** 2)
+        return [
+            msgspec.structs.replace(state, state="unconfirmed", reason=RegionReason.CROWDED.value)
+            if state.state == "healthy" and state.region in self._crowded
+            else state
+            for state in states
+        ]
+
+    def _judge(self, now_s: float, most_sounds: float) -> None:
+        since_s = now_s - _LATELY_S
+        self._began_s = now_s if self._began_s == -math.inf else self._began_s
+        self._sounds = {track: sound for track, sound in self._sounds.items() if sound.decided_s > since_s}
+        counts = Counter(sound.square for sound in self._sounds.values())
+        crowded = {
+            region
+            for region, square in {(sound.region, sound.square) for sound in self._sounds.values()}
+            if counts[square] > most_sounds * (_EASED_SHARE if region in self._crowded else 1.0)
+        }
+        self._crowded = crowded | self._crowded if self._began_s > since_s else crowded
