@@ -17,3 +17,9 @@ Each pair of histories gives the same input, so one answer must serve both.
 | An array is moved, and hears nothing. | It stays, and hears nothing. | It keeps its place until it misses sounds. |
 | One of two ties is 150 m out, across their line. | Both are right, and the site is turned. | The lines say `unconfirmed`. |
 | An untied site's thermometers all read high. | It is larger, and the day is warmer. | Ellipses allow for 15 °C. |
+
+## Every scenario beside release 0.6.0
+
+One fresh seed of each of 26 scenarios ran on both generators (8100 to 8125, and 8200 to 8225), at 79c7df2d and at e31821f5. Each scenario had ties on one generator.
+No world broke a target of right answers that it had met. Misses rose by at most 0.08 points, ghosts by 0.05, and the semi-major by 1.8 m (`rollout`). Recall fell by at most 0.11 points.
+CPU time was typically a tenth to a fifth higher, on a busy machine.

@@ -15,3 +15,8 @@ Both were found by a live cold start of `province`, seed 9004, on eight machines
 - **Likely cause.** It was the bench's. An untied line is judged after aligning its frame by its arrays, and `bench.park` fetched only about a dozen epochs. So the alignment of a frame's small first map was carried kilometres into ground that joined later, where an untied ellipse is only 10 m wide.
 - **Evidence.** The replayed districts of that seed were stitched in twelve random orders of arrival. Judged by a map up to a minute old, eight of them had an area with 8 to 33% of its arrays outside a fix's ellipse. Judged by each epoch's own map, the worst area had under 0.5% in all twelve.
 - **Fix.** The bench also fetches each untied frame in every epoch that a line cites.
+
+## Smaller worlds
+
+A cold start in a dense crowd made 6.7% of one area's ellipses miss on 250 arrays. [That is fixed](crowd-withdraws-a-right-map.md), but whether the province met it is not known.
+No array was ever `calibrated` while over 50 m out in ten fresh worlds of `camps`, `islands`, `offpeak`, `chorus` and `quiet`, so there is still no small case of the array.

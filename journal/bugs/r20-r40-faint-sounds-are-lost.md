@@ -22,3 +22,6 @@
 
 [A second search of the leftovers](r39-crowd.md#a-second-search-of-the-leftovers) found 5 of 112 lost sounds for 4 ghosts, or 23 for 195.
 [Holding weak lines](chance-triples.md#holding-weak-lines-of-three-reports) cuts the ghosts of islands, but breaks the promised wait.
+
+**Rain is already marked.** On `rain` 8108 and the second generator's 8208, 885 sounds were made while their region was not `healthy`, and 2 to 3% were lost.
+None was lost of the 106 that were made in rain while it said `healthy`. On islands, a region that loses 1 to 2% still says `healthy`.

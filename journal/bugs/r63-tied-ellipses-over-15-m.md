@@ -37,3 +37,10 @@ error at all, 26002 would still be over 15 m, and a thousand fresh draws of its 
 Another simulator gave 21 m, and 27 m under churn. We do not have its worlds, so those figures are not explained.
 
 **Heights** are as good as in 0.3.0 again: [r44-heights.md](r44-heights.md).
+
+## A second search for the growth since 0.5.0
+
+Six `mixed` worlds of the third generator (seeds 901 to 906) have 12.6 to 30.4 m in 0.5.0. At e31821f5 they differ by −0.1 to +0.7 m, so they do not show the growth either.
+Seven more had hills, path biases, gusts, wandering clocks, walls or busy spots. In none of those did a suspicion, a bend or the unfolding of ridges add anything to the median.
+Their ties gave 10.1 to 12.7 m, and all other shared errors together raised that by only 0.3 to 1.6 m. The rest of their 12.4 to 20.0 m is the fix's own.
+So no allowance was found that applies without evidence, and none was removed.

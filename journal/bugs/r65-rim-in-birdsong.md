@@ -23,3 +23,9 @@ on three seeds, and within the 300 s that a cold start is allowed. Two of them h
 |---|---|---|---|---|---|---|
 | Calibrated at 300 s | 49 | 48 | 0 | 41 | 49 | 0 |
 | At 420 s | 49 | 49 | 47 | 42 | 49 | 46 |
+
+## The late first frame
+
+On seeds 3 and 6 the linker joins no more than five arrays until about 300 s. Once it has 10 or 14, resection reaches 46 or more within two minutes.
+Tries at each 5% more reports in place of 15%, a first frame of four arrays in place of six, and both together, all left 0, 40 and 0 arrays calibrated at 300 s
+on seeds 3, 4 and 6. So the schedule is not the limit, and none was kept.

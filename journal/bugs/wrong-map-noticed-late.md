@@ -43,3 +43,21 @@
   `test_a_slight_or_smooth_fault_stops_being_published_within_half_a_minute`,
   `test_clocks_that_step_by_a_fifth_of_a_second_are_right_to_30_ms_before_and_after[False]` and
   `test_a_ridge_that_no_sound_crosses_is_no_crack`.
+
+## Widening each line by its own and its neighbours' misfit (not kept)
+
+This was tried on a batch of the first 20 s after each corruption, on a grove of 160 arrays (seed 2). It was not built into the stream.
+A line's own misfit says little. As the mean of log(1 + z²/4) over its times, it is 0.08 to 0.28 on a right map (10th to 90th percentile), and 0.10 to 0.45 for lines that a slit has put over 50 m out.
+Inside a district that is 200 m out it is 0.06 to 0.29, as on a right map.
+
+So it was pooled with the closed sounds within 1 km, and 25 m of sigma was added where that stood clear of the usual. Cells are the share of fixes outside a circle
+of their ellipse's minor axis, with the usual error of eight ties added.
+
+| Widened from | Right map: lines widened | Bend of 60 m | Slit | Shift of 40 m | Of 200 m |
+|---|---|---|---|---|---|
+| Never | 0 | 55% | 73% | 17% | 22% |
+| 3 sigmas | 2% | 25% | 37% | 7% | 22% |
+| 2 sigmas | 13% | 15% | 31% | 4% | 22% |
+
+That halves the harm of those seconds, but leaves it far over 5%, and widens lines of a right map fivefold for ever. The usual misfit was even taken from this same world.
+A shift in rain would gain nothing, since a dry one does not.
