@@ -74,6 +74,7 @@ _MISPLACED_SHARE = 0.65
 _STRAINED_M = 500.0
 _STRAINED_RADII = 0.9
 _UNREPAIRED_REPORTS = 40  # the repairer has tried an array's old place and the ground round it by then
+_GRACE_REPORTS = 20  # So many must follow the finding, since a backlog brings the rest before any try.
 _MOST_FAILURES = 3
 _UNBENDING_REPORTS = 45  # So many an array allow a solve without the priors from before a restart.
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
@@ -105,6 +106,8 @@ class Checker:
         """Whether a fault is so likely that the next sounds should be heard without delay."""
         self._idle: dict[int, tuple[float, int, int]] = {}
         """By frame: since when it has been idle, its reports since, and how many an array must send."""
+        self._next_clock_id = working_map.next_id
+        """The clocks from this id on are newer than the last check."""
         self._loose: list[Ints] = []
         """The ids of each group of placements that is to be parted from its frame."""
         self._strained: dict[int, Ints] = {}
@@ -166,6 +169,7 @@ class Checker:
         self._record.restate(
             working_map.placements["shown"] & ~working_map.placements["withheld"] & ~self.in_doubt()
         )
+        self._next_clock_id = working_map.next_id
         return reshaped
 
     def in_doubt(self) -> Mask:
@@ -306,9 +310,18 @@ class Checker:
         rows = np.flatnonzero(group)
         past = self._past(rows, effort)
         if past and (held_s := past.held_until_s(group)) is not None:
-            self._withdraw(rows, held_s, fault)
+            if self._are_just_retimed(rows):
+                self._forget(rows)
+            else:
+                self._withdraw(rows, held_s, fault)
         else:
             self._loosen(rows, fault)
+
+    def _are_just_retimed(self, rows: Ints) -> bool:
+        """Return whether most of these placements have clocks too new for their trials to judge."""
+        clocks = self._working_map.arrays["clock"][self._arrays_of(rows)]
+        ids = self._working_map.clocks["id"][clocks[clocks != NO_ROW]]
+        return bool(2 * np.sum(ids >= self._next_clock_id) > len(clocks))
 
     def _past(self, rows: Ints, effort: Effort) -> Findings | None:
         """Return the long window, unless these placements have lately failed and so have no good past."""
@@ -453,6 +466,7 @@ class Checker:
         working_map, loose, self._loose = self._working_map, self._loose, []
         lost = (self._record.entries["fault"] != Reason.NONE) & (working_map.arrays["clock"] == NO_ROW)
         lost &= working_map.arrays["num_reports"] - working_map.arrays["since_reports"] >= _UNREPAIRED_REPORTS
+        lost &= working_map.arrays["num_reports"] - self._record.entries["failed_reports"] >= _GRACE_REPORTS
         lost &= working_map.arrays["placement"] != NO_ROW
         dropped = np.isin(np.arange(len(working_map.placements)), working_map.arrays["placement"][lost])
         dropped &= ~working_map.placements["shown"]

@@ -41,6 +41,7 @@ _SOUND_SPAN_S = 4.0  # All the reports of a sound are made within this.
 # At most so many reports of an array are associated, and a group tries so many moments.
 _MOST_HEARD = 400
 _MOST_MOMENTS = 500
+_SAMPLED_SPANS = 10  # A stretch with more reports is heard in so many spans, and round its likely cuts.
 # In reports associated for each array: the most allowance, which covers one step of half a busy site's
 # clocks, and what each second adds. That is about what following the site's sounds takes.
 _MOST_ALLOWANCE = 600.0
@@ -146,12 +147,17 @@ class StepDater:
         Return how many reports were associated.
         """
         working_map, (reports, witnesses) = self._working_map, self._heard_meanwhile(group)
-        draft, heard = working_map, reports[np.isin(reports["array"], witnesses)]
         # With no witnesses, and a step that receipts hide, any cuts would only bear themselves out.
         if self._is_hidden(group) and len(witnesses) <= _LEAST_WITNESSES:
             return 0
         found, num_heard = list[tuple[int, float]](), 0
-        for _ in range(_PASSES if len(group) > 1 else 1):
+        draft, most = working_map, _MOST_HEARD * len({*witnesses, *(each.step["array"] for each in group)})
+        # The first pass over a sample finds only between which of its spans to listen.
+        witnessed_passes = 1 + (len(reports) > most)
+        for number in range(witnessed_passes + (_PASSES - 1) * (len(group) > 1)):
+            heard = _sample(reports, most, [moment_s for _, moment_s in found], draft)
+            if number < witnessed_passes:
+                heard = heard[np.isin(heard["array"], witnesses)]
             association = Association.of(heard, draft, effort).trusted()
             num_heard += len(heard)
             landmarks, sounds = association.landmarks(draft), association.matches["sound"]
@@ -159,9 +165,9 @@ class StepDater:
             landmarks["weight"][counts < _LEAST_WITNESSES] = _UNWITNESSED_WEIGHT
             earlier, found = found, self._best_cuts(group, landmarks)
             effort.spend(Task.FIT_REPORT, len(group) * _SCORING_WORK)
-            if [cut for cut, _ in found] == [cut for cut, _ in earlier]:
+            if number >= witnessed_passes and [cut for cut, _ in found] == [cut for cut, _ in earlier]:
                 break
-            draft, heard = working_map.draft(), reports
+            draft = working_map.draft()
             for stretch, (cut, moment_s) in zip(group, found, strict=True):
                 _divide(stretch, cut, moment_s, draft)
         for stretch, (cut, moment_s) in zip(group, found, strict=True):
@@ -201,7 +207,21 @@ class StepDater:
         made_s = working_map.read(reports)[1]
         during = np.less(*times_s.searchsorted([made_s - _SOUND_SPAN_S, made_s + _SOUND_SPAN_S]))
         during |= np.isin(reports["id"], np.concatenate([each.reports["id"] for each in group]))
-        return reports[during][: _MOST_HEARD * len(arrays)], others
+        return reports[during], others
+
+
+def _sample(reports: Table, most: int, moments_s: list[float], working_map: WorkingMap) -> Table:
+    """Return at most so many reports: half from round any moments, and the rest from evenly spread spans."""
+    if len(reports) <= most:
+        return reports
+    made_s = working_map.read(reports)[1]
+    rows = np.argsort(made_s, kind="stable")[: np.isfinite(made_s).sum()]
+    places = np.linspace(0, _SAMPLED_SPANS - 1, len(rows))
+    remoteness = np.abs(places - places.round())
+    if moments_s:
+        apart_s = KDTree(np.c_[moments_s]).query(made_s[rows, None])[0]
+        remoteness[np.argsort(apart_s, kind="stable")[: most // 2]] = 0.0
+    return np.asarray(reports[np.sort(rows[np.argsort(remoteness, kind="stable")[:most]])])
 
 
 def _divide(stretch: Stretch, cut: int, moment_s: float, working_map: WorkingMap) -> Ints:

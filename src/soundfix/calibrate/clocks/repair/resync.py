@@ -118,15 +118,18 @@ class Resync:
     def _unstepped_s(self, steps_s: Floats) -> float:
         """Return what was found for the clocks that have not stepped.
 
-        Sounds tell only the differences between clocks, and receipts roughly the mean step. A wrong choice
+        Sounds tell only the differences between clocks, and receipts roughly each step. A wrong choice
         names the wrong arrays, and puts site time out by the step until its next check, but moves no sound.
         """
         working_map, reports = self._working_map, self.reports
         made_s = site_time_s(
             working_map.clocks[working_map.arrays["clock"][reports["array"]]], reports["array_time_s"]
         )
-        mean_s = working_map.radio.usual_s - np.median(reports["received_s"] - made_s)
+        late_s = reports["received_s"] - made_s - working_map.radio.usual_s
+        # A backlog's receipts say nothing of its clock.
+        prompt = late_s <= max(working_map.radio.tolerance_s + np.ptp(steps_s), late_s.min())
+        found_s = np.bincount(self._arrays, self._found.steps_s, len(working_map.arrays))[reports["array"]]
         sizes = pile_sizes(steps_s, _ALIKE_S)
         common_s = steps_s[sizes > sizes.max() / 3]
-        nearest_s = common_s[np.abs(steps_s.mean() - common_s - mean_s).argmin()]
+        nearest_s = common_s[np.abs(np.median((found_s + late_s)[prompt]) - common_s).argmin()]
         return float(np.median(steps_s[np.abs(steps_s - nearest_s) < 2 * _ALIKE_S]))

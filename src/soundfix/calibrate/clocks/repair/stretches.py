@@ -20,7 +20,7 @@ from soundfix.calibrate.resect.case import Case
 from soundfix.calibrate.resect.search import pair_lags
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, site_time_s
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 
 LATE_S = 8.0
@@ -146,10 +146,14 @@ class Stretch:
             live = (np.abs(new_late_s) < LATE_S / 2) & (np.abs(new_late_s) < np.abs(old_late_s))
             # The newest reports of a backlog are nearly live, but come before the first that is prompt.
             live &= np.logical_or.accumulate(live & (new_late_s < tolerance_s))
-            counts = np.append(0, np.cumsum(prompt))
+            # After a step forward, a backlog's last reports pass through being prompt by the old clock.
+            draining = _are_draining(reports, old_late_s) & (size_s > 0)
+            counts = np.append(0, np.cumsum(prompt & ~draining))
             firsts = np.flatnonzero(counts[_PLAIN_REPORTS:] - counts[:-_PLAIN_REPORTS] == _PLAIN_REPORTS)[-1:]
             lead_s = old["offset_s"] - working_map.radio.usual_s
             after_s = intake.leads.last_live_s(int(step["array"]), lead_s, abs(size_s) / 2)
+            if draining[reports["received_s"] == after_s].any():
+                after_s = -np.inf
             chosen &= reports["received_s"] > after_s
             live &= chosen & (rows == step["new"])
             chosen, before_s = chosen & ~live, float(made_s[live].min(initial=before_s))
@@ -199,6 +203,13 @@ class Stretch:
         overtaken = site_time_s(clock, self.reports["array_time_s"]) < self.after_s - LATE_S
         against = _EARLY * (late_s < -reach_s - radio.usual_s) + _OVERTAKEN * overtaken
         return np.asarray(np.round(_FITTING * fit) + _PROMPT * (np.abs(late_s) < reach_s) - against)
+
+
+def _are_draining(reports: Table, late_s: Floats) -> Mask:
+    """Return which of an array's reports came just after a time at which even its newest one was late."""
+    times_s, received_s = reports["array_time_s"], reports["received_s"]
+    queued = (late_s > LATE_S) & (times_s == np.maximum.accumulate(times_s))
+    return np.asarray(received_s < np.maximum.accumulate(np.where(queued, received_s, -np.inf)) + LATE_S / 2)
 
 
 def _rows_like(clock: Table, within_s: float, working_map: WorkingMap) -> Ints:

@@ -1,0 +1,74 @@
+"""A third of the arrays are cut off for minutes, and their clocks step meanwhile."""
+
+import functools
+
+import numpy as np
+
+from soundfix.calibrate.repair.repairer import Repairer
+from soundfix.calibrate.validate.checker import Checker
+from soundfix.simulator.scenario import Radio
+from tests.calibrate.driving import Drive, central, grove, true_xy
+from tests.calibrate.outages import Troubles
+from tests.open_bugs import open_bug
+
+busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
+
+
+def western_outage(stepped_s, until_s, after_s=76.0):
+    world = busy_grove(duration_s=until_s + after_s, radio=Radio(late_share=0.0))
+    west = np.argsort(true_xy(world, np.arange(36)).real)[:12]
+    return Troubles(world).step(stepped_s, 0.45, west).cut_off(150, until_s, per_s=30, arrays=west), west
+
+
+def test_a_step_late_in_the_backlog_is_dated():
+    troubles, _ = western_outage(620, 700)
+    last = Drive(troubles.world, troubles.reports).until(776).last
+    assert troubles.share_right(last, 550, 700, 0.2) > 0.99
+
+
+def test_arrays_keep_their_placements_if_the_checker_finds_the_step_first(monkeypatch):
+    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
+    troubles, _ = western_outage(200, 484)
+    drive = Drive(troubles.world, troubles.reports).until(560)
+    assert any(found.regions["fault"].any() for _, found in drive.epochs)
+    assert len(drive.last.placements) == 36
+    assert troubles.share_right(drive.last, 150, 480, 0.2) > 0.99
+
+
+def test_clocks_that_were_just_mended_are_not_withdrawn_for_what_the_old_ones_missed(monkeypatch):
+    troubles, west = western_outage(200, 484)
+    answer, mended = Checker._answer_group, []
+
+    def mend_and_answer(checker, *rest):
+        if not mended:
+            intake = checker._intake
+            mended.append(intake.end_segments(west, intake.reports["received_s"][-1], intake.last_id))
+            checker._working_map.step_clocks(mended[0], 0.45, 0.01)
+        answer(checker, *rest)
+
+    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
+    monkeypatch.setattr(Checker, "_answer_group", mend_and_answer)
+    drive = Drive(troubles.world, troubles.reports).until(470)
+    monkeypatch.setattr(Repairer, "_work_on_due", lambda *_: None)
+    drive.until(560)
+    assert mended and not any(found.regions["fault"].any() for _, found in drive.epochs)
+    assert troubles.share_right(drive.last, 150, 480, 0.2) > 0.99
+
+
+def test_the_end_of_a_backlog_does_not_pass_for_live_reports_of_the_old_clock():
+    arrays = central(world := busy_grove(duration_s=400.0), 12)
+    troubles = Troubles(world).step(200, 3.0, arrays).cut_off(150, 332, per_s=30, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(400).last, 150, 330) > 0.99
+
+
+def test_the_step_is_not_put_down_to_the_arrays_that_stayed_live():
+    arrays = central(world := grove(2, duration_s=1000.0, num_arrays=30), 10)
+    troubles = Troubles(world).step(780, 0.45, arrays).cut_off(200, 900, per_s=40, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(1000).last, 600, 900, 0.2) > 0.99
+
+
+@open_bug("the calibrator no longer holds the other arrays' reports of that time")
+def test_a_step_early_in_an_outage_of_twenty_minutes_is_dated():
+    troubles, _ = western_outage(200, 1350, 150.0)
+    last = Drive(troubles.world, troubles.reports).until(1500).last
+    assert troubles.share_right(last, 150, 400, 0.2) > 0.99
