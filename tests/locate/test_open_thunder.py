@@ -1,0 +1,38 @@
+"""Thunder that still gets a line."""
+
+import numpy as np
+
+from soundfix.locate.locator import Locator
+from soundfix.model.measurement import Sensing
+from tests.open_bugs import open_bug
+from tests.site.stage import GROVE
+from tests.site.test_unplaced import thunder
+
+from .forest import GUNSHOT, changed, numbered, play, sigmas2
+from .test_coincidences import QUIET
+
+
+def clap(from_m):
+    reports = thunder(60.0, from_m)
+    reports["array_time_s"] += GROVE.clocks["offset_s"]
+    reports["duration_s"] = 2.5
+    return reports
+
+
+@open_bug("journal/bugs/thunder-on-a-tied-map.md")
+def test_lightning_that_strikes_among_the_arrays_is_not_published_as_a_shot():
+    reports = numbered(clap((50.0, 100.0, 0.0)), clap((200.0, 0.0, 1500.0)))
+    assert not [each for each in play(Locator(QUIET), reports) if each.fix and each.kind == GUNSHOT]
+
+
+@open_bug("journal/bugs/thunder-on-a-tied-map.md")
+def test_a_faint_clap_over_flat_arrays_gets_no_line_that_misses_it():
+    flat, rng = changed(GROVE, "placements", sensing=Sensing.AZIMUTH), np.random.default_rng(0)
+    for from_m in rng.uniform([-1500, -1500, 1000], [1500, 1500, 3000], (200, 3)):
+        reports = clap(from_m)[rng.random(49) < 0.2]
+        reports["array_time_s"] += rng.normal(0, 0.04, len(reports))
+        reports["doa"] += rng.normal(0, 0.08, (len(reports), 3))
+        reports["doa"][:, 2] = 0
+        reports["doa"] /= np.linalg.norm(reports["doa"], axis=1, keepdims=True)
+        lines = [each for each in play(Locator(flat), numbered(reports)) if each.fix]
+        assert all(sigmas2(each, *from_m[:2]) < 6 for each in lines)
