@@ -37,6 +37,15 @@ The later figures include the changes of [learning from chance](learning-from-ch
   but `far-rim` went from 16 misses to 18, and a mountain world lost a shot and widened. It was left out, so that world is still wrong.
   Over all eleven worlds, 8 of 624 lines miss, against 13 of 638.
 
+- **Covering strong lags until evidence rules them out.** On seeds 1 to 6, `far-rim` missed 5.6%, and `fair` had a median semi-major of 18.9 m. None of these is in use.
+
+  | Ellipses cover | `far-rim` missed | Why it was left out |
+  |---|---|---|
+  | Every strength of lag as if all were equally common | 3.6% | `fair` had 19.2 m, but a healthy map's first four shots had a median of 53 m, where a test allows 50 m. |
+  | That, and a sigma of 45 m before any sound | 2.4% | A healthy site's first shot went from under 70 m to 140 m, and once to 217 m. |
+  | The strengths by the roots of their shares | 4.3% | It broke the same limit of 50 m. |
+  | All strengths alike, once sounds favour a strong one | 4.9% against 5.5%, on seeds 3100 to 3107 | As many last lines missed as before. |
+
 ## What was not built
 
 - **Covering the very first shot.** A gradient of 1 s a kilometre shifts a fix by about 150 m, and leaves no misfit. To hold it, every

@@ -21,9 +21,9 @@ Two events stay apart if their own reports came further apart than most of those
 | Worlds | Located: before | now | Merges: before | now | Twins: before | now |
 |---|---|---|---|---|---|---|
 | Volleys, and a dead time of 1 s | 155 of 177 | 159 | 7 | 0 | 0 | 0 |
-| The eastern half is 0.8 to 2 s slower | 84 of 84 | 84 | 73 | 77 | 1 | 2 |
-| A random half is | 84 of 84 | 84 | 145 | 150 | 0 | 1 |
+| The eastern half is 0.8 to 2 s slower | 84 of 84 | 84 | 73 | 76 | 1 | 1 |
+| A random half is | 84 of 84 | 84 | 145 | 143 | 0 | 1 |
 
-The later figures include wider first ellipses, which were then dropped. The two new twins were not traced.
+The one new twin was not traced.
 
 **Open:** Two shots are still merged if no kept sound was heard by two arrays of each. The other 18 shots never get an event, since the silence of the deaf arrays counts against them.

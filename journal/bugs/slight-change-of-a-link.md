@@ -15,3 +15,7 @@
 - **What failed:** Seeking the shared step after the single ones left it too few arrays. Dating it only to its pool of receipts put early receipts into the new runs, which then showed a second, false step.
 - **Open:** All the misses that are left are in one world. Its change of 0.13 s was on a radio so uneven that each step had a sigma of 0.08 s.
 - **Test:** The tests of slight changes in `tests/calibrate/test_tied_clocks.py`.
+
+**That fix is undone, and the bug is open.** A second independent test (by a model) made a link 0.25 s slower for half of every three hours. The changes that were put down to the link did not cancel,
+so those clocks were 7.5 s out after three days, and 29 of 69 shots stood twice. Probably the short runs had too few receipts to show the steps back. Snapping each change to a delay that the link has had, and
+bounding the sum that no sound has confirmed, have not been tried. The code and its tests are in commit eb575016. `test_a_slight_delay_that_comes_and_goes_does_not_add_up` fails with it.
