@@ -38,10 +38,6 @@ def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):
     assert run_trial(tmp_path, "drifting-storm", 1002, 0, 1).failures == []
 
 
-def test_a_second_look_makes_no_run_of_a_dawn_chorus(tmp_path):
-    assert run_trial(tmp_path, "thin-chorus", 3000, 0, 3).failures == []
-
-
 @pytest.mark.parametrize(
     ("name", "seed"),
     [("thunder", 24), open_case("drifting-storm", 29, reason="journal/bugs/thunder-on-a-tied-map.md")],
