@@ -34,3 +34,4 @@ It found no step in one world each of `steps`, `churn`, `crowds`, `camps`, `rifl
 - Sounds are published twice until the pattern shows, and until a sound has reached each group of arrays.
 - A step inside the linker's window holds up a cold start. On seed 8103 over half the arrays are unlinked until 440 s, and 29 of 100 at the end. Without the step, recall is 100%. Why release 0.5.0 had 96% there was not traced.
 - Copies with fewer than seven arrays between them are not merged.
+  A lower limit was not built. Two shots of a volley give three arrays each too, if the first leaves its hearers deaf. In five further worlds of 60 arrays, only one twin of that kind was left.

@@ -56,3 +56,5 @@ days before. The test now counts that as a silence; storing each array's lead in
 The limit was taken away, so that the bounds reached back to each array's last delivery. They then held behind a link that turned a minute slower at a reboot.
 But in worlds 7332, 9108 and 9125, which have no slow link, the 90th percentile of the last lines' widths went from 46 s to 176, 113 and 401 s. The medians and the faults stayed as they were.
 Nothing but ages ever takes that allowance back, and each reboot of the whole site adds its gap. After one night's power cut, every later alert would say that its shot may be hours old. So the limit stays.
+
+A limit of 60 s was also considered, and not built. It would only move the edge, and bounds that wide make every later alert speak of a doubt.

@@ -49,3 +49,14 @@ The first three are in `tests/site/test_any_order_unmended_worlds.py`, where 910
 | 7312, 11043 | One shot stood twice. | After a withdrawal, second looks divided its reports between two events. They were not merged, because most of their arrays had a second report from that way, which was really of a third shot. Fixed: such a report does not count if an event over 100 m away holds it, or if the two would have come as one pulse. That left 11043, so an event that loses a report to a sound at its very place and time is now merged into it, unless an array has a report in each. The tests are in `tests/site/test_copies.py` and `test_arbiter.py`. |
 | 7332 | One shot was 1.1 s early, within its bounds. | Fixed: [an older epoch that had missed the step](step-before-a-silence-shifts-the-past.md#the-shots-after-the-step) read it. |
 | 9101, 11017 | One line on the way misses its bounds, by 0.03 and 0.33 s. | It has one or two reports of other shots, which put its time 0.4 or 0.5 s out. In 9101 it is a first line of three reports, 150 m out, and is put right in the same batch. Bounds that held these would be half as wide again for every line. |
+
+## A fourth hundred, beside release 0.6.0
+
+Seeds 11000 to 11099 have 112,401 shots. In both versions 6 end lost, 1 doubled and 2 misdated, in the same worlds, and 5 lines on the way are invented. One line misses its bounds, where the release has two.
+The last revisions' bounds are 1.4 s wide at the median in both. The doubled shot is that of 11043, which was mended after this run.
+
+With `--slow-links`, seeds 11200 to 11214 were run. One of them is far worse, in both versions.
+
+| Seed | How it shows | Cause |
+|---|---|---|
+| 11212 | 548 shots stay doubled, and 545 in the release. Two lines miss their bounds. | In quiet weeks, 26 of 49 links turn 13.8 s slower, which passes for their clocks. Each half then locates its own copy, and the halves do not join again when shots become frequent. No fix has been tried. The search for steps by twins looks only at lags that receipts hide, so it could be extended to this one. It is an expected failure in the same file. |

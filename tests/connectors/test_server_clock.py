@@ -8,6 +8,7 @@ from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
+from tests.open_bugs import open_bug
 from tests.web.scripted import Node, wait_for
 
 
@@ -176,3 +177,13 @@ def test_a_step_in_the_same_silence_as_a_reboot_of_every_array_gives_no_age():
     clock = ServerClock()
     take(clock, 0)
     assert take(clock, 900, error_s=-20, boot=2) < 0.1
+
+
+@open_bug("journal/bugs/two-radio-servers-misdate-shots.md")
+def test_the_slower_of_two_servers_gives_no_age_if_a_restarted_node_hears_it_first():
+    assert take(restarted(lambda: 0.0, 0.0), 100, error_s=-6, array="south") < 0.1
+
+
+@open_bug("journal/bugs/restart-behind-slow-link-drops-ages.md")
+def test_a_slow_link_stays_an_age_through_a_reboot_although_the_two_clocks_had_disagreed():
+    assert min(ages_after_a_reboot_s(restarted(lambda: 5040.0, 4980.0), waited_s=20)) > 19

@@ -15,3 +15,8 @@ def test_every_shot_ends_once_and_at_its_time(seed):
 @open_bug("journal/bugs/rare-faults-in-any-order.md")
 def test_a_first_line_that_has_one_report_of_another_shot_is_within_its_bounds():
     assert not Played(troubles.draw(9101)).faults_on_the_way()
+
+
+@open_bug("journal/bugs/rare-faults-in-any-order.md")
+def test_a_link_that_turns_14_s_slower_for_half_the_arrays_in_quiet_weeks_doubles_no_shots():
+    assert "doubled" not in faults_of(troubles.draw(11212, (*troubles.TROUBLES, "slow link")))
