@@ -215,15 +215,30 @@ def test_a_table_takes_its_waiting_alerts_to_its_new_address(site, way):  # noqa
     assert any(each["data"]["kind"] == "other" for each in live.by_id.values()) == (other is live)
 
 
-@pytest.mark.parametrize("phones", [["bob"], ["new", "ada", "bob"], ["bob", "ada"]])
-def test_a_phone_that_only_changes_its_line_takes_no_other_phones_alerts(phones):
+def formers_of(phones):
+    """Return the phones from which each takes alerts, once these have replaced Ada's and Bob's in a file."""
+    names = ["sms", "sms.2", "sms.3"]
     before = {
         key: Place(tool="apprise", address=key, names=[name], cursor=1, epoch=1)
-        for key, name in [("ada", "sms"), ("bob", "sms.2")]
+        for key, name in zip(["ada", "bob"], names, strict=False)
     }
-    names = ["sms", "sms.2", "sms.3"][: len(phones)]
-    after = [SimpleNamespace(tables=[name], names=[name], tool_kind="apprise") for name in names]
-    assert not any(find_moves(after, [key if key in before else None for key in phones], before))
+    after = [
+        SimpleNamespace(
+            tables=[SimpleNamespace(settings=SimpleNamespace(name=name))], names=[name], tool_kind="apprise"
+        )
+        for name in names[: len(phones)]
+    ]
+    moves = find_moves(after, [key if key in before else None for key in phones], before)
+    return [[former for former, _ in came] for came in moves]
+
+
+@pytest.mark.parametrize("phones", [["bob"], ["new", "ada", "bob"], ["bob", "ada"]])
+def test_a_phone_that_only_changes_its_line_takes_no_other_phones_alerts(phones):
+    assert not any(formers_of(phones))
+
+
+def test_each_phone_of_a_list_that_moves_takes_its_own_alerts_along():
+    assert formers_of(["ada's new", "bob's new"]) == [["ada"], ["bob"]]
 
 
 @pytest.mark.parametrize("removed", ["table", "kind"])

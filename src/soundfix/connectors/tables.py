@@ -139,12 +139,15 @@ def find_moves(
     for key, destination, came in zip(keys, destinations, moves, strict=True):
         settled = _unnumbered(places[key].names) if key and not places[key].absent else []
         for table, name in zip(destination.tables, _unnumbered(destination.names), strict=True):
-            came += [
-                (former, table)
+            left = [
+                former
                 for former, place in latest_first
                 if place.tool == destination.tool_kind and name in _unnumbered(place.names)
                 if name not in (*settled, *staying.get(former, ()))
-            ][:1]
+            ]
+            # A phone follows the one that had its line.
+            same_line = [former for former in left if table.settings.name in places[former].names]
+            came += [(former, table) for former in (same_line or left)[:1]]
     return moves
 
 
