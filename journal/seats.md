@@ -25,6 +25,9 @@ So standbys double the cores' CPU, and are kept. The review had estimated a stal
 By proportion, so short a replay would have taken about 2 s here. A cold core also starts seconds behind, and twice it had to skip ahead. The missing 4% were still
 owed to the backfill, which gets no CPU on a full machine. The spare remains for a part that loses both its nodes, which therefore stalls for as long.
 
+That stall was looked at again for a timeout or a wait that could be shortened. The seat passes within about half a second, as the first column shows, and the
+rest is the CPU time of the replay. So only a faster locator or a further standby would shorten it, and neither was tried.
+
 ## Stalls with six small parts
 
 | 6,000 arrays on four or five nodes | Its own parts | Other parts |
