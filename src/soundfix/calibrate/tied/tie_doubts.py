@@ -10,6 +10,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.georeference.carrying import LEAST_MOVES, SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.georeference.eras import LATER_TIES
+from soundfix.calibrate.tied.strain import strain_of
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
 
@@ -40,10 +41,13 @@ def doubt_ties(stations: Table, maybe_turned: Mask, now_s: float) -> TieDoubts:
     in_use = stations["anchored"] & (stations["from_s"] <= now_s)
     is_taken = in_use & (stations["taken_s"] <= now_s)
     slips_m, adrift_m = _slips_m(stations)
-    shifts_m = (_survey_shifts_m(stations, is_taken) + slips_m) / _COVERED_SIGMAS
+    strain = strain_of(stations, stations["placed"] & (stations["from_s"] <= now_s) & (now_s < stations["until_s"]))
+    shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
+    # Surveys that disagree strain the map too, and their shift is known better.
+    shifts_m = np.where(shifts_m.any(axis=1)[:, None], shifts_m, strain.shifts_m) / _COVERED_SIGMAS
     rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
     round_m2 = (
-        rehung_m2 + (adrift_m / _COVERED_SIGMAS) ** 2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+        np.maximum(rehung_m2, strain.loose_m2) + (adrift_m / _COVERED_SIGMAS) ** 2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
     )
     covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
     return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any() or adrift_m.any()))
