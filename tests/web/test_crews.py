@@ -28,6 +28,11 @@ def sounds(node):
     return node.ask("GET", "/v1/test-sounds").json["test_sounds"]
 
 
+def test_an_upload_says_in_words_where_on_earth_its_ties_lie(node):
+    said = command(node, "ties", "-", input="array,lat,lon\na1,-3.1,60.02\na2,-3.102,60.021\n").output
+    assert "3.10° south of the equator and 60.02° east of Greenwich" in said
+
+
 def test_one_crew_s_file_adds_to_another_s_and_a_file_sent_twice_adds_nothing(node):
     assert "Added: a1, a2." in command(node, "ties", "-", input=ties_file("a1", "a2")).output
     assert "Added: a3." in command(node, "ties", "-", input=ties_file("a2", "a3")).output

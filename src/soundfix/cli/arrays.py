@@ -96,7 +96,7 @@ def _moment(time_s: float | None) -> str:
 
 
 def _place(line: dict[str, Any]) -> str:
-    if "ellipse" not in line:
+    if "x" not in line and "lat" not in line:
         return "not known"
     where = "{lat:.5f}, {lon:.5f}" if "lat" in line else "x {x:.0f} m, y {y:.0f} m in {frame}"
     doubt = describe_move(line) or f"within {line['ellipse']['semi_major_m']:.0f} m"

@@ -1,5 +1,6 @@
 """`soundfix ties`: add, show and remove the phone fixes that put the map on the Earth."""
 
+from statistics import median_low
 from typing import Any, BinaryIO
 
 import click
@@ -73,6 +74,8 @@ async def ties(
             "POST", "/v1/ties", {**_AFTER_CHANGE, "moved": str(moved).lower()}, file.read()
         )
     _print_ties(stored, None)
+    if file and stored["ties"]:
+        _print_place(stored["ties"])
     print_ignored(stored["ignored_columns"])
     _print_change(stored["change"] if stored.get("changed", stored["version"] != version) else None, undo)
 
@@ -84,6 +87,17 @@ async def _ties_of(client: Client, arrays: tuple[str, ...]) -> bytes:
             raise click.ClickException(f"{plain(array)} has no tie")
         found += own
     return msgspec.json.encode({"ties": found})
+
+
+def _print_place(ties: list[dict[str, Any]]) -> None:
+    """A dropped minus sign gives a mirror image of the site, which sounds are slow to show."""
+    lat, lon = (median_low(tie[name] for tie in ties) for name in ("lat", "lon"))
+    click.echo(
+        f"The ties lie {abs(lat):.2f}° {'south' if lat < 0 else 'north'} of the equator and "
+        f"{abs(lon):.2f}° {'west' if lon < 0 else 'east'} of Greenwich. "
+        "If your site does not, correct their signs or columns, and send the file again.",
+        err=True,
+    )
 
 
 def _print_change(change: dict[str, Any] | None, was_undo: bool) -> None:

@@ -150,7 +150,8 @@ def _geojson_features(row: Row) -> str:
     shapes: dict[str, Any] = {"position": None}
     if row["lat"] is not None:
         shapes["position"] = {"type": "Point", "coordinates": [row["lon"], row["lat"]]}
-        shapes["ellipse"] = _polygon(_ring(row))
+        if row["semi_major_m"] is not None:
+            shapes["ellipse"] = _polygon(_ring(row))
     properties = _readable(row)
     features = [
         {"type": "Feature", "geometry": geometry, "properties": {**properties, "shape": shape}}
@@ -224,9 +225,9 @@ def describe_battery(row: Row) -> str:
 
 
 def describe_move(row: Row) -> str:
-    """Return the words that take the place of an array's ellipse if it may have left that, or else none."""
-    may_have_moved = row.get("reason") in ("residuals", "moved", "misses_sounds")
-    return "last known place: it may have been moved" if may_have_moved else ""
+    """Return the words for an array that has a place but no ellipse, or else none."""
+    has_ellipse = "ellipse" in row or row.get("semi_major_m") is not None
+    return "" if has_ellipse else "last known place: it may have been moved"
 
 
 def _array_tags(row: Row) -> dict[str, str]:

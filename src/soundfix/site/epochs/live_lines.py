@@ -22,6 +22,9 @@ from soundfix.model.tie import Tie
 from soundfix.site.epochs.calibration_lines import ArrayLine, calibration_lines
 from soundfix.site.health.reachability import Verdicts
 
+_MAY_HAVE_MOVED = "residuals", "moved", "misses_sounds"
+"""With these reasons a line gives the array's last known place, but no ellipse, since it may be anywhere."""
+
 
 class Present(NamedTuple):
     """What is known of the roster's arrays now. The roster may grow beyond `heard` and `counted`."""
@@ -77,6 +80,8 @@ class Chosen(NamedTuple):
         line.gateway = self.gateways[row]
         line.battery_percent = _rounded(heard["battery_percent"], 0)
         line.battery_v = _rounded(heard["battery_v"], 2)
+        if line.reason in _MAY_HAVE_MOVED:
+            line.ellipse = None
         if self.quiet[row]:
             line.reason = "quiet"
         if self.quiet[row] or line.state == "silent":
@@ -86,7 +91,7 @@ class Chosen(NamedTuple):
 
     def _put_at_ties(self, lines: list[ArrayLine]) -> None:
         """Give each line the place of its array's newest tie, unless sounds have shown it to be elsewhere."""
-        lines = [line for line in lines if line.array in self.ties and line.reason != "moved"]
+        lines = [line for line in lines if line.array in self.ties and line.reason not in _MAY_HAVE_MOVED]
         accuracies_m = [self.ties[line.array].accuracy_m for line in lines]
         variances_m2 = own_sigma_m(accuracies_m) ** 2 + bias_sigma_m(accuracies_m) ** 2
         for line, variance_m2 in zip(lines, variances_m2.tolist(), strict=True):

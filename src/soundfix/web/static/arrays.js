@@ -1,7 +1,7 @@
 // The operator's list of arrays: those in trouble, or those whose names match a search. One can be opened.
 
 import { BRIEF, get, save } from "./api.js";
-import { describeChange, mayHaveMoved } from "./changes.js";
+import { describeChange, hasPlace } from "./changes.js";
 import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say } from "./dom.js";
 
 const ROWS = 100;
@@ -96,10 +96,10 @@ export class ArrayList {
         tone: array.state,
         title: array.array,
         aside: array.state,
-        text: whyOf(array, condition) ?? (array.ellipse ? coordinates(array) : ""),
+        text: whyOf(array, condition) ?? (hasPlace(array) ? coordinates(array) : ""),
         onClick: () => {
           const latest = arrays.find((each) => each.array === array.array);
-          if (latest.ellipse) this.#page.goTo(latest);
+          if (hasPlace(latest)) this.#page.goTo(latest);
           this.open(latest);
         },
       });
@@ -139,9 +139,9 @@ function factsOf(line) {
     "Last heard": line.last_heard && moment(line.last_heard),
     Gateway: line.gateway,
     Battery: [percent !== undefined && `${percent}%`, volts !== undefined && `${volts} V`].filter(Boolean).join(", "),
-    [line.at_tie ? "Its tie" : "Place"]: !line.ellipse
+    [line.at_tie ? "Its tie" : "Place"]: !hasPlace(line)
       ? "Not known"
-      : mayHaveMoved(line)
+      : !line.ellipse
         ? `Not known, as it may have been moved. It was last placed at ${coordinates(line)}`
         : `${coordinates(line)}, within ${metres(line.ellipse.semi_major_m)}`,
     Changes: changes.reverse().join(" "),

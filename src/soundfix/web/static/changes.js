@@ -7,8 +7,8 @@ export const TOGETHER = new Set(["rebooted", "clock_stepped"]);
 const TOGETHER_S = 60;
 const SAME_STEP_S = 0.1;
 
-/** Whether an array's ellipse is of a place that it may have left, as in `formats/exports.py`. */
-export const mayHaveMoved = ({ reason }) => ["residuals", "moved", "misses_sounds"].includes(reason);
+/** Whether an array's line gives a place. If it may have left that, the line has no ellipse. */
+export const hasPlace = ({ x, lat }) => x !== undefined || lat !== undefined;
 
 /** Return {arrays, change} rows for some calibration lines, newest first. */
 export function groupChanges(lines) {

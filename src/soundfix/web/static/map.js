@@ -5,7 +5,6 @@
 // metres are laid out around latitude 0, longitude 0.
 
 import { nowS } from "./api.js";
-import { mayHaveMoved } from "./changes.js";
 import { element, toneOf } from "./dom.js";
 import { labelOf } from "./regions.js";
 
@@ -141,7 +140,7 @@ export class SiteMap {
     this.setSpace(spaceOf(place));
     this.moved = true;
     if (place.bbox) return void this.#map.fitBounds(boundsOf(place).pad(0.1), { animate: false });
-    const spanM = Math.max(200, 8 * place.ellipse.semi_major_m);
+    const spanM = Math.max(200, 8 * (place.ellipse?.semi_major_m ?? 0));
     this.#map.fitBounds(L.latLng(latLonOf(place)).toBounds(spanM), { animate: false });
   }
 
@@ -307,7 +306,7 @@ export class SiteMap {
     for (const array of this.#thinned(this.scene.arrays)) {
       const [x, y] = this.#pixel(latLonOf(array));
       if (spaceOf(array) !== this.space || !this.#onScreen(x, y, TAP_PX)) continue;
-      if (!mayHaveMoved(array)) this.#paintEllipse(x, y, array.ellipse, array.state, 0.6);
+      if (array.ellipse) this.#paintEllipse(x, y, array.ellipse, array.state, 0.6);
       const side = array.state === "calibrated" ? sidePx : sidePx + 2;
       this.#begin(array.state, 0.9).fillRect(x - side / 2, y - side / 2, side, side);
       if (pxPerM > 1 / NAMES_M_PER_PX) this.#pen.fillText(array.array, x + 9, y - 7);

@@ -2,7 +2,7 @@
 
 import { call, get, nowS } from "./api.js";
 import { ArrayList } from "./arrays.js";
-import { TOGETHER, describeChange, groupChanges } from "./changes.js";
+import { TOGETHER, describeChange, groupChanges, hasPlace } from "./changes.js";
 import { coverageOf, isInUse } from "./coverage.js";
 import { byId, duration, element, fill, item, metres, moment, plural, say } from "./dom.js";
 import { EARTH, fromMetres, latLonOf, spaceOf } from "./map.js";
@@ -79,7 +79,7 @@ export class Operator {
         if (byName.get(array)?.reason !== "quiet") byName.set(array, { ...byName.get(array), array, state: "silent" });
       for (const array of condition.absent) byName.delete(array);
       this.#arrays = [...byName.values()];
-      this.placed = this.#arrays.filter((array) => array.ellipse);
+      this.placed = this.#arrays.filter(hasPlace);
       this.coverage = coverageOf(this.placed, status.hearing_range_m);
     }
     [this.#status, this.#lines, this.#condition, this.failure] = [status, lines, condition, null];
@@ -132,7 +132,7 @@ export class Operator {
     const figure = (value, label) => element("div", "", element("b", "", value), element("small", "", label));
     const calibrated = this.placed.filter((array) => array.state === "calibrated");
     const inUse = this.placed.filter((array) => array.state === "unconfirmed" && isInUse(array));
-    const ellipseM = median([...calibrated, ...inUse].map((array) => array.ellipse.semi_major_m));
+    const ellipseM = median([...calibrated, ...inUse].flatMap((array) => array.ellipse?.semi_major_m ?? []));
     const figures = [
       figure(`${this.#condition.working}/${total}`, "calibrated and reporting"),
       figure(ellipseM === undefined ? "–" : metres(ellipseM), "median 95% ellipse"),

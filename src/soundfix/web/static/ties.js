@@ -13,6 +13,14 @@ const LISTED = { limit: 1000 };
 const MOST_NAMES = 5;
 const UPLOAD_TIMEOUT_MS = 300000;
 
+/** A dropped minus sign gives a mirror image of the site, which sounds are slow to show. */
+function whereOnEarth(ties) {
+  if (!ties.length) return "";
+  const { lat, lon } = [...ties].sort((one, other) => one.lon - other.lon)[ties.length >> 1];
+  const words = (deg, less, more) => `${Math.abs(deg).toFixed(2)}° ${deg < 0 ? less : more}`;
+  return `. Check that the site lies ${words(lat, "south", "north")} of the equator and ${words(lon, "west", "east")} of Greenwich.`;
+}
+
 export class Ties {
   #set = { version: 0, ties: [], num_ties: 0, unheard: [] };
   /** The changes that Undo takes back, the next one last. Another page's never joins them unasked. */
@@ -85,7 +93,7 @@ export class Ties {
     const last = this.#undoable?.at(-1);
     byId("tie-change").hidden = !time && !last;
     byId("tie-changed").textContent =
-      plural(num_ties, "tie") + (time ? `, changed ${moment(time)}` : "") + (by ? ` by ${by}` : "");
+      plural(num_ties, "tie") + (time ? `, changed ${moment(time)}` : "") + (by ? ` by ${by}` : "") + whereOnEarth(ties);
     say(byId("tie-undo"), last && `Undo: ${describe(last)}`);
     this.#sounds.render();
   }
