@@ -123,7 +123,7 @@ def test_an_array_that_may_have_moved_is_given_no_ellipse_and_opens_in_view(node
 def test_no_line_gives_an_ellipse_for_an_array_that_may_have_moved(node):
     calibrate(node, [0])
     assert "ellipse" not in node.ask("GET", "/v1/arrays?state=suspect").json["arrays"][0]
-    features = msgspec.json.decode(node.ask("GET", "/v1/arrays.geojson").body)["features"]
+    features = msgspec.json.decode(node.ask("GET", "/v1/arrays?format=geojson").body)["features"]
     shapes = [(each["properties"]["array"], each["properties"]["shape"]) for each in features]
     assert ("a0", "position") in shapes and ("a0", "ellipse") not in shapes and ("a1", "ellipse") in shapes
 

@@ -18,6 +18,7 @@ from soundfix.calibrate.tied.fields import Fields
 from soundfix.calibrate.tied.fit_sounds import sound_priors
 from soundfix.calibrate.tied.fit_stations import station_priors
 from soundfix.calibrate.tied.lags import LAG_DOF
+from soundfix.calibrate.tied.seams import seam_offset_m
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import has_heading
 
@@ -82,6 +83,12 @@ def fit_jointly(evidence: Evidence, patch: Ints, lag_sigma_s: float) -> float:
     alone, by_weights = cho_solve(factor, pull - precisions * off), cho_solve(factor, drawn)
     weights, covariance = fields.weigh(drawn.T @ (shapes - by_weights), drawn.T @ (off + alone))
     steps = alone + by_weights @ weights
+    if len(tied := np.flatnonzero(table["anchored"])):
+        # The stations and the fields would follow a shift of some ties in part.
+        xy = (_TERMS * tied[:, None] + np.arange(2)).ravel()
+        held, by_fields = np.diag(precisions)[:, xy], precisions[xy, None] * by_weights[xy]
+        resisting = held[xy] - held.T @ cho_solve(factor, held) - by_fields @ covariance @ by_fields.T
+        table["seam_m"] = seam_offset_m(table["fix_m"][tied, :2], resisting, (precisions * (off + steps))[xy])
     sound_steps, steps = (sound_steps - following @ steps).reshape(-1, SOUND_TERMS), steps.reshape(-1, _TERMS)
 
     own = seen[rows[np.isin(seen["station"][rows], patch)]]

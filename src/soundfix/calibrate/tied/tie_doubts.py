@@ -43,8 +43,9 @@ def doubt_ties(stations: Table, maybe_turned: Mask, now_s: float) -> TieDoubts:
     slips_m, adrift_m = _slips_m(stations)
     strain = strain_of(stations, stations["placed"] & (stations["from_s"] <= now_s) & (now_s < stations["until_s"]))
     shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
-    # Surveys that disagree strain the map too, and their shift is known better.
-    shifts_m = np.where(shifts_m.any(axis=1)[:, None], shifts_m, strain.shifts_m) / _COVERED_SIGMAS
+    # These may all be measures of one shift, so the longest is taken.
+    rivals_m = np.array([shifts_m, strain.shifts_m, stations["seam_m"]])
+    shifts_m = rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
     rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
     round_m2 = (
         np.maximum(rehung_m2, strain.loose_m2) + (adrift_m / _COVERED_SIGMAS) ** 2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
