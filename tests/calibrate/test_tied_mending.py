@@ -17,7 +17,6 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
-from tests.open_bugs import open_case
 
 
 def taught(seed):
@@ -144,7 +143,7 @@ def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     assert woods.last.frames == frames
 
 
-@pytest.mark.parametrize("seed", [2, open_case(3, reason="Five of its ellipses miss")])
+@pytest.mark.parametrize("seed", [2, 3])
 def test_shots_are_located_after_every_array_was_rehung_on_a_nearby_tree(seed):
     woods = taught(seed)
     woods.put(ALL, [place + woods.rng.normal(0, 25, 2) @ [1, 1j] for place in woods.places.values()])

@@ -137,11 +137,19 @@ def contradicted_headings(evidence: Evidence) -> Mask:
     return np.asarray(borne_out_s < evidence.stations["doubted_s"])
 
 
-def doubted_headings(evidence: Evidence, boots: Ints, now_s: float) -> Mask:
+def doubted_headings(stations: Table, chances: Floats) -> Mask:
     """Return the stations whose headings should not be used until a sound has borne them out.
 
-    `boots` has each array's present one. An array that has rebooted may have been rehung. A fit outvotes a
-    few such, but not a whole round of batteries, unless the arrays heard since then have mostly not turned.
+    They have these `turn_chances`. A fit outvotes a few that have turned, but not a whole round of batteries.
+    """
+    num_aimed = (has_heading(stations) & (stations["until_s"] == np.inf)).sum()
+    return np.asarray((chances > 0) & (chances.sum() > _MOST_TURNED_SHARE * num_aimed))
+
+
+def turn_chances(evidence: Evidence, boots: Ints, now_s: float) -> Floats:
+    """Return the chance that each station was rehung at a reboot since its last sound.
+
+    `boots` has each array's present one. The chance is the share of the checked reboots that were such.
     """
     stations, seen = evidence.stations, evidence.seen[evidence.seen["reliability"] > 0]
     times_s = evidence.sounds["time_s"][seen["sound"]]
@@ -154,4 +162,4 @@ def doubted_headings(evidence: Evidence, boots: Ints, now_s: float) -> Mask:
         (np.diff(seen["array"]) == 0) & (np.diff(seen["boot"]) != 0) & (times_s[1:] > now_s - _CHECKS_LAST_S)
     )
     turned_share = ((checked & (np.diff(seen["station"]) != 0)).sum() + 1) / (checked.sum() + 2)
-    return np.asarray(rebooted & (turned_share * rebooted.sum() > _MOST_TURNED_SHARE * aimed.sum()))
+    return np.asarray(rebooted * turned_share)

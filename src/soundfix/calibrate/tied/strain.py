@@ -45,12 +45,13 @@ def strain_of(stations: Table, present: Mask) -> Strain:
     common_m = _common_m(strains_m[tree.query(tree.data, _NEIGHBOURS)[1]], sigmas_m)[area]
     # The map may lie anywhere between the two groups, so their strains may be opposite.
     one_m = np.take_along_axis(common_m, np.abs(common_m).argmax(axis=1)[:, None], axis=1)
-    shifts_m = one_m[:, 0] - np.sign(one_m[:, 0]) * (common_m * np.sign(one_m).conj()).real.min(axis=1).clip(max=0)
+    shifts_m = one_m[:, 0] - np.sign(one_m[:, 0]) * (common_m * np.sign(one_m).conj()).real.min(axis=1).clip(
+        max=0
+    )
     found.shifts_m[present] = np.column_stack([shifts_m.real, shifts_m.imag])
     is_loose = np.median((np.abs(strains_m) / sigmas_m)[area], axis=1) > _LOOSE_SIGMAS
     found.loose_m2[present] = is_loose * np.median(np.abs(strains_m)[area], axis=1) ** 2 / 2
-    import os  # DBG
-    print(os.getpid(), tested.sum(), round(np.abs(shifts_m).max()), np.median(np.abs(strains_m) / sigmas_m).round(1), file=open(os.environ.get("DBG", "/dev/null"), "a"))  # fmt: skip # DBG
+
     return found
 
 

@@ -35,20 +35,26 @@ class TieDoubts(NamedTuple):
     """Only the operator, or a new tie, can settle where the map lies."""
 
 
-def doubt_ties(stations: Table, maybe_turned: Mask, now_s: float) -> TieDoubts:
-    """Return the doubts. No sound has yet shown whether the stations that are `maybe_turned` were rehung."""
+def doubt_ties(stations: Table, maybe_turned: Floats, now_s: float) -> TieDoubts:
+    """Return the doubts. `maybe_turned` is each station's chance of a rehanging that no sound has shown."""
     # A replay is given all its ties at the start.
     in_use = stations["anchored"] & (stations["from_s"] <= now_s)
     is_taken = in_use & (stations["taken_s"] <= now_s)
     slips_m, adrift_m = _slips_m(stations)
-    strain = strain_of(stations, stations["placed"] & (stations["from_s"] <= now_s) & (now_s < stations["until_s"]))
+    strain = strain_of(
+        stations, stations["placed"] & (stations["from_s"] <= now_s) & (now_s < stations["until_s"])
+    )
     shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
     # These may all be measures of one shift, so the longest is taken.
     rivals_m = np.array([shifts_m, strain.shifts_m, stations["seam_m"]])
-    shifts_m = rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
+    shifts_m = (
+        rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
+    )
     rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
     round_m2 = (
-        np.maximum(rehung_m2, strain.loose_m2) + (adrift_m / _COVERED_SIGMAS) ** 2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+        np.maximum(rehung_m2, strain.loose_m2)
+        + (adrift_m / _COVERED_SIGMAS) ** 2
+        + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
     )
     covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
     return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any() or adrift_m.any()))
@@ -103,16 +109,21 @@ def _slips_m(stations: Table) -> tuple[Floats, Floats]:
 
 
 def _rehanging_m2(
-    stations: Table, in_use: Mask, is_taken: Mask, maybe_turned: Mask, now_s: float
+    stations: Table, in_use: Mask, is_taken: Mask, maybe_turned: Floats, now_s: float
 ) -> tuple[Floats, bool]:
     """Return each station's variance from the last rehanging of most, and whether no tie followed it."""
+    # One that sounds have since drawn off its tie was rehung all the more surely.
+    in_use = in_use | (
+        stations["placed"] & (stations["from_s"] <= now_s) & ~np.isnan(stations["fix_m"][:, 0])
+    )
     from_s, present = stations["from_s"], in_use & (stations["until_s"] > now_s)
     # These began with a change that sounds showed, and not with a tie of their own.
     changed = in_use & (from_s > stations["tied_from_s"])
     for end_s in np.unique(from_s[changed])[::-1].tolist():
         rehung = changed & (from_s <= end_s) & (from_s > end_s - _ONE_ROUND_S)
-        suspected = present & maybe_turned & (now_s < end_s + _ONE_ROUND_S)
-        num_arrays = len(np.unique(stations["array"][rehung | suspected]))
+        arrays = np.unique(stations["array"][rehung])
+        suspected = present & ~np.isin(stations["array"], arrays) & (now_s < end_s + _ONE_ROUND_S)
+        num_arrays = len(arrays) + maybe_turned[suspected].sum()
         if rehung.sum() >= LEAST_MOVES and 2 * num_arrays > present.sum():
             break
     else:

@@ -22,7 +22,7 @@ from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
 from soundfix.calibrate.tied.handedness import Handedness, looks_mirrored
-from soundfix.calibrate.tied.headings import contradicted_headings, doubted_headings
+from soundfix.calibrate.tied.headings import contradicted_headings, doubted_headings, turn_chances
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.links import link_delays_of, misread_steps
@@ -271,8 +271,9 @@ class TiedMap:
         arrays["reason"][shared] = Reason.SHARED_NAME
         arrays["state"][shared[arrays["state"][shared] == State.CALIBRATED]] = State.UNCONFIRMED
         placements = tables.placements_of(evidence.stations, checks)
-        doubted = doubted_headings(evidence, arrays["boot"], now_s) | contradicted_headings(evidence)
-        doubts = doubt_ties(evidence.stations, doubted, now_s)
+        chances = turn_chances(evidence, arrays["boot"], now_s)
+        doubted = doubted_headings(evidence.stations, chances) | contradicted_headings(evidence)
+        doubts = doubt_ties(evidence.stations, np.maximum(doubted, chances), now_s)
         placements["shared_covariance_m2"] += doubts.covariance_m2[evidence.stations["placed"]]
         doubted = doubted[evidence.stations["placed"]]
         self._absences.mark(placements)
