@@ -75,6 +75,8 @@ class Retrials:
 
     def __init__(self) -> None:
         self._lost = list[_Lost]()
+        self._unfit = set[int]()
+        """The rebooted arrays whose bursts were all too doubtful to teach. They share any verdict."""
         self._suspects, self._failed_s = set[int](), -math.inf
 
     def judge(self, bursts: list[Burst], maps: Maps, rebooted: Ints, effort: Effort) -> Verdict:
@@ -110,6 +112,9 @@ class Retrials:
             share = share if burst.is_lone_bang else 1.0
             nats = nats if share >= _FAILED_SHARE else -np.inf
             if not self._weigh(burst, arrays[unproven], nats, rebooted, verdict) or share < _EXPLAINED_SHARE:
+                self._unfit = self._unfit.intersection(rebooted.tolist())
+                self._unfit.update(arrays[unproven].tolist() if burst.is_lone_bang else ())
+                verdict.moved |= self._unfit if verdict.moved else set()
                 verdict.unfit_ids += burst.reports["id"][np.isin(burst.reports["array"], rebooted)].tolist()
                 return
         if matched.mean() < _EXPLAINED_SHARE:
