@@ -28,3 +28,4 @@
 - **Not built:** Widening every site's lines until the layout is proven would cover a slip. But the first two or three shots of every right site would then have ellipses of 600 m.
 - **Open:** The slip shows only after ten or more sounds, which is a day or two in a quiet forest. Until then its lines are marked, but a third or more of their ellipses miss.
 - **Tests:** `tests/calibrate/test_slips.py`, where that of the first sounds is expected to fail, `tests/calibrate/test_untested_ties.py` and `tests/site/test_wrong_ties.py`.
+- **Fourth fix:** On a quiet site, arrays are [matched with ties](../matching-arrays-with-ties.md) after one to three shots, and earlier events are located again. Final misses fell from 38 of 192 to none. First lines before that can still miss.

@@ -10,3 +10,5 @@
   locate all 80, with 5 misses, all in one world, and ellipses of about 57 m.
 - **Cost.** Of six worlds whose arrays had changed spots, one located 5 of 24 shots where it had located 23. None had a miss, before or after.
 - **Test.** The last one in `tests/calibrate/test_tied_mending.py`.
+- **Second fix.** The misses came when a round was counted as under half the site, so its shared shift was not covered. Arrays that sounds had drawn off their ties,
+  and those not yet heard, now count. Two replayed worlds went from 12 misses of 48 to none. [Matching](../matching-arrays-with-ties.md) removed the cost above.

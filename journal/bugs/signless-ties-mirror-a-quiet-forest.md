@@ -12,3 +12,4 @@
 - **Not chosen.** Trusting mirrored ties that have a minus sign somewhere. A sign can be added wrongly as well as dropped.
 - **What no fit can tell.** A map from ties needs about five shots to show its hand, and those stand at the mirrored place until then. A site with only two ties never shows it.
 - **Tests.** `tests/calibrate/test_handedness.py`, and those with `sign` in their names in `test_hard_ground.py` and `test_tying.py`.
+- **At upload,** the command and the page now name the ties' hemispheres in words (`tests/web/test_crews.py`). That is no fix, and the first shots are still mirrored.

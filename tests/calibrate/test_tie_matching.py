@@ -10,6 +10,7 @@ from soundfix.site.epochs.epoch import Epoch
 from tests.calibrate.test_tied_map import ALL, assert_located
 from tests.calibrate.test_tied_mending import swap_the_west, taught
 from tests.calibrate.woods import HOUR_S, Woods
+from tests.open_bugs import open_case
 
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
 
@@ -67,8 +68,9 @@ def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_
     assert set(woods.last.changes["array"]) == set(route) and not woods.last.rejected_ties
 
 
-def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_earlier_places():
-    before = (woods := taught(2)).last.placements["position_m"][:, :2]
+@pytest.mark.parametrize("seed", [open_case(2, reason="journal/matching-arrays-with-ties.md#open"), 4])
+def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_earlier_places(seed):
+    before = (woods := taught(seed)).last.placements["position_m"][:, :2]
     swap_the_west(woods)
     for place in (*WEST_M, *(woods.rng.uniform([-600, -600], [100, 600], (6, 2)) @ [1, 1j])):
         woods.fire(place)

@@ -8,6 +8,7 @@ a part. The figures behind the limits are in journal/matching-arrays-with-ties.m
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.bursts import FEWEST_HEARERS, Burst
@@ -23,6 +24,7 @@ from soundfix.model.tables import joined, recast
 _MOST_BURSTS = 12
 _FRESH_S = 60.0  # Bursts that are nearer in time may have one cause.
 _NEAR_M = 2500.0  # A trial takes in the stations within this distance of its newest burst.
+_EARSHOT_M = 850.0
 _VOUCHING_SPOTS = 4
 _FEWEST_UNPLACED = 3  # A burst with so many hearers that are set aside calls for a trial,
 _TRYING_NATS = 2.0  # and so does one that another layout fits this much better.
@@ -31,6 +33,7 @@ _SURE_NATS = (
 )
 _BACKING_NATS = 1.0
 _SHORTEST_RUN = 3
+_OPPOSED_RUN = 4  # Arrays that are merely shuffled seldom make runs so long.
 _DATING_SPOTS = 2  # Arrays that sounds from so many spots had fitted, on average, were then at their ties.
 _SURE, _DOUBTED = 0.9, 0.6  # An array takes a tie with the first chance, and loses one below the second.
 _SHARP_S = 0.12  # Times on a wrong layout scatter by more.
@@ -140,8 +143,11 @@ class _Trial:
         chance = found.chances[rows, best]
         is_free = found.chances.sum(axis=0)[best] - chance < 1 / 2
         takes = (chance > _SURE) & is_free & self._are_sharp(found)
+        if any(_has_opposite_runs(order, best) for order in self._orders):
+            return []
         takes &= (best != standing.ties) | ~stations["placed"]
         changed = takes | (stations["placed"] & (found.chances[rows, standing.ties] < _DOUBTED))
+        changed &= takes | self._can_return(takes)
         gains = found.fixes["nats"] - runs.fixes(standing.layout)["nats"]
         backing = found.fixes[(gains > _BACKING_NATS) & (found.fixes["scatter_s"] > 0)]
         backing = backing[backing["scatter_s"] < _SHARP_S]
@@ -156,6 +162,12 @@ class _Trial:
         ties = np.where(takes, best, NO_ROW)
         since_s, ties = self._since_s(ties, first_s).tolist(), np.append(self._ties, NO_ROW)[ties]
         return [Match(int(stations["array"][k]), since_s[k], int(ties[k])) for k in rows[changed]]
+
+    def _can_return(self, takes: Mask) -> Mask:
+        """Return the stations that sounds could bring back, by their neighbours or by bursts of their own."""
+        places_m = self.standing.layout.places_m
+        near = np.abs(places_m[:, None] - places_m) < _EARSHOT_M
+        return np.asarray(near[:, takes].any(axis=1) | (near.sum(axis=1) > FEWEST_HEARERS))
 
     def _are_sharp(self, found: Weighed) -> Mask:
         """Return the stations that have heard bursts, and whose bursts mostly fit as on a right layout."""
@@ -180,6 +192,12 @@ class _Trial:
             if spots[moved].sum() >= _DATING_SPOTS * moved.sum():
                 since_s = later_s
         return np.where(stations["placed"] | moved, since_s, stations["from_s"])
+
+
+def _has_opposite_runs(order: Order, ties: Ints) -> bool:
+    """Return whether long runs would step both ways. That is also how a slip by two rows looks."""
+    steps = np.pad(order.ties[:, 1:] == ties[order.stations, None], ((_OPPOSED_RUN, 0), (0, 0)))
+    return bool(sliding_window_view(steps, _OPPOSED_RUN, axis=0).all(axis=2).any(axis=0).all())
 
 
 def _spans(stations: Table, time_s: float | Floats) -> Mask:
