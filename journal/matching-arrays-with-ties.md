@@ -43,6 +43,7 @@ mended within seven shots, and two had not after ten. Their arrays mostly stay s
 Seven passes for three, a start from vouched arrays alone, and a stronger prior on other ties did not mend seed 2, and nor did fixes from four hearers.
 That seed passed when the test was written, and failed after later changes to the locator and the links. It is now the expected failure, and seed 4 was added.
 
-The refusal of opposite runs mended only one of the two worlds with a slip by two rows. The other still misses 16 of 19, where it missed 8 before matching. Steps of two are untried.
+The refusal of opposite runs mended only one of the two worlds with a slip by two rows. The other still missed 16 of 19, where it missed 8 before matching.
+Steps of two mended two worlds of seven, but moved the right half in two others, and were removed. So no trial is now made where the ties stand in a line, and slips there are not mended.
 The same test found that a right outpost of six arrays was set aside for good. An array now keeps its tie unless a burst or a matched neighbour could bring it back.
 A right array that is set aside does not return when the file is corrected, but only with sounds.

@@ -6,10 +6,11 @@ import pytest
 
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
 from tests.calibrate.test_tied_map import ALL, assert_located
 from tests.calibrate.test_tied_mending import swap_the_west, taught
-from tests.calibrate.woods import HOUR_S, Woods
+from tests.calibrate.woods import HOUR_S, Woods, lat_lon
 from tests.open_bugs import open_case
 
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
@@ -87,3 +88,22 @@ def test_radios_with_very_unequal_lags_cost_no_array_its_tie():
     for place in WEST_M:
         woods.fire(place)
         assert not woods.last.rejected_ties
+
+
+def along_a_road(seed):
+    """Return the arrays that are given other ties, in a line whose first half has slipped two rows."""
+    woods = Woods(seed)
+    places = 150.0 * (np.arange(len(ALL)) - 18) + woods.rng.normal(0, 8, (len(ALL), 2)) @ [1, 1j]
+    woods.put(ALL, places, reboot=False)
+    fixes = np.append(np.roll(places[:18], -2), places[18:])
+    woods.ties = [Tie(f"a{k}", *lat_lon(fixes[k]), 6.0) for k in ALL]
+    woods.restart()
+    woods.wait(3 * HOUR_S)
+    for place in woods.rng.uniform([-1200, -120], [1200, 120], (10, 2)) @ [1, 1j]:
+        woods.sound(woods.now_s + 1, place)
+        woods.wait(20, 5).wait(HOUR_S)
+    return [array for array, cause in woods.last.rejected_ties if cause == EXCHANGED]
+
+
+def test_no_right_tie_is_exchanged_along_a_line():
+    assert all(array < 18 for array in along_a_road(10))

@@ -25,6 +25,7 @@ _MOST_BURSTS = 12
 _FRESH_S = 60.0  # Bursts that are nearer in time may have one cause.
 _NEAR_M = 2500.0  # A trial takes in the stations within this distance of its newest burst.
 _EARSHOT_M = 850.0
+_LEAST_WIDTH_M = 40.0  # Ties with a smaller sigma across their main axis stand in a line.
 _VOUCHING_SPOTS = 4
 _FEWEST_UNPLACED = 3  # A burst with so many hearers that are set aside calls for a trial,
 _TRYING_NATS = 2.0  # and so does one that another layout fits this much better.
@@ -129,6 +130,10 @@ class _Trial:
     def is_called_for(self, runs: TieRuns) -> bool:
         """Return whether the newest burst gives any reason to weigh the ties."""
         standing, newest = self.standing, int(self.onsets["burst"].max())
+        arms_m = standing.ties_m - standing.ties_m.mean()
+        # Along a line, a slip of one part fits as well as the opposite slip of the rest.
+        if (np.mean(np.abs(arms_m) ** 2) - abs(np.mean(arms_m**2))) / 2 < _LEAST_WIDTH_M**2:
+            return False
         hearers = self._stations[self.onsets["station"][self.onsets["burst"] == newest]]
         least = runs.fix(newest, standing.layout)["nats"] + _TRYING_NATS
         rivals = (standing.stepped(order, step) for order in self._orders for step in range(1, len(STEPS)))
