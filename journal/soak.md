@@ -47,3 +47,9 @@ From its 36th minute to its 58th, that node grew by 37 MB, of which Python's all
 
 With the pages' fix, the second run had none pinned after 37 minutes. But it was only 3 MB smaller by then, so it does not show that a node levels off.
 Closed TLS connections that wait for a full collection were a wrong guess: a collection freed nothing. `malloc_trim` gave back 9 and 21 MB, and was not built in.
+
+## A later run
+
+Commit e31821f5 ran on three nodes with 200 arrays of `grove`, and a fault on one of two nodes every 90 s. These figures are of the third node's first 108 minutes.
+Its own process went from 186 to 269 MB, and grew by 20 MB an hour in the second half. Its core and etcd were level by then, and its background processes grew by 6 MB an hour.
+The backfill's process held 43 open connections to the archive. Each job opens one, and leaves it to the garbage collector.

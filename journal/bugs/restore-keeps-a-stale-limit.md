@@ -8,7 +8,7 @@
   lifts the limit. A recovery from one archive takes the same path.
 - **A fault of the first fix:** It counted by the new settings. So a site that went from three nodes to one kept a stale
   limit, and one that went from one to three lost a right one. A single node's own log now suffices, and any other needs
-  at least two copies.
+  at least two copies, and a majority of the members that its etcd folder names. Without that last rule, two of five passed.
 - **Option that lost:** Taking the longer limit from a node that comes later. Deletion begins within two minutes, and that
   node may never come.
 - **Cost:** The operator must set the limit again after the loss of most disks.

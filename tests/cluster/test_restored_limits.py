@@ -5,6 +5,8 @@ import shutil
 import msgspec
 import pytest
 
+from soundfix.cluster.backup import stopped
+from soundfix.cluster.backup.restore_settings import lift_doubtful_limit
 from soundfix.store.records import GuardedPut
 from soundfix.store.retention import DAYS_KEY, days_of
 from tests.cluster.folders import (
@@ -48,3 +50,16 @@ def test_one_node_keeps_the_limit_of_its_archive_only_if_it_had_no_peers(tmp_pat
         leave_in_log(site.n1, lambda store: reports_for(store, 1))
     soundfix(*site.recover, "n1")
     assert days_of(history_of(site.n1).settings) == (30 if was_alone else None)
+
+
+@pytest.mark.parametrize(("num_replicas", "days"), [(3, 30), (5, None)])
+def test_two_disks_vouch_for_a_limit_only_if_they_were_a_majority(
+    tmp_path, ports, monkeypatch, num_replicas, days
+):
+    site = backed_up(tmp_path, ports, 3)
+    monkeypatch.setattr(stopped, "count_members", lambda _: num_replicas)
+    for folder in (folders := [site.n1, site.dir / "n2"]):
+        limit(folder, 30)
+    one, other = stopped.read_survivors(folders)
+    lift_doubtful_limit(settings := dict(one.settings), one, [one, other], [], [[one], [other]], majority=2)
+    assert days_of(settings) == days

@@ -155,6 +155,16 @@ def test_two_servers_of_one_sender_give_ages_only_for_waits_whatever_their_clock
         assert take(clock, 100 * turn, waited_s=waited_s, **given) == pytest.approx(waited_s, abs=0.5)
 
 
+def test_one_stamp_that_was_ahead_gives_no_ages_after_a_restart():
+    kept = {}
+    clock = ServerClock(keep=kept.__setitem__)
+    take(clock, 0, error_s=30, array="spare")
+    for turn in range(1, 10):
+        take(clock, 100 * turn, array=f"a{turn}")
+    again = ServerClock({name: lead_s for name, lead_s in kept.items() if lead_s is not None})
+    assert max(take(again, 1000 + 100 * turn, boot=2, array=f"a{turn}") for turn in range(1, 10)) < 0.5
+
+
 def test_an_array_that_is_first_heard_behind_a_slow_link_gets_its_ages_once_another_bears_that_out():
     clock = ServerClock()
     take(clock, 0)

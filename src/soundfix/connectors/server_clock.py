@@ -96,7 +96,9 @@ class ServerClock:
         """Take an uplink that the server stamped with one time, and that came at another."""
         self._follow_service_clock()
         wait_s = self._judge(stamped_s, uptime_s, array, frame)
-        self._keep(SERVER, self.least_s)
+        # Arrays' own clocks are not kept. Too long a lead is mended by the first quicker uplink.
+        newest = next(reversed(self._own_clocks.values()), self)
+        self._keep(SERVER, max(self.least_s, newest.least_s))
         if uptime_s >= self._kept_noted_s + _KEEP_EVERY_S:
             self._kept_noted_s = uptime_s
             self._keep(_NOTED, uptime_s)

@@ -122,7 +122,8 @@ def lift_doubtful_limit(
     """
     latest = _last_in_service(source, last, earlier)
     count = sum(any(each.shares_log(log) for each in folder for log in latest[:1]) for folder in replicas)
-    if count < max(majority, 2) and not any(each.is_sole for each in latest):
+    num_replicas = max((each.num_replicas for each in latest), default=0)
+    if num_replicas != 1 and count < max(majority, 2, num_replicas // 2 + 1):
         keep_reports(settings, None)
 
 

@@ -24,7 +24,7 @@ from soundfix.cluster.files.origin import (
     resumed_s,
 )
 from soundfix.cluster.files.settings import Settings
-from soundfix.cluster.quorum.etcd_remains import read_remains, voted_end
+from soundfix.cluster.quorum.etcd_remains import count_members, read_remains, voted_end
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import ledger_after
 from soundfix.store.blocks import ArchiveDamaged
@@ -55,8 +55,8 @@ class History:
     """As `Origin.begun_s`."""
     is_promoted: bool = False
     """Whether it is a trial's, whose mark a restore has just removed."""
-    is_sole: bool = False
-    """Whether it is that of a site of one node, so that no other copy can have got further."""
+    num_replicas: int = 0
+    """How many its log had, or 0 if that is not known."""
 
     def shares_log(self, other: "History") -> bool:
         """Return whether one is a continuation of the other. Only then can their counters be compared."""
@@ -173,7 +173,8 @@ def read_survivors(folders: Sequence[Path]) -> list[History]:
             # A node that has kept the end of its log has since been given another, which may have forked.
             voters = [] if load_log_end(folder) else voters_among([folder], folder)
             whole = read_history(path, rest_of_log(folder, voters))
-            found[-1] = replace(whole, is_sole=(folder / EMBEDDED_LOG_FILE).exists())
+            is_sole = (folder / EMBEDDED_LOG_FILE).exists()
+            found[-1] = replace(whole, num_replicas=1 if is_sole else count_members(folder))
         except UNREADABLE as error:
             if isinstance(error, sqlite3.Error) and may_pass(error) and path.exists():
                 raise OSError(

@@ -6,7 +6,7 @@ from google.protobuf.message import DecodeError
 
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ETCD_FOLDER, load_origin
-from soundfix.cluster.quorum.etcd_db import read_database
+from soundfix.cluster.quorum.etcd_db import read_database, read_voters
 from soundfix.cluster.quorum.etcd_member import Mark
 from soundfix.cluster.quorum.etcd_wal import (
     PUT,
@@ -28,6 +28,14 @@ def voted_end(node_dir: Path) -> RaftEnd | None:
     """Returns where the node's Raft log ends, unless it is unreadable or has never caught up."""
     folder = node_dir / ETCD_FOLDER
     return None if any((folder / mark.value).exists() for mark in Mark) else read_end(folder / "member/wal")
+
+
+def count_members(node_dir: Path) -> int:
+    """Returns how many replicas the node's log had, or 0 if that cannot be read."""
+    try:
+        return len(read_voters(node_dir / ETCD_FOLDER / "member/snap/db")[2])
+    except (OSError, ValueError, KeyError):
+        return 0
 
 
 def read_remains(node_dir: Path, after: int) -> LogEnd:
