@@ -77,6 +77,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The map page](map.md)
 - [Marking the lines that may be wrong](marking-what-may-be-wrong.md)
 - [Marks and ties that cannot be lost, and a page that does not flatter](marks-and-ties.md)
+- [Matching arrays with ties](matching-arrays-with-ties.md)
 - [Mountains, slopes, warm boxes and mirrors](mountains.md)
 - [MQTT on a large site](mqtt-at-scale.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
@@ -205,6 +206,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A backup of a ready node lacked acknowledged reports](bugs/backup-misses-acknowledged.md)
 - [A backup of the folder above a replica's data passed for whole](bugs/backup-of-data-folder-is-stale.md)
 - [A backup of a stopped replica was stale](bugs/backup-of-stopped-replica-is-stale.md)
+- [A backup left out uplinks that had been confirmed](bugs/backup-omits-confirmed-uplinks.md)
 - [`backup` gave a false reason for refusing an older node](bugs/backup-refuses-old-node.md)
 - [A backup made a starting node exit](bugs/backup-stops-starting-node.md)
 - [An uplink that sent batches passed for a step](bugs/batched-uplink-passes-for-step.md)
@@ -212,6 +214,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A bend of the map was taken for an array's turn](bugs/bend-taken-for-a-turn.md)
 - [A bent first map swung its neighbour by a kilometre (rarer now, but open)](bugs/bent-map-swings-its-neighbour.md)
 - [The waiting replicas named the best replica's archive, though a worker had a later one](bugs/best-archive-ignores-workers.md)
+- [A second look made a lasting source of several birds](bugs/birds-make-a-vague-run.md)
 - [Arrays that count each wake as a boot never calibrated](bugs/boot-rises-at-every-wake.md)
 - [A KMZ's linked layers were dropped, and valid XML was refused](bugs/boundaries-that-google-earth-opens.md)
 - [A step that broke the heartbeats' period passed for a slow link](bugs/broken-beat-passes-for-kept.md)
@@ -251,7 +254,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [While a tool's queue was full, corrected ties reached none of its incidents](bugs/corrections-wait-behind-backlog.md)
 - [Corrections and retractions waited for a lull](bugs/corrections-wait-for-a-lull.md)
 - [The evidence page, `verify` and GPX left out a position's warning](bugs/court-file-omits-unconfirmed.md)
+- [On vague clocks a rifle's cracks pulled its fix aside, or made a second event](bugs/cracks-on-vague-clocks.md)
 - [A crag's echoes were published as a running saw](bugs/crag-published-as-a-saw.md)
+- [In a dense crowd, the checker withdrew a right map again and again](bugs/crowd-withdraws-a-right-map.md)
 - [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
 - [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](bugs/damage-not-recognised.md)
@@ -275,6 +280,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A district stopped on a busy machine, and mended no reboot during a solve](bugs/districts-starve-or-stall.md)
 - [A dog that barked at a shot got it retracted, and kept a new site from learning](bugs/dog-retracts-a-shot.md)
 - [A double tap marked a real gunshot false](bugs/double-tap-marks-false.md)
+- [An array that may have moved kept its old ellipse](bugs/doubted-array-keeps-its-ellipse.md)
 - [A spare with a trial restore took the site down](bugs/drill-on-spare-rolls-site-back.md)
 - [After a drill, the real restore on the spare had no alerts or broker](bugs/drilled-spare-loses-broker-and-alerts.md)
 - [A plan's walk crossed between two blocks on every lane](bugs/drops-zigzag-between-blocks.md)
@@ -286,6 +292,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Among walls, real onsets were taken for retriggers](bugs/echoes-taken-for-retriggers.md)
 - [Edits of the ties took away more than was meant, or refused the right tie (fixed)](bugs/edits-of-ties-took-too-much.md)
 - [Ellipses missed where sounds crowd, and the average hid it](bugs/ellipses-miss-in-crowds.md)
+- [A motorbike that detectors call a saw brings a false alert (open)](bugs/engine-passes-for-a-saw.md)
 - [In an upgrade from 0.4.0, one epoch had two contents](bugs/epoch-differs-by-release.md)
 - [The key that signs evidence could not be replaced](bugs/evidence-key-cannot-be-replaced.md)
 - [An export had more incidents than the page](bugs/export-differs-from-page.md)
@@ -293,6 +300,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`export` gave up on a search that took over 5 s](bugs/export-gives-up-on-long-search.md)
 - [`export` could replace a good file with part of one](bugs/export-replaces-good-file.md)
 - [A slow answer left an EarthRanger event active](bugs/failed-update-leaves-event-active.md)
+- [A stall of the log could leave the leader stuck for good](bugs/failure-swallows-a-cancellation.md)
 - [A faint saw over flat arrays was never located](bugs/faint-saw-learned-as-clutter.md)
 - [A faint shot was merged into a louder one nearby](bugs/faint-shot-merged-into-loud-one.md)
 - [Faint sounds took healthy arrays out of use](bugs/faint-sounds-unplace-sound-arrays.md)
@@ -313,6 +321,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One heartbeat from an unset clock hid an outage](bugs/first-heartbeat-at-1970-hides-outage.md)
 - [A district's first map was shown while it was still bent](bugs/first-map-shown-while-bent.md)
 - [After weeks of silence a shot was published twice, or not at all](bugs/first-shot-after-silent-weeks-doubled.md)
+- [A new site's first shower made a ghost](bugs/first-shower-makes-a-ghost.md)
 - [A misplaced first volley taught false lags](bugs/first-volley-teaches-false-lags.md)
 - [Five of 240 worlds break a target that release 0.4.0 met (open)](bugs/five-worlds-worse-than-0.4.0.md)
 - [A fix taken before a moved array's first report untied its site](bugs/fix-before-first-report-goes-to-old-place.md)
@@ -328,8 +337,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A full disk gave a traceback and left part of a file](bugs/full-disk-in-backup-or-restore.md)
 - [After its disk had been full, a replica looked well but had no vote](bugs/full-disk-silent-loss-of-vote.md)
 - [A restore took a replica with a full disk for one with no history](bugs/full-replica-not-heeded.md)
+- [Ellipses of a quiet site missed throughout a gale](bugs/gale-over-a-quiet-site.md)
 - [One world of islands has too many ghosts (open)](bugs/ghosts-on-islands.md)
 - [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
+- [Gateways that fell ever further behind cost their arrays their clocks](bugs/growing-backlog-passes-for-steps.md)
 - [After a restart, a tool for gunshots alone was sent a retraction of a live saw](bugs/gunshot-table-retracts-live-saw.md)
 - [A survey with half its names slipped a row put sounds hundreds of metres out](bugs/half-slipped-survey-guesses.md)
 - [A restore on a replica that had missed the last ties dropped that set](bugs/heeding-drops-tie-set.md)
@@ -388,6 +399,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Detectors that are deaf for long hide the second of two close shots](bugs/long-dead-time-hides-a-shot.md)
 - [Machines that a recovery had replaced came back as a second site, or took a vote back](bugs/lost-centre-resumes-as-second-site.md)
 - [A reserve that was lost to damage did not count when it was sent again](bugs/lost-reserve-cannot-be-resent.md)
+- [On a site that was once restored, one lost segment kept every starting node from serving](bugs/lost-segment-stops-a-restored-site.md)
 - [With its settings lost, a site of three nodes started as one](bugs/lost-settings-shrink-site.md)
 - [A very loud shot was published twice](bugs/loud-shot-published-twice.md)
 - [Debts were dropped when boot counters went lower](bugs/lower-boot-drops-debts.md)
@@ -401,6 +413,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Sounds that a young map doubled on a border stayed doubled once it was mended](bugs/mended-map-leaves-twins.md)
 - [A takeover just after two frames joined lost the sounds between them](bugs/merge-debts-lost-at-takeover.md)
 - [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
+- [A search for missed shots took the reports of misdated events](bugs/missed-shot-takes-misdated-reports.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
 - [The brokers of tests, and the sites of two test files, could lose their ports](bugs/more-tests-that-could-lose-a-port.md)
@@ -409,7 +422,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
 - [`status` called a sound node at a new address not ready](bugs/moved-node-is-called-unready.md)
+- [A table lost its waiting alerts if its new or old address was also another table's](bugs/moved-table-loses-waiting-alerts.md)
 - [A map from ties followed a moved array, and told nobody](bugs/moves-unlisted-on-a-map-from-ties.md)
+- [Two devices with one name went unnoticed while their counters kept pace](bugs/namesakes-in-step-go-unnoticed.md)
 - [Narrowing a table's `kinds` retracted a real saw](bugs/narrowed-kinds-retract-real-saw.md)
 - [A site whose machines all had new addresses never started, and did not say why](bugs/new-addresses-never-start.md)
 - [After a step back, an array's new clock began hours late (fixed)](bugs/new-clock-begins-hours-late.md)
@@ -422,7 +437,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The way back from an upgrade ended in a traceback](bugs/no-way-back-from-upgrade.md)
 - [A node with a broker could hang for ever when it rebuilt its service](bugs/node-hangs-at-rejoin-with-mqtt.md)
 - [A shot that could not be located got no line amid other noise](bugs/noise-hides-an-unplaced-shot.md)
+- [A saw with noisy bearings lost half of its lines](bugs/noisy-lone-saw-loses-its-lines.md)
 - [A note filed a verdict that its writer had not given](bugs/note-files-a-verdict.md)
+- [Ties that shared an offset were confirmed](bugs/offset-ties-are-confirmed.md)
+- [Clocks that were set every minute overloaded the calibrator](bugs/often-set-clocks-overload-the-calibrator.md)
 - [Ties from before and after a whole site was moved were averaged](bugs/old-and-new-ties-averaged.md)
 - [A disk that was copied just after a restore made its node exit after a later one](bugs/old-copy-of-restored-disk-exits.md)
 - [A drill's withdrawals, limits and revocations entered a real restore](bugs/old-drill-overrules-newer-backup.md)
@@ -452,6 +470,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An older etcd could not join and did not say why, and a newer one filled the log](bugs/other-versions-of-etcd.md)
 - [Three nodes that ran out of file descriptors all set their archives aside](bugs/out-of-files-discards-archives.md)
 - [After an outage, old alerts were sent and a new gunshot never was](bugs/outage-drops-the-newest-shot.md)
+- [A shot that could not be located got no line if the site stopped just after it](bugs/outage-drops-unplaced-shot.md)
 - [A core that had fallen behind marked an outage late](bugs/outage-marked-late-after-catching-up.md)
 - [The backlog of an outage of weeks lost or misdated shots](bugs/outage-of-weeks-loses-shots.md)
 - [After a restart, a region that was cut off showed as healthy](bugs/outage-unmarked-after-restart.md)
@@ -487,6 +506,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A refused alert ignored sections, and a phone got no retraction after a day](bugs/phones-told-too-much-or-too-little.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
+- [A link that turned slow during a probe was taken for half as slow](bugs/probe-sees-half-a-delay.md)
 - [In a province's cold start one array was 176 m out, and one area's ellipses seemed to miss](bugs/province-cold-start-misses-locally.md)
 - [Uplinks at QoS 0 were lost unseen](bugs/qos-0-losses-were-unseen.md)
 - [With no majority a node held only 65,535 uplinks at QoS 1](bugs/qos1-holds-a-third.md)
@@ -592,6 +612,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A calibrator that restarted in a power cut found no clocks](bugs/restart-in-a-power-cut-finds-no-clocks.md)
 - [A restart took a heartbeat for a sound, and released a tie that was held back](bugs/restart-releases-held-tie.md)
 - [A restart split a resting saw's incident](bugs/restart-splits-incident.md)
+- [After a restart, a shot that a wrong clock had dated got a second, `delayed` event](bugs/restart-tells-of-a-misdated-shot-again.md)
 - [A restart soon after a site had moved laid its two eras on top of each other (fixed)](bugs/restart-undoes-eras.md)
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
@@ -604,6 +625,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`restore`, `recover` and `backup` crashed when run as the service's user](bugs/restore-crashes-as-service-user.md)
 - [`restore` refused a backup that lay beside a folder named `origin`](bugs/restore-crashes-beside-origin-folder.md)
 - [A restore to one node overrode the others unasked](bugs/restore-ignores-other-nodes.md)
+- [A restore could go on deleting by a limit that had been lengthened](bugs/restore-keeps-a-stale-limit.md)
 - [A restore could leave no admin](bugs/restore-leaves-no-admin.md)
 - [After a restore, tools kept positions that the site no longer held](bugs/restore-leaves-tools-wrong.md)
 - [A restore lifted the limit of a first token that was newer than the backup](bugs/restore-lifts-limit-of-first-token.md)
@@ -617,6 +639,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [`init` after a restore left the history behind](bugs/restore-then-init-starts-empty.md)
 - [A history restored to a node that is no replica was ignored](bugs/restore-to-a-worker.md)
 - [A restore under a clock that was behind was thrown away](bugs/restore-undone-by-slow-clock.md)
+- [A restore's withdrawal retracted nothing if the same one had once been cancelled](bugs/restore-withdrawal-does-nothing.md)
 - [A rebuilt machine did not get its secret files](bugs/restore-withholds-secret-files.md)
 - [A restored site acknowledged reports while one disk had the only archive](bugs/restored-site-acknowledges-on-one-disk.md)
 - [Clients that caught up together held up live shots](bugs/resuming-clients-stall-live-shots.md)
@@ -630,6 +653,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A retraction named a time that its alert never had](bugs/retraction-names-another-time.md)
 - [A retraction went out under the id of the update before it](bugs/retraction-reuses-webhook-id.md)
 - [A detector that fired twice made most sounds two events](bugs/retrigger-doubles-shots.md)
+- [Detectors that fire twice doubled most shots of a new tied site (partly fixed)](bugs/retriggers-on-a-new-map.md)
 - [The retry of a refused update took an EarthRanger event from the ranger who had taken it up](bugs/retry-undoes-rangers-state.md)
 - [An incident that returned while untied was never sent](bugs/returned-incident-never-sent.md)
 - [A machine that returned from a silent outage stopped the other two for up to 6 s](bugs/returning-machine-stalls-the-others.md)
@@ -686,6 +710,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
 - [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now refused)](bugs/signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A link that changed by under 0.3 s bent its arrays' clocks](bugs/slight-change-of-a-link.md)
 - [A link that changed slightly doubled shots for days](bugs/slight-link-change-doubles-shots.md)
 - [The reports just after a slight step kept the wrong clock](bugs/slight-steps-are-dated-late.md)
 - [A slip in one district of a survey set the silent districts aside too](bugs/slip-sets-quiet-rows-aside.md)
@@ -717,6 +742,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a restart, `status` did not list a dead node](bugs/status-forgets-dead-replica.md)
 - [`urls` were not where `up` had put the nodes](bugs/status-urls-are-stale.md)
 - [`status` showed a wiped replica as ready](bugs/status-vouches-for-a-wiped-replica.md)
+- [A link that has always been slower is not learned](bugs/steady-slower-link-is-not-learned.md)
 - [A step back in the cold start misdated shots for 15 minutes](bugs/step-back-in-cold-start-misdates.md)
 - [A step back in a quiet forest left shots with wrong times](bugs/step-back-in-quiet-forest-misdates.md)
 - [A step back that passed for drift left a shot outside its bounds (fixed)](bugs/step-back-passes-for-drift.md)
@@ -724,11 +750,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A step in an outage moved all that a stand-in had dated](bugs/step-in-an-outage-voids-a-stand-in.md)
 - [A step in height along a border had sounds published twice](bugs/step-in-height-doubles-border-sounds.md)
 - [A step in a radio outage doubled the backlog's shots](bugs/step-in-outage-doubles-backlog.md)
+- [A step in a long backlog was never dated, and its shots stayed doubled](bugs/step-late-in-long-backlog-stays-doubled.md)
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [A step that came with a move was listed only if the move was found slowly](bugs/step-with-a-move-goes-unlisted.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A test that stopped its site lost the port to another test](bugs/stopped-test-site-loses-its-port.md)
+- [Names that reported once kept a quiet site from ever having a map](bugs/strangers-keep-a-site-from-its-tied-map.md)
 - [Strays kept a tied site from getting any map](bugs/strays-keep-ties-from-a-map.md)
 - [The backfill located strays as sounds on a quiet site](bugs/strays-located-on-a-quiet-site.md)
 - [A stutter of the log slowed the next failover](bugs/stutter-slows-the-next-failover.md)
@@ -753,6 +781,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
 - [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
 - [Thunder that stood out from a drizzle passed for shots](bugs/thunder-in-drizzle.md)
+- [Thunder got lines on a tied map once some arrays had headings (partly fixed)](bugs/thunder-on-a-tied-map.md)
 - [Offsets in a heading, and hemispheres with no heading, were misread](bugs/tie-columns-misread.md)
 - [A tie taken at an array's new place went to its old place](bugs/tie-of-moved-array-goes-to-old-place.md)
 - [A set of ties lost its author](bugs/tie-set-loses-author.md)
@@ -778,7 +807,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Clocks from two epochs made two events of one old shot](bugs/two-epochs-times-double-a-shot.md)
 - [Two guns 200 m apart were merged as copies of one sound](bugs/two-guns-merged-as-copies.md)
 - [Two guns passed for a volley whose shots disagree](bugs/two-guns-pass-for-a-disputed-volley.md)
+- [The difference between two radio servers' clocks passed for a wait](bugs/two-radio-servers-misdate-shots.md)
 - [Two tables with one `url` left an EarthRanger event active](bugs/two-tables-make-event-active.md)
+- [Two tests failed once on a full machine](bugs/two-tests-raced-the-machine.md)
 - [A report that two tokens brought was withdrawn with the first](bugs/two-tokens-one-withdrawn.md)
 - [An array was called calibrated at a wrong tie that no sound had checked (fixed)](bugs/unchecked-tie-called-calibrated.md)
 - [An undo of ties that a later set had replaced made an empty version](bugs/undo-makes-an-empty-version.md)
@@ -789,6 +820,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A recording that was never closed read as a quiet one](bugs/unfinished-recording-reads-as-quiet.md)
 - [A column with no heading was joined to the angle before it](bugs/unheaded-column-joins-the-angle.md)
 - [A report could be in two live events if its clock changed unannounced](bugs/unlisted-clock-change-doubles-reports.md)
+- [Startled birds, or a located gun, hid a shot that could not be located](bugs/unplaced-shot-beside-other-sounds.md)
 - [A segment with a bad sector was never mended](bugs/unreadable-segment-never-mended.md)
 - [Another site's disk was not recognised if its archive was unreadable](bugs/unreadable-stranger-not-recognised.md)
 - [An untied site of 0.3.0 never sent EarthRanger or TAK its older shots](bugs/untied-030-site-never-sent.md)
@@ -805,6 +837,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
 - [A source that moved in small steps was shown where it had been](bugs/walking-source-shown-where-it-was.md)
+- [`watch` called a shot retracted that had only left the token's section](bugs/watch-calls-a-moved-shot-false.md)
 - [The way back to an earlier release ended in a traceback](bugs/way-back-needs-an-unstated-step.md)
 - [Rain, birds, saws and thunder taught a map from ties nonsense](bugs/weather-teaches-the-map-from-ties.md)
 - [A backlog that was a week old was located badly or not at all](bugs/week-old-backlog.md)
@@ -830,6 +863,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The advice to go on from a worker lost reports that a replica had](bugs/worker-advice-loses-reports.md)
 - [One request made a worker fill its disk](bugs/worker-fills-its-own-disk.md)
 - [A write that reached EarthRanger or TAK over five minutes late stood](bugs/write-over-five-minutes-late.md)
+- [Impossible altitudes in a survey doubled and lost shots](bugs/wrong-altitudes-double-shots.md)
 - [A wrong clock let a restore overrule later history, or put cursors back](bugs/wrong-clock-orders-histories.md)
 - [The leader's wrong clock stopped all alerts](bugs/wrong-clock-stops-alerts.md)
 - [A wrong count in one etcd database spoiled that member's log after a power cut](bugs/wrong-count-in-etcd.md)
