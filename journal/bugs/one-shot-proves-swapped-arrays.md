@@ -21,3 +21,5 @@ withheld lessons after honest rounds, where misses rose from 1 to 15 in one worl
 
 **Second fix.** Arrays are now [matched with ties](../matching-arrays-with-ties.md) from raw bursts (`tests/calibrate/test_tie_matching.py`). After an early swap, 2% of the bench's
 lines miss, where 15% did. The first shot's first lines still can. Rebooted arrays whose bursts were all too doubtful to teach are now set aside with their fellows.
+
+The figures above are from seeds that were used for tuning. On fresh seeds 5100 to 5102, with the swap before the first shot, 12.7% of 173 lines missed. That is not traced.
