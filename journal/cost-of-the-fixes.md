@@ -1,7 +1,15 @@
 # What the fixes of 0.7.0 cost
 
-Replays of a quiet tied site take about 30% more CPU time in fair weather, and about 12% more in rain. A busy site's
-replay takes about 5% more, which is within the spread of the runs. Intake by webhook varied too much to show a change.
+Release 0.6.0 and commit 501eb3c6 ran in turn on an otherwise idle machine, three times each, with three of the replays of
+the method below. Every new run is slower than every old one, and no cost was traced to one fix.
+
+| Replay, CPU seconds | 0.6.0 | 501eb3c6 | Change of the median |
+|---|---|---|---|
+| Busy | 64.6, 63.5, 63.9 | 82.2, 85.5, 88.0 | +34% |
+| Quiet, in fair weather | 15.3, 10.6, 11.1 | 18.3, 16.1, 16.0 | +45% |
+| Quiet, with 3 minutes of rain | 43.8, 39.2, 37.9 | 51.4, 50.9, 49.9 | +30% |
+
+## An earlier commit
 
 Release 0.6.0 (79c7df2d) and commit b6234d1a ran in turn on an otherwise idle machine with 32 cores, three times each,
 with no round to warm up. The table gives every run, in order. A replay's figure is its user and system CPU time.
