@@ -21,3 +21,8 @@ Only the wall clock spans a reboot, and if that is put forward, the arrays seem 
 That fix at first followed the machine's own clock. An independent test of it (by a model) restarted one node of three with a clock that was 30 s fast. Receipts are by the median clock, so all
 251 reports got a false age, and four shots were dated outside their bounds. The ages now follow the service's clock once the node is ready, and that case has none.
 The test is `test_a_machine_whose_clock_the_others_outvote_states_only_true_waits`.
+
+A further independent test (by a model) started that node first, so that it took uplinks before it knew the service's clock. Those kept their false ages, and two
+of four shots lay outside their bounds. An uplink whose wait rests on the wall clock now remembers what that clock showed, and its age is reckoned by the service's
+clock when it is stored. The test is `test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_ready`. An uplink that
+outlasts a further restart of that node, or that only a peer's copy brings to the log, still keeps the false age.

@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import shutil
 import sqlite3
+import time
+from datetime import UTC, datetime
 
 import pytest
 from prometheus_client import CollectorRegistry
@@ -17,7 +20,7 @@ from soundfix.model.report import Roster
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
-from tests.connectors.test_uplinks import frame
+from tests.connectors.test_uplinks import chirpstack, frame
 from tests.web.scripted import DEADLINE_S
 
 GATEWAY = Sender("gateway")
@@ -245,3 +248,37 @@ def test_a_live_uplink_does_not_wait_for_an_old_one(tmp_path):
             await uplinks.hold.until(lambda: live.settled)
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("waited_s", [0, 20])
+def test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_ready(
+    tmp_path, monkeypatch, waited_s
+):
+    class Outvoting(Service):
+        def now_s(self):
+            return time.time()
+
+        async def submit(self, reports, sender):
+            ages_s.extend(each.age_s or 0.0 for each in reports)
+            return await super().submit(reports, sender)
+
+    def take_stamped(uplinks, seq, stamped_s):
+        message = json.loads(chirpstack(frame(seq, time_s=stamped_s - seq)))
+        message["rxInfo"][0]["nsTime"] = datetime.fromtimestamp(stamped_s, UTC).isoformat()
+        uplinks.take(uplinks.read("chirpstack", json.dumps(message).encode(), GATEWAY), GATEWAY)
+
+    async def main():
+        async with node(tmp_path) as uplinks:
+            take_stamped(uplinks, 1, time.time())
+            await drain(uplinks, Service())
+        true_zero_s, began_s = hold.uptime_zero_s(), time.time()
+        for module in ("hold", "uplinks"):
+            monkeypatch.setattr(f"soundfix.connectors.{module}.uptime_zero_s", lambda: true_zero_s + 30)
+        async with node(tmp_path) as uplinks:
+            take_stamped(uplinks, 2, began_s - waited_s)
+            await drain(uplinks, Outvoting())
+        return time.time() - began_s
+
+    ages_s = []
+    held_s = asyncio.run(main())
+    assert ages_s == [pytest.approx(waited_s, abs=held_s + 1)]

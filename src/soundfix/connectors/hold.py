@@ -55,6 +55,8 @@ class Held:
     gateways: tuple[str, ...] = ()
     battery_percent: float | None = None
     """This and the gateways are as in `Opened`. The disk keeps neither."""
+    zero_s: float | None = None
+    """If `heard_s` rests on a wall clock: what that showed at an uptime of 0. It may prove to be wrong."""
     on_settled: tuple[Callable[[], None], ...] = ()
 
 

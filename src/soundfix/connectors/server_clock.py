@@ -84,11 +84,11 @@ class ServerClock:
         }
         """By boot and array, of a few: how far uptime was ahead of its own clock when it came promptly."""
         self._kept_s, self._is_checked = -math.inf, False
-        self._followed_zero_s: float | None = None
+        self.followed_zero_s: float | None = None
         """While the leads rest on the wall clock: the `zero_s` that they last followed."""
         if abs(leads_s.get(_UPTIME, math.inf)) > _PROMPT_S:
             if abs(self.least_s + wall_zero_s) < _AGREEING_S:
-                self._followed_zero_s = wall_zero_s
+                self.followed_zero_s = wall_zero_s
             else:
                 self._leave_wall_clock()
 
@@ -105,16 +105,16 @@ class ServerClock:
         return wait_s
 
     def _follow_service_clock(self) -> None:
-        if self._followed_zero_s is None:
+        if self.followed_zero_s is None:
             return
-        set_s = self._zero_s() - self._followed_zero_s
-        self._followed_zero_s += set_s
+        set_s = self._zero_s() - self.followed_zero_s
+        self.followed_zero_s += set_s
         self.least_s -= set_s
         self._kept = {name: lead_s - set_s for name, lead_s in self._kept.items()}
 
     def _leave_wall_clock(self) -> None:
         """If it has been set, the kept arrays would seem late by just as much as the server."""
-        self._followed_zero_s = None
+        self.followed_zero_s = None
         for name in list(self._kept):
             self._forget(name)
 
@@ -123,7 +123,7 @@ class ServerClock:
         self.least_s = min(ahead_s, self.least_s + _DRIFT * max(uptime_s - self._noted_s, 0.0))
         self._noted_s, wait_s = uptime_s, ahead_s - self.least_s
         if wait_s < _PROMPT_S:
-            if self._followed_zero_s is not None:
+            if self.followed_zero_s is not None:
                 self._leave_wall_clock()
             if len(self._prompt) > MAX_ARRAYS:
                 self._prompt.clear()
@@ -137,7 +137,7 @@ class ServerClock:
         if own := self._own_clocks.get(array) or self._part(array, ahead_s):
             return own.waited_s(stamped_s, uptime_s, array, frame)
         share = self._late_s(array, frame, uptime_s) / wait_s
-        if abs(share - 1) < _SHARE and (self._followed_zero_s is None or wait_s < _LONGEST_LINK_S):
+        if abs(share - 1) < _SHARE and (self.followed_zero_s is None or wait_s < _LONGEST_LINK_S):
             for each in self._newly_parted or ():
                 self._own_clocks.pop(each, None)
             self._doubt, self._is_checked, self._newly_parted = None, True, None

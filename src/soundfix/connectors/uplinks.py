@@ -29,7 +29,7 @@ from soundfix.connectors.hold import Held, Hold, uptime_zero_s
 from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
-from soundfix.model.report import MAX_ARRAYS, Report, Roster
+from soundfix.model.report import MAX_ARRAYS, Report
 from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
 from soundfix.store.uplink_file import HOLD_FILE, Uplink
 
@@ -46,6 +46,7 @@ class Arrival(NamedTuple):
     heard_s: float | None = None
     gateways: tuple[str, ...] = ()
     battery_percent: float | None = None
+    zero_s: float | None = None
 
 
 class _Queue(NamedTuple):
@@ -99,7 +100,7 @@ class Uplinks:
         if not isinstance(found, Opened):
             self.outcomes.labels("ignored").inc()
             return None
-        heard_s = time.monotonic()
+        heard_s, zero_s = time.monotonic(), None
         if found.stamped_s is not None:
             if (clock := self._clocks.get(sender.name)) is None:
                 clock = self._clocks[sender.name] = ServerClock(
@@ -108,10 +109,13 @@ class Uplinks:
                     self._zero_s,
                     uptime_zero_s(),
                 )
-            heard_s -= clock.waited_s(found.stamped_s, heard_s, found.array, found.frame)
+            if waited_s := clock.waited_s(found.stamped_s, heard_s, found.array, found.frame):
+                heard_s, zero_s = heard_s - waited_s, clock.followed_zero_s
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
-        return Arrival(Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery)
+        return Arrival(
+            Uplink(sender.name, found.array, found.frame), heard_s, found.gateways, battery, zero_s
+        )
 
     def _zero_s(self) -> float:
         """Return the service's time at an uptime of 0, or this machine's until that is known."""
@@ -131,7 +135,7 @@ class Uplinks:
         held = self.hold.take(uplink)
         if is_new or (held.copies == 1 and held in self._deferred):
             self._deferred.pop(held, None)
-            _, held.heard_s, held.gateways, held.battery_percent = arrival
+            _, held.heard_s, held.gateways, held.battery_percent, held.zero_s = arrival
             if (service := self._service) and service.ready:
                 queue = _Queue(
                     sender.name, sender, None, min(times_of(uplink.frame)) < service.now_s() - LIVE_S
@@ -146,7 +150,7 @@ class Uplinks:
         is_new = arrival.uplink not in self.hold
         held = self.hold.take(arrival.uplink, is_copy=True)
         if is_new:
-            _, held.heard_s, held.gateways, held.battery_percent = arrival
+            _, held.heard_s, held.gateways, held.battery_percent, held.zero_s = arrival
             self._deferred[held] = None
         return held
 
@@ -262,7 +266,7 @@ class Uplinks:
         service: Service, batch: list[Held], sender: Sender
     ) -> tuple[Mapping[str, str], frozenset[str]]:
         """Return the cause for each array that is refused, and the arrays that must wait."""
-        reports = [each for held in batch for each in _reports_of(held, service.roster)]
+        reports = [each for held in batch for each in _reports_of(held, service)]
         try:
             causes = await service.submit(reports, sender)
         except Flooding as error:
@@ -283,10 +287,11 @@ def _take_newest(waiting: deque[Held]) -> list[Held]:
     return batch[::-1]
 
 
-def _reports_of(held: Held, roster: Roster) -> list[Report]:
+def _reports_of(held: Held, service: Service) -> list[Report]:
     """Return an uplink's reports with its hints, and how long they have waited since the server had them."""
-    age_s = 0.0 if held.heard_s is None else round(time.monotonic() - held.heard_s, 3)
-    (_, array, frame), gateways = held.uplink, held.gateways
+    now_s = time.monotonic() if held.zero_s is None else service.now_s() - held.zero_s
+    age_s = 0.0 if held.heard_s is None else round(now_s - held.heard_s, 3)
+    (_, array, frame), gateways, roster = held.uplink, held.gateways, service.roster
     gateway = gateways[0] if gateways else None
     # The strongest gateway varies from one uplink to the next, so an array keeps one that still hears it.
     if len(gateways) > 1 and (known := roster.gateways.get(roster.arrays.index.get(array, -1))) in gateways:
