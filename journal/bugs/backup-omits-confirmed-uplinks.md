@@ -9,5 +9,8 @@
 - **A fault of the first fix:** The uplinks got receipts past the `until` of a later withdrawal, so a forged shot returned.
   Those that such a withdrawal may have covered are now stored as withdrawn, which can be cancelled. This goes by the
   withdrawals that the restoring machine knows.
+- **A fault of the second fix:** An independent test of it (by a model) withdrew two other seconds of the token, and the
+  restore then withdrew a true shot without a word. The restore now looks the uplinks up in the archives that survive, and
+  keeps those whose receipts no withdrawal covers. It says how many of the rest will be withdrawn, and under which token.
 - **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
 - **Test:** `tests/cluster/test_backed_up_uplinks.py`.

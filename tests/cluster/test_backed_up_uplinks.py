@@ -6,11 +6,13 @@ import time
 import msgspec
 import pytest
 
+from soundfix.formats.frames import decode_frame
 from soundfix.store.records import Put
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.cluster.folders import RESTORE_REAL, soundfix, writing
 from tests.cluster.test_lineage import backed_up
+from tests.connectors.test_uplinks import frame
 
 EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
 
@@ -47,3 +49,28 @@ def test_an_uplink_that_a_later_withdrawal_may_have_covered_does_not_return_unde
         "restored/mqtt/north",
         "mqtt/north",
     ]
+
+
+def test_a_surviving_archive_shows_which_uplinks_a_later_withdrawal_covered(tmp_path, ports):
+    site = backed_up(tmp_path, ports, 1)
+    true, forged, unknown = (Uplink("mqtt/north", "oak", frame(seq)) for seq in range(3))
+    with contextlib.closing(UplinkFile(site.n1 / HOLD_FILE)) as file:
+        file.change((), dict.fromkeys([true, forged, unknown]), {})
+        soundfix("backup", tmp_path / "held", "--dir", site.dir)
+        file.change([true, forged, unknown], {}, {})
+    now_s = time.time()
+    made = Withdrawal(
+        id="w", token="mqtt/north", since=now_s + 0.1, until=now_s + 0.3, time=now_s, by="Ada", first_report=0
+    )
+    with writing(site.n1) as store:
+        for each, received_s in (true, now_s), (forged, now_s + 0.2):
+            store.apply(store.record_of(decode_frame(each.array, each.frame), received_s, each.sender))
+        store.apply(Put(WITHDRAWAL_PREFIX + made.id, 0, msgspec.msgpack.encode(made)))
+    said = soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
+    assert [each.sender for each in UplinkFile(site.n1 / HOLD_FILE).look()] == [
+        "mqtt/north",
+        "restored/mqtt/north",
+        "restored/mqtt/north",
+    ]
+    assert "covered 2 of the uplinks" in said
+    assert "held/restored/mqtt/north" in said

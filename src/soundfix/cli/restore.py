@@ -120,6 +120,11 @@ def restore(
             f"{state.num_lost_reports} of those reports, and {state.num_lost_lines} more lines, were LOST to "
             "damage before this backup was made. An earlier backup may have them.\n"
         )
+    for token, count in restored.doubted_uplinks.items():
+        click.echo(
+            f"A later withdrawal may have covered {count} of the uplinks that the backup holds, so they will "
+            f"be stored as WITHDRAWN, under the token {token}. If they are true, cancel that withdrawal.\n"
+        )
     _tell_of_settings(site_dir, restored, trial)
     _tell_of_retention(restored)
     _tell_of_tokens(site_dir, restored)

@@ -57,10 +57,14 @@ def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:
 
 def lacking_reports(path: Path, ids: range, other_path: Path, patience_s: float) -> list[StoredReport]:
     """Return those of an archive's reports with these ids that are `lacking_among` the other's."""
+    return lacking_among(stored_reports(path, ids), other_path, patience_s)
+
+
+def stored_reports(path: Path, ids: range) -> list[StoredReport]:
+    """Return an archive's reports with these ids, with none marked as withdrawn."""
     with contextlib.closing(Archive(path, 0)) as archive:
         senders = Names(["", *read_all(archive.settings(), SENDER_PREFIX, str)])
-        reports = _decode_lines(export_reports(archive, ids, None, archive.roster().kinds, senders, ()))
-    return lacking_among(reports, other_path, patience_s)
+        return _decode_lines(export_reports(archive, ids, None, archive.roster().kinds, senders, ()))
 
 
 def lacking_among(reports: list[StoredReport], path: Path, patience_s: float) -> list[StoredReport]:

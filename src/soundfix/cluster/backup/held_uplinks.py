@@ -3,18 +3,22 @@
 import contextlib
 import logging
 import sqlite3
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from soundfix.cluster.backup.stopped import readable_folder
+from soundfix.cluster.backup.stopped import History, readable_folder
 from soundfix.cluster.files.carried import Carried
+from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import InputError
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.lacking import stored_reports
+from soundfix.store.senders import HELD_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.state import Setting
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 
 _DOUBTED = "restored/"
+_SOUGHT_REPORTS = 250_000  # Held uplinks are among the first that a log takes once it can.
 _FAULTS = (ArchiveDamaged, sqlite3.Error, OSError)
 
 _logger = logging.getLogger(__name__)
@@ -34,11 +38,14 @@ def held_in(folders: Iterable[Path], spare: Path) -> list[Uplink]:
     return list(found)
 
 
-def hold_again(folder: Path, carried: Carried, settings: Mapping[str, Setting]) -> None:
+def hold_again(
+    folder: Path, carried: Carried, settings: Mapping[str, Setting], source: History, survivors: list[History]
+) -> Counter[str]:
     """Have a stopped node store a backup's uplinks once it serves. The log passes over those that it has.
 
-    They get new receipts, past the end of a withdrawal that may have covered them in the lost history. Any
-    such get a sender that no token has, and so are stored as withdrawn.
+    They get new receipts, past the end of a withdrawal that may have covered them in the lost history. Unless
+    a survivor shows that none did, they get a sender that no token has, and so are stored as withdrawn.
+    Return how many those are, by the token that their withdrawal will name.
     """
     ended = [
         each
@@ -46,11 +53,13 @@ def hold_again(folder: Path, carried: Carried, settings: Mapping[str, Setting]) 
         if not each.cancelled and each.until is not None and each.until >= carried.taken_s
     ]
     senders, arrays = {each.token for each in ended}, {each.array for each in ended}
+    doubted = {each for each in carried.uplinks if each.sender in senders or each.array in arrays}
+    for survivor in survivors:
+        if doubted and survivor.covers(source):
+            with contextlib.suppress(InputError, *_FAULTS):
+                doubted -= _never_withdrawn(doubted, ended, source, survivor)
     uplinks = [
-        each._replace(sender=_DOUBTED + each.sender)
-        if each.sender in senders or each.array in arrays
-        else each
-        for each in carried.uplinks
+        each._replace(sender=_DOUBTED + each.sender) if each in doubted else each for each in carried.uplinks
     ]
     try:
         with contextlib.closing(UplinkFile(folder / HOLD_FILE)) as file:
@@ -58,3 +67,25 @@ def hold_again(folder: Path, carried: Carried, settings: Mapping[str, Setting]) 
             file.change((), dict.fromkeys(uplinks), leads_s)
     except _FAULTS as error:
         raise InputError(f"cannot add the backup's uplinks to {folder / HOLD_FILE}: {error}") from error
+    return Counter(HELD_PREFIX + _DOUBTED + each.sender for each in doubted)
+
+
+def _never_withdrawn(
+    uplinks: set[Uplink], withdrawals: list[Withdrawal], source: History, survivor: History
+) -> set[Uplink]:
+    """Return those whose reports the log took after the backup, at moments that no withdrawal covers."""
+    first_id = source.state.next_report_id
+    ids = range(first_id, min(first_id + _SOUGHT_REPORTS, survivor.state.next_report_id))
+    standing = {
+        (report.token, report.array, report.boot, report.seq)
+        for report in stored_reports(survivor.path, ids)
+        if not any(each.covers(report.token, report.array, report.received or 0.0) for each in withdrawals)
+    }
+    return {
+        each
+        for each in uplinks
+        if all(
+            (each.sender, each.array, report.boot, report.seq) in standing
+            for report in decode_frame(each.array, each.frame)
+        )
+    }

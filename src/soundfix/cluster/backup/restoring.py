@@ -102,6 +102,8 @@ class Restored:
     days: int | None
     """The limit of retention that is in force."""
     backup_days: int | None
+    doubted_uplinks: Mapping[str, int]
+    """How many of the backup's uplinks will be stored as withdrawn, by the token of that withdrawal."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -236,9 +238,10 @@ def restore(
             mark = str(kept.known_until_s).encode() if purpose == "trial" else None
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
         with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later) as state:
-            is_own = any(each.shares_log(source) for each in (*site.present, *site.set_aside))
+            survivors, doubted = [*site.present, *site.set_aside], dict[str, int]()
+            is_own = any(each.shares_log(source) for each in survivors)
             if carried and carried.uplinks:
-                hold_again(target, carried, kept.settings)
+                doubted = hold_again(target, carried, kept.settings, source, survivors)
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())
@@ -255,6 +258,7 @@ def restore(
         put,
         days_of(kept.settings),
         days_of(source.settings),
+        doubted,
     )
 
 
