@@ -22,7 +22,6 @@ from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import admit, confirm, count_spots, is_usual
-from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -136,7 +135,7 @@ class Refiner:
         if (answer := _solve_if_borne_out(order, self._workers, effort)) is None:
             return self._refine_freely(frame, now_s, effort)
         _charge(effort, order, answer.num_iterations)
-        if assessed and is_large(working_map) and self._is_still_moving(job, answer):
+        if assessed and self._is_still_moving(job, answer):
             answer = replace(answer, uncertainty=None)
             working_map.call_for_passes(frame, 1, job.placements)
         self._adopt(job, answer)
