@@ -1,6 +1,8 @@
 """A part's view of the archive gives all that concerns its arrays, and reads little else."""
 
+import gc
 import pickle
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -94,3 +96,17 @@ def test_a_gateways_resent_reports_are_found_among_the_tiles_of_its_ground(store
     own = store.rows[np.isin(store.rows["array"], store.site.plan.own(5, NUM_ARRAYS)[:9])]
     assert sorted(history._archive.repeated_by(own)["id"]) == own["id"].tolist()
     assert sum(history.unpacked) < STOP_ID / 5
+
+
+def test_a_backfill_s_jobs_leave_no_files_for_the_garbage_collector(store, history):
+    def num_open():
+        return sum(each.resolve() == store.path for each in Path("/proc/self/fd").iterdir())
+
+    opener, before = pickle.dumps(history.opener()), num_open()
+    gc.disable()
+    try:
+        for _ in range(5):
+            assert len(pickle.loads(opener)().reports_by_id(NUM_ARRAYS, NUM_ARRAYS + 3)) == 3
+        assert num_open() <= before + 1
+    finally:
+        gc.enable()

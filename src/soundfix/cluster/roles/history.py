@@ -145,8 +145,8 @@ class ArchiveHistory:
 
     def opener(self) -> Callable[[], History]:
         recent = range(self.reports.first_id, self.reports.next_id)
-        reopen = partial(_reopen, self._path, self.reports.tail, recent, (self._whole or self).withdrawals)
-        return reopen if self._arrays is None else partial(_reopen_view, reopen, self._run, self._arrays)
+        withdrawals = (self._whole or self).withdrawals
+        return partial(_reopen, self._path, self._run, self.reports.tail, recent, withdrawals, self._arrays)
 
     def mask(self, reports: Table) -> Table:
         """Turn the reports that the live locator must not hear into heartbeats without a time, in place.
@@ -234,23 +234,15 @@ def _politely(job: Callable[[], _Result], is_of_part: bool) -> _Result:
 
 
 def _reopen(
-    path: Path,
-    tail: str,
-    recent: range,
-    withdrawals: Sequence[Withdrawn],
-    open_archive: Callable[[Path], Archive] = Archive,
+    path: Path, run: UUID, tail: str, recent: range, withdrawals: Sequence[Withdrawn], arrays: Ints | None
 ) -> History:
-    history = ArchiveHistory(path, open_archive(path), recent.start, masked_id=0, tail=tail)
+    history = ArchiveHistory(path, _lasting_archive(run, path), recent.start, masked_id=0, tail=tail)
     history.reports.next_id = recent.stop
     history.withdrawals = withdrawals
-    return history
-
-
-def _reopen_view(reopen: Callable[..., History], run: UUID, arrays: Ints) -> History:
-    return reopen(open_archive=partial(_lasting_archive, run)).of(arrays)
+    return history if arrays is None else history.of(arrays)
 
 
 @lru_cache(1)
 def _lasting_archive(run: UUID, path: Path) -> Archive:
-    """One core's jobs share a reader, which has their districts unpacked. Each would take it 0.5 s afresh."""
+    """One core's jobs share a reader. One each would keep its file and caches until a full collection."""
     return Archive(path)
