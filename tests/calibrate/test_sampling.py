@@ -14,24 +14,28 @@ def large(monkeypatch):
     monkeypatch.setitem(vars(SAMPLING), "large_arrays", 50)
 
 
-@pytest.mark.parametrize(
-    ("is_large", "seed", "bend_m"), [(True, 3, 150.0), (True, 3, 55.0), (False, 4, 750.0)]
-)
-def test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_shown(
-    request, is_large, seed, bend_m
-):
-    if is_large:
-        request.getfixturevalue("large")
-    drive = Drive(world := make_world("fernmoor", seed, num_arrays=200, duration_s=100.0))
+def first_shown_after_a_bend(world, bend_m):
+    drive = Drive(world)
     while not drive.steps:
         drive.until(drive.now_s + 1e-3)
     positions_m = drive.calibrator._working_map.placements["position_m"]
     x_m = positions_m[:, 0] - positions_m[:, 0].mean()
     positions_m[:, 1] += bend_m * (x_m / np.abs(x_m).max()) ** 2
     assert not drive.until(drive.now_s + 1e-3).epochs
-    first = drive.until(drive.now_s + 20).epochs[0][1]
-    assert np.abs(errors_m(world, first, scaled=True)).max() < 25
-    assert len(calibrated(first)) > (180 if is_large else 150)
+    return drive.until(drive.now_s + 20).epochs[0][1]
+
+
+@pytest.mark.parametrize("bend_m", [150.0, 55.0])
+def test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_shown(large, bend_m):
+    world = make_world("fernmoor", 3, num_arrays=200, duration_s=100.0)
+    first = first_shown_after_a_bend(world, bend_m)
+    assert len(calibrated(first)) > 180 and np.abs(errors_m(world, first, scaled=True)).max() < 25
+
+
+def test_so_does_a_small_map():
+    world = make_world("fernmoor", 4, num_arrays=200, duration_s=130.0)
+    first = first_shown_after_a_bend(world, 750.0)
+    assert len(calibrated(first)) > 150 and np.abs(errors_m(world, first, scaled=True)).max() < 25
 
 
 def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):
