@@ -3,8 +3,13 @@
 import functools
 from dataclasses import replace
 
+import numpy as np
+
+from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.validate.trials import hold_trials
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.calibrate.driving import Drive, calibrated
+from tests.calibrate.driving import Drive, calibrated, grove
 from tests.calibrate.test_checker import faults
 
 
@@ -20,3 +25,21 @@ def test_a_crowd_that_keeps_detectors_dead_withdraws_nothing_of_a_right_map():
     world, good = crowded_site()
     drive = Drive(world, previous=good).until(30)
     assert not faults(drive) and len(calibrated(drive.last)) == 250
+
+
+def test_a_report_that_a_wrong_clock_makes_early_does_not_excuse_the_miss_of_its_own_sound():
+    world = grove()
+    true, reports = true_calibration(world), world.reports[:4000].copy()
+    stepped = np.unique(reports["array"])[::8]
+    reports["array_time_s"][np.isin(reports["array"], stepped)] -= 0.3
+
+    def num_misses(dead_s):
+        drive = Drive(world, previous=replace(true, noise=replace(true.noise, dead_s=dead_s)))
+        working_map = drive.until(1e-3).calibrator._working_map
+        heard = Association.of(reports, working_map, Effort())
+        trials = hold_trials(heard, heard.trusted(), working_map)
+        ids = working_map.placements["id"][np.isin(working_map.placements["array"], stepped)]
+        return np.count_nonzero(~trials["heard"] & np.isin(trials["placement_id"], ids))
+
+    # Other sounds do come within so long a dead time, and excuse some.
+    assert num_misses(1.0) > 0.5 * num_misses(0.0) > 50

@@ -38,8 +38,10 @@ _MOMENT_S = 4.0  # either side of a sound, which allows for its flight and for a
 _SWAMPED_RATIO = 2.0
 _SWAMPED_REPORTS = 4
 # A detector is dead for a moment after each report. Where that takes this share of its time, as in a crowd,
-# a sound that came in such a moment is no miss. Elsewhere the report may be that sound's, on a wrong map.
+# a sound that came in such a moment is no miss. A report that points at it may be its own, though.
 _OFTEN_DEAD_SHARE = 0.2
+_SAME_BEARING_RAD = 0.2
+_SHIFT_M = 80.0  # Ground that is further out on the map moves most arrivals out of the dead time.
 _ONSET_ERROR_S = 0.03  # A vague onset and the error of a fix move a sound's arrival by about this much.
 # Across a crack of a few tens of metres the locator still takes many reports, by their directions alone.
 _ON_TIME_SIGMAS = 2.0
@@ -88,7 +90,11 @@ def hold_trials(heard: Association, trusted: Association, working_map: WorkingMa
     missed &= _count_around(sender[wet], sent_s[wet], near, tested_s) == 0
     dead_s = working_map.calibration.noise.dead_s
     due_s = tested_s + range_m[tested, rank] / working_map.regions["speed_mps"][sounds["region"][tested]]
-    was_dead = _count_around(sender, sent_s, near, due_s - dead_s / 2, dead_s / 2 + _ONSET_ERROR_S) > 0
+    last = _last_before(sender, sent_s, near, due_s + _ONSET_ERROR_S)
+    was_dead = (sender[last] == near) & (
+        np.abs(due_s - dead_s / 2 - sent_s[last]) < dead_s / 2 + _ONSET_ERROR_S
+    )
+    was_dead &= ~_point_at(heard.reports["doa"][clocked][last], working_map.placements, near, sounds[tested])
     missed &= ~(was_dead & (sent * dead_s > _OFTEN_DEAD_SHARE * 2 * _MOMENT_S))
 
     late_s, sigma_s = (trusted.matches[name][:, 0] for name in ("residual", "sigma"))
@@ -158,10 +164,23 @@ def _renumbered(trials: Table) -> Table:
     return trials
 
 
-def _count_around(
-    sender: Ints, sent_s: Floats, asked: Ints, asked_s: Floats, within_s: float = _MOMENT_S
-) -> Ints:
+def _count_around(sender: Ints, sent_s: Floats, asked: Ints, asked_s: Floats) -> Ints:
     """Return how many reports each asked placement sent about its moment."""
     sent = np.sort(sender + 1j * sent_s)
-    first, stop = (np.searchsorted(sent, asked + 1j * (asked_s + lag_s)) for lag_s in (-within_s, within_s))
+    first, stop = (np.searchsorted(sent, asked + 1j * (asked_s + lag_s)) for lag_s in (-_MOMENT_S, _MOMENT_S))
     return np.asarray(stop - first)
+
+
+def _last_before(sender: Ints, sent_s: Floats, asked: Ints, asked_s: Floats) -> Ints:
+    """Return each asked placement's last report before its moment, or another's if it has none."""
+    order = np.lexsort((sent_s, sender))
+    return np.asarray(order[np.searchsorted((sender + 1j * sent_s)[order], asked + 1j * asked_s) - 1])
+
+
+def _point_at(doa: Floats, placements: Table, hearer: Ints, sounds: Table) -> Mask:
+    """Return whether each direction could be that of its sound. One that was not measured could be."""
+    told = np.einsum("nij,nj->ni", placements["frame_from_array"][hearer], doa)[:, :2] @ [1, 1j]
+    true = (sounds["position_m"] - placements["position_m"][hearer])[:, :2] @ [1, 1j]
+    return np.asarray(
+        ~(np.abs(np.angle(told * true.conj())) > _SAME_BEARING_RAD + np.arctan2(_SHIFT_M, np.abs(true)))
+    )
