@@ -12,5 +12,6 @@
 - **A fault of the second fix:** An independent test of it (by a model) withdrew two other seconds of the token, and the
   restore then withdrew a true shot without a word. The restore now looks the uplinks up in the archives that survive, and
   keeps those whose receipts no withdrawal covers. It says how many of the rest will be withdrawn, and under which token.
+- **Also:** `--withdraw-token` refused a token whose only reports in the backup were such uplinks. It now knows their names too.
 - **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
 - **Test:** `tests/cluster/test_backed_up_uplinks.py`.

@@ -8,9 +8,9 @@ import pytest
 
 from soundfix.formats.frames import decode_frame
 from soundfix.store.records import Put
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal
+from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
-from tests.cluster.folders import RESTORE_REAL, soundfix, writing
+from tests.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.cluster.test_lineage import backed_up
 from tests.connectors.test_uplinks import frame
 
@@ -74,3 +74,15 @@ def test_a_surviving_archive_shows_which_uplinks_a_later_withdrawal_covered(tmp_
     ]
     assert "covered 2 of the uplinks" in said
     assert "held/restored/mqtt/north" in said
+
+
+@pytest.mark.parametrize("option", [("--withdraw-token", "mqtt/north"), ("--withdraw-array", "elm")])
+def test_a_restore_can_withdraw_what_a_backup_has_only_as_held_uplinks(tmp_path, ports, option):
+    site = backed_up(tmp_path, ports, 1)
+    with contextlib.closing(UplinkFile(site.n1 / HOLD_FILE)) as file:
+        file.change((), {LATER: None}, {})
+        soundfix("backup", tmp_path / "held", "--dir", site.dir)
+    withdrawing = (*option, "2020-01-01T00:00:00Z", "--places", "keep")
+    soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", tmp_path / "new", *withdrawing)
+    (made,) = read_all(history_of(tmp_path / "new/n1").settings, WITHDRAWAL_PREFIX, Withdrawal)
+    assert made.covers(LATER.sender, LATER.array, time.time())

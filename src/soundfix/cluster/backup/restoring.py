@@ -230,7 +230,7 @@ def restore(
         if not kept.has_witness:
             keep_reports(kept.settings, None)  # An admin may have lifted the limit since.
         site.lift_doubtful_limit(source, kept.settings)
-        _check_withdrawn(source, later)
+        _check_withdrawn(source, carried, later)
         later.apply(kept.settings, max(time.time(), source.state.active_s))
         secrets = _issue_lacking_tokens(settings, kept, source)
         if source.is_trial() != (purpose == "trial"):
@@ -309,10 +309,12 @@ def _furthest_from(folder: Path, folders: list[Path]) -> History:
         raise InputError(f"{folder} is damaged ({error}): use another node's, or a backup") from error
 
 
-def _check_withdrawn(source: History, later: LaterChanges) -> None:
+def _check_withdrawn(source: History, carried: Carried | None, later: LaterChanges) -> None:
     """A mistyped name would leave the reports that were meant counting."""
     with contextlib.closing(Archive(source.path)) as archive:
         known = {*archive.roster().arrays.names, *read_all(source.settings, SENDER_PREFIX, str)}
+    for uplink in carried.uplinks if carried else ():
+        known |= {uplink.sender, uplink.array}
     for sender, array, _ in later.withdrawn:
         if (sender or array) not in known:
             raise InputError(f"the backup has no report of {sender or array}, so there is none to withdraw")
