@@ -21,6 +21,7 @@ Stored calibrations hold these words, or the beginning of them, so add to them o
 """
 
 _SAME_SPOT_DEG = 0.002  # This is about 200 m, within which any two fixes of one array lie.
+_ROUNDING_DEG = 1e-5
 _SITE_SPAN_DEG = 1.0  # Few sites reach further than this from their middle.
 
 
@@ -95,9 +96,14 @@ def _is_same_fix(one: Tie, other: Tie) -> bool:
 
 
 def _is_slip_of(one: Tie, other: Tie) -> bool:
-    """Return whether two ties are of one spot, but for swapped columns or dropped signs."""
+    """Return whether two ties are one fix, but for swapped columns or dropped signs.
+
+    One that is only near the other is a later survey's, unless their times agree.
+    """
     first, second = (sorted((abs(tie.lat), abs(tie.lon))) for tie in (one, other))
-    return math.dist(first, second) < _SAME_SPOT_DEG and not in_one_site(one, other.lat, other.lon)
+    within_deg = _SAME_SPOT_DEG if one.time == other.time else _ROUNDING_DEG
+    is_elsewhere = math.dist((one.lat, one.lon), (other.lat, other.lon)) > 2 * _SAME_SPOT_DEG
+    return is_elsewhere and math.dist(first, second) < within_deg
 
 
 def judged(verdicts: Iterable[tuple[int, Tie, str]]) -> tuple[Table, tuple[tuple[int, str], ...]]:
