@@ -10,4 +10,6 @@
 - **A fault of the first fix:** Phones are numbered by their lines, so an edit of their file passed for moves, and one
   phone's record replaced another's waiting gunshot. Moves now go by the name in the settings, and replace nothing owed.
   That in turn gave all the phones of a moved list one phone's alerts, so each now follows the phone that had its line.
+  A further independent test (by a model) corrected a URL and also added or removed a line, and that ranger never got the gunshot
+  that waited. Nothing then tells which old URL a new one replaces, so it takes the waiting alerts of all that have gone.
 - **Test:** `test_a_table_takes_its_waiting_alerts_to_its_new_address` in `tests/connectors/test_tables_of_one_tool.py`.

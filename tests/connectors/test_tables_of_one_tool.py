@@ -224,9 +224,12 @@ def formers_of(phones):
     }
     after = [
         SimpleNamespace(
-            tables=[SimpleNamespace(settings=SimpleNamespace(name=name))], names=[name], tool_kind="apprise"
+            tables=[SimpleNamespace(settings=SimpleNamespace(name=name))],
+            names=[name],
+            tool_kind="apprise",
+            address=phone,
         )
-        for name in names[: len(phones)]
+        for name, phone in zip(names, phones, strict=False)
     ]
     moves = find_moves(after, [key if key in before else None for key in phones], before)
     return [[former for former, _ in came] for came in moves]
@@ -239,6 +242,11 @@ def test_a_phone_that_only_changes_its_line_takes_no_other_phones_alerts(phones)
 
 def test_each_phone_of_a_list_that_moves_takes_its_own_alerts_along():
     assert formers_of(["ada's new", "bob's new"]) == [["ada"], ["bob"]]
+
+
+@pytest.mark.parametrize("phones", [["new", "ada's new", "bob's new"], ["bob's new"]])
+def test_a_corrected_phone_whose_line_has_changed_too_takes_all_that_may_be_its_own(phones):
+    assert "bob" in formers_of(phones)[-1]
 
 
 @pytest.mark.parametrize("removed", ["table", "kind"])

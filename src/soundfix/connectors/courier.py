@@ -25,7 +25,7 @@ from soundfix.connectors.outbox import RECENT_S, Outbox
 from soundfix.connectors.problems import FAILING_PREFIX, RESTORED_KEY
 from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
-from soundfix.connectors.told import Place, Records, ShownFlood, page_of, pages_of
+from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, page_of, pages_of
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
@@ -112,8 +112,10 @@ class Shelf:
             name for name, told in theirs.items() if (told.owed or told.folded) and table.takes(told.kind)
         ]
         await self.read(records, map(page_of, waiting))
+        # A new URL on an old one's line has that one's records, but may be another ranger's.
+        is_told = not (table.tool.traits.wakes_people and place.address != digest_of(table.tool.address))
         for name in waiting:
-            if name not in records or not (records[name].sent or records[name].owed):
+            if name not in records or not ((records[name].sent and is_told) or records[name].owed):
                 records[name] = theirs[name]
                 records.touch(name)
 

@@ -147,8 +147,26 @@ def find_moves(
             ]
             # A phone follows the one that had its line.
             same_line = [former for former in left if table.settings.name in places[former].names]
-            came += [(former, table) for former in (same_line or left)[:1]]
+            unsure = _unsure_formers(destination, name, destinations, places)
+            came += [(former, table) for former in unsure or (same_line or left)[:1] if former != key]
     return moves
+
+
+def _unsure_formers(
+    phone: Destination, name: str, destinations: Sequence[Destination], places: Mapping[str, Place]
+) -> list[str]:
+    """Return the places of all the URLs that a list has lost, if a new one may be the heir of any.
+
+    That is so where the list has also grown or shrunk. A repeated alert does less harm than a lost one.
+    """
+    now = {each.address for each in destinations if name in _unnumbered(each.names)}
+    before = {
+        place.address: key
+        for key, place in places.items()
+        if place.tool == phone.tool_kind and not place.absent and name in _unnumbered(place.names)
+    }
+    is_unsure = phone.address not in before and len(now) != len(before)
+    return [key for address, key in before.items() if is_unsure and address not in now]
 
 
 def _unnumbered(names: Iterable[str]) -> list[str]:
