@@ -129,9 +129,9 @@ def _csv_cells(row: Row) -> dict[str, Any]:
         return cells
     original = cells.pop("as_published", None) or {}
     original = original | original.get("ellipse", {})
-    # The bounds come last, so that a program which counts columns finds the older ones in their places.
-    bounds = {name: cells.pop(name) for name in _BOUNDS if name in cells}
-    return cells | {f"as_published_{name}": original.get(name) for name in _PLACE} | bounds
+    # Newer columns come last, so that a program which counts columns finds the older ones in their places.
+    newer = {name: cells.pop(name) for name in (*_BOUNDS, "may_repeat", "possible_repeats") if name in cells}
+    return cells | {f"as_published_{name}": original.get(name) for name in _PLACE} | newer
 
 
 def _csv_line(values: Sequence[Any]) -> str:
