@@ -147,6 +147,13 @@ def test_emptying_the_ties_must_be_meant(node):
     assert tied(node) == ["a1", "a2"]
 
 
+@pytest.mark.parametrize(("path", "newest"), [("events", "may_repeat"), ("incidents", "possible_repeats")])
+def test_a_csv_export_s_newest_column_is_its_last(node, path, newest):
+    node.publish(node.line())
+    header = node.ask("GET", f"/v1/{path}?format=csv").body.decode("utf-8-sig").splitlines()[0].split(",")
+    assert header[-4:] == ["as_published_z", "time_earliest", "time_latest", newest]
+
+
 def test_undo_goes_back_one_change_at_a_time_to_the_ties_of_an_earlier_release(node):
     store_as_an_earlier_release(node, "ties", [{"array": "a0", "lat": 54.0, "lon": -2.0, "accuracy_m": 8.0}])
     sets = [["a0"], ["a1"], ["a1", "a2"], ["a1"]]
@@ -162,6 +169,15 @@ def test_undo_goes_back_one_change_at_a_time_to_the_ties_of_an_earlier_release(n
     command(node, "ties", "--restore", "3")
     assert tied(node) == ["a1", "a2"]
     assert "no set of ties" in command(node, "ties", "--restore", "99").output
+
+
+def test_undo_leaves_the_ties_of_another_token_with_the_same_label(node):
+    north, south = (node.ask("POST", "/v1/tokens", '{"role":"admin"}').json["token"] for _ in range(2))
+    for secret, names in (north, ["a0", "a1"]), (south, ["a1", "a2"]):
+        rows = "".join(f"{name},54.00{name[1]},-2.0,8\n" for name in names)
+        assert node.ask("POST", "/v1/ties", HEADER + rows, token=secret).status == 200
+    assert node.ask("POST", "/v1/ties/undo", "{}", token=north).status == 200
+    assert tied(node) == ["a1", "a2"]
 
 
 def test_of_edits_made_from_one_version_only_one_is_taken(node):

@@ -58,6 +58,12 @@ class KeptSet(msgspec.Struct, Generic[Row], frozen=True):
     """The version whose change it took back, if later changes were left standing."""
     made_as: int | None = None
     """If an undo brought it back, the version that it first had."""
+    token: str | None = None
+    """The id of the token that made it. Releases up to 0.6.0 kept only its label."""
+
+    def may_be_by(self, by: str | None, token: str | None) -> bool:
+        """Return whether the token with this label and id may have made it."""
+        return self.token == token if self.token and token else self.by in (by, None)
 
     @property
     def first_version(self) -> int:
@@ -174,7 +180,8 @@ class Register(Generic[Row]):
         """Return the rows that other authors have entered again since a change."""
         found = (self._read(settings, key) for key in list(settings) if key.startswith(self.again_prefix))
         later = (each for each in found if each and each.version >= change.first_version)
-        return {row for each in later if each.by != change.by for row in self.rows(settings, each.pieces)}
+        others = (each for each in later if not each.may_be_by(change.by, change.token))
+        return {row for each in others for row in self.rows(settings, each.pieces)}
 
     def _read(self, settings: Settings, key: str) -> KeptSet[Row] | None:
         setting = settings.get(key)

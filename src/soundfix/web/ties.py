@@ -207,7 +207,7 @@ async def _answer(request: web.Request, ties: FixSet[Tie], ignored: Iterable[str
     described = await _described(request, ties, ties.kept.version - 1 if ties.kept.version else None)
     heard = service.roster.arrays.index
     unheard = await asyncio.to_thread(sorted, (tie.array for tie in described.ties if tie.array not in heard))
-    last = await service.ties.to_undo(ties.kept, request[TOKEN].label)
+    last = await service.ties.to_undo(ties.kept, request[TOKEN].label, request[TOKEN].id)
     to_undo = await _change(request, last.undo, last) if last else None
     fields = msgspec.structs.asdict(described)
     fields.update(unheard=list(dict.fromkeys(unheard)), to_undo=to_undo, ignored_columns=list(ignored))

@@ -249,7 +249,9 @@ def _pass_later_sets(
         if each.pieces and each.pieces not in kept:
             kept.append(each.pieces)
             version = max([own.version, *later]) + 1
-            later[version] = KeptSet(version, each.pieces, each.time, each.by, undo=own.version)
+            later[version] = KeptSet(
+                version, each.pieces, each.time, each.by, undo=own.version, token=each.token
+            )
     if later:
         for history in histories:
             blocks = (

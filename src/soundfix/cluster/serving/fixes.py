@@ -115,7 +115,9 @@ class Fixes(Generic[Row]):
             lambda: self._register.packed([*filter(is_own, present.rows)])
         )
         if pieces:
-            again = self._register.again_setting(KeptSet(present.kept.version, pieces, by=by))
+            again = self._register.again_setting(
+                KeptSet(present.kept.version, pieces, by=by, token=caller.token_id)
+            )
             await self._store(blocks | again, caller)
 
     async def replace(
@@ -140,7 +142,7 @@ class Fixes(Generic[Row]):
         """Take back the change that made a version, by default this author's last. Later changes stay."""
 
         def undone(old: FixSet[Row]) -> Edited[Row]:
-            change = self._to_undo(old.kept, by) if version is None else self._kept(version)
+            change = self._to_undo(old.kept, by, caller.token_id) if version is None else self._kept(version)
             if change is None or change.undo is None:
                 raise InputError(f"there is no earlier set of {self._register.noun} of yours to go back to")
             before = self._kept(change.undo)
@@ -150,17 +152,17 @@ class Fixes(Generic[Row]):
 
         return await self._change(undone, by, None, caller)
 
-    async def to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
+    async def to_undo(self, present: KeptSet[Row], by: str, token: str | None) -> KeptSet[Row] | None:
         """Return the last change that still stands, of this author or of an unknown one."""
-        return await self._steadily(functools.partial(self._to_undo, present, by), present.version)
+        return await self._steadily(functools.partial(self._to_undo, present, by, token), present.version)
 
-    def _to_undo(self, present: KeptSet[Row], by: str) -> KeptSet[Row] | None:
+    def _to_undo(self, present: KeptSet[Row], by: str, token: str | None) -> KeptSet[Row] | None:
         """A change that later ones have wholly replaced, or that others have made too, no longer stands."""
         undone, made = set[int](), present
         while made.undo is not None:
             if made.undoes is not None:
                 undone.add(made.undoes)
-            elif made.first_version not in undone and self._kept(made.first_version).by in (by, None):
+            elif made.first_version not in undone and self._kept(made.first_version).may_be_by(by, token):
                 if made is present and not self._register.shared_rows(self._settings, made):
                     return made
                 rows = self._register.rows(self._settings, present.pieces)
@@ -191,7 +193,9 @@ class Fixes(Generic[Row]):
                 raise _Unplanned
             if plan.new is None:
                 return register.key
-            new = msgspec.structs.replace(plan.new, time=round(self._clock(), 3), by=by)
+            new = msgspec.structs.replace(
+                plan.new, time=round(self._clock(), 3), by=by, token=caller.token_id
+            )
             return Change(
                 register.key, _encode(new.pieces), beside=plan.beside | register.author_setting(new)
             )

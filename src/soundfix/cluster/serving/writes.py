@@ -15,7 +15,7 @@ import msgspec
 from soundfix.cluster.errors import Revoked
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.records import GuardedPut
-from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token
+from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token, token_id_of
 
 _RECEIPT_BYTES = 16
 
@@ -27,6 +27,10 @@ class Caller:
     secret: str | None = field(default=None, repr=False)
     request: bytes | None = field(default=None, repr=False)
     """All that was asked, with its idempotency key. None if it came without one."""
+
+    @property
+    def token_id(self) -> str | None:
+        return None if self.secret is None else token_id_of(hash_token(self.secret))
 
     def derive(self, purpose: str) -> bytes:
         """Return 32 bytes that only this caller can predict, the same for each copy of a keyed request."""
