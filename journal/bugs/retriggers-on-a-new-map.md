@@ -10,6 +10,10 @@
 - **A regression, mended.** The first version left 209 events, but an independent test of it (by a model) lost real second shots: 9 of 38 from a second gun among echoes,
   and 22 of 38 where onsets were vague by 20 ms. Gaps are now measured from the shot's own reports, a second gun may have any number of strangers,
   and rough onsets are allowed for unless the later reports are fainter or far fewer. That test now loses none.
+- **A second regression, mended.** A second gun that was 5 dB fainter, and that five to seven arrays heard, passed for retriggers by log odds of 0.2 to 1.4. Unless the later reports are 8 dB fainter,
+  retriggers must now beat a second gun by log odds of 2. Two worlds of that test lose 1 shot where they lost 4, as commit e31821f5 does. Three worlds of retriggers 6 dB fainter double 4 of 81 shots, where they doubled 3.
+- **Why the rest stay doubled.** Five new worlds of the bench have 51 events for 38 shots. In each of six doubles that were traced, the gaps fitted a second shot about as well as retriggers: within 3 in log odds.
+  One pair of tracks cannot say more. The same gap on separate occasions could, but it would have to be pooled over arrays and kept in the calibration, since most doubles come from a second look that remembers nothing.
 - **Open.** With no levels, retriggers at most arrays whose gaps scatter by 30 to 50 ms look like a second shot at rough detectors, so both stand.
   A clearly fainter second gun at such rough detectors can still pass for retriggers. Volleys with retriggers still mix.
 - **Tests.** `tests/locate/test_tails.py`, and an expected failure in `tests/site/test_quiet_faults.py`.

@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from soundfix.locate.batch import associate
+from soundfix.locate.locator import Locator
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, OTHER_KIND
-from tests.locate.forest import hear, numbered
+from tests.locate.forest import hear, numbered, play, standing
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 from tests.site.test_unplaced import thunder
 
@@ -103,6 +104,28 @@ def drips(kind, num_each, span_s, seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_light_noise_makes_no_bang_though_the_map_expects_calm(seed):
     assert not len(associate(numbered(drips(OTHER_KIND, 30, 1800, seed)), NEW, np.ones(49, bool)).sounds)
+
+
+@pytest.mark.parametrize("num_each", [2, 5, 12])
+def test_the_first_seconds_of_a_noise_make_no_bang(num_each):
+    for seed in range(15):
+        reports = drips(OTHER_KIND, num_each, 40, seed)
+        reports = numbered(reports[reports["received_s"] < reports["received_s"].min() + 16])
+        assert not any(each.fix for each in play(Locator(NEW), reports))
+        assert not len(associate(reports, NEW, np.ones(49, bool)).sounds)
+
+
+def test_a_bang_that_is_no_shot_is_located_among_its_echoes():
+    num_located = 0
+    for rng in map(np.random.default_rng, range(20)):
+        bang = hear(GROVE, *rng.uniform(-600, 600, 2), 60.0, 14)
+        bang["kind"], echoes = OTHER_KIND, bang.copy()
+        echoes["kind"], echoes["doa"] = OTHER_KIND, rng.permutation(echoes["doa"])
+        later_s = 0.05 + rng.exponential(0.35, len(echoes))
+        for column in ("array_time_s", "received_s"):
+            echoes[column] += later_s
+        num_located += bool(standing(play(Locator(NEW), numbered(bang, echoes))))
+    assert num_located >= 19
 
 
 def test_a_shot_is_located_in_light_noise_that_detectors_call_shots():

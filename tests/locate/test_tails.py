@@ -65,3 +65,12 @@ def test_a_second_gun_stands_among_echoes(fainter_db):
             echoes[column] += later_s
         sounds = associate(numbered(shots, echoes), QUIET, np.ones(49, bool)).sounds
         assert (sounds["support"] >= 8).sum() == 2
+
+
+def test_a_second_gun_stands_though_it_is_a_little_fainter_and_few_arrays_hear_it():
+    for rng in map(np.random.default_rng, range(60)):
+        spot_m, aside_m = rng.uniform(-600, 600, 2), rng.uniform(-30, 30, 2)
+        first, second = hear(GROVE, *spot_m, 0.0, 14), hear(GROVE, *(spot_m + aside_m), 0.35, 5)
+        first["level_db"], second["level_db"] = 80, 75
+        second["array_time_s"] += rng.normal(0, 0.005, len(second))
+        assert len(standing(play(Locator(QUIET), numbered(first, second)))) == 2

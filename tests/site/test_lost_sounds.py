@@ -221,6 +221,13 @@ def test_a_shot_that_cannot_be_located_gets_a_line_in_rain():
     assert stage.standing("delayed")
 
 
+@open_bug("journal/bugs/noise-hides-an-unplaced-shot.md")
+def test_a_shot_gets_a_line_in_rain_though_its_reports_are_on_other_clocks_than_the_drops():
+    stage = stage_of(strays(6.0, 0, 200), shots(150.0))
+    stage.until(200, step_s=1.0)
+    assert stage.standing("delayed")
+
+
 def test_lone_strays_that_a_resting_site_never_looked_at_are_not_read_again():
     stage, starts = stage_of(strays(0.01, 100, 6000)), []
     stage.until(60)

@@ -6,7 +6,7 @@ report comes before the line that takes it.
 
 import math
 
-from soundfix.locate.associate.coincidences import may_be_coincidence, may_be_front
+from soundfix.locate.associate.coincidences import may_be_coincidence, may_be_front, proof_s
 from soundfix.locate.associate.crowds import are_doubled, crowding, may_be_mixture
 from soundfix.locate.associate.events import (
     count_listed,
@@ -69,7 +69,7 @@ _BESIDE_RUN_ODDS = 3.0
 @kernel
 def closing_s(memory: Memory, track: Record) -> float:
     """Return when a track is closed, since nearly all its reports have come."""
-    heard_s = heard_out_s(track, LAST_HEARD) + memory.scratch["usual_delay_s"]
+    heard_s = max(heard_out_s(track, LAST_HEARD), proof_s(memory, track)) + memory.scratch["usual_delay_s"]
     return float(min(max(heard_s, track["born_s"] + _LEAST_LIFE_S), track["born_s"] + RETENTION_S / 2))
 
 

@@ -28,6 +28,8 @@ _VOLLEY_S = 8.0  # nor shots that are this near.
 _LEAST_SPAN_S = 2.0
 _AMPLE_SUPPORT = 8  # Sounds with so many reports are what makes a site busy, and no sign of a surge.
 _SURGE_REPORTS = 1.0  # In a surge, a sound's hearers have on average so many reports that nothing explains.
+# Chance sounds explain half of a chorus, so any but a shot is doubted once the rest are this share of those.
+_CHORUS_SHARE = 1 / 3
 _WINDOW_SIGMAS = 5.0  # A report is matched if it falls within a window of so many of its sigmas.
 _FREE_REPORTS = 3  # So many times fit some place, whatever they are.
 _MOST_CHANCE = 1e-7  # An hour of rain offers about a million places and times.
@@ -93,14 +95,15 @@ class Surroundings:
             return np.zeros(0, bool), np.zeros(0, bool)
         around = joined(self._heard, _rows(heard, heard.matches["sound"] != NO_ROW))
         before, after = _counts(heard, around[~around["explained"]])
-        surging = before + after > np.maximum(
-            sum(_counts(heard, around[around["explained"]])), _SURGE_REPORTS
-        )
+        explained = sum(_counts(heard, around[around["explained"]]))
+        surging = before + after > np.maximum(explained, _SURGE_REPORTS)
+        least = np.where(heard.sounds["kind"] == GUNSHOT_KIND, 1.0, _CHORUS_SHARE) * explained
+        is_noisy = before + after > np.maximum(least, _SURGE_REPORTS)
         # A shower may have begun with the sound itself, and only a few seconds of it are in hand.
         after_s = until_s - heard.mean(heard.matches["site_time_s"]) - _ECHOES_S
         strays_hz = np.maximum(before / _AROUND_S, after / after_s.clip(_LEAST_SPAN_S, _AROUND_S))
         placements = calibration.placements[calibration.placements["until_s"] == np.inf]
-        by_chance = surging & (_chances(heard, strays_hz, placements) > _MOST_CHANCE)
+        by_chance = is_noisy & (_chances(heard, strays_hz, placements) > _MOST_CHANCE)
         return ~by_chance & ~self._are_aloft(heard, around, calibration, until_s), surging
 
     def _onsets(self, rows: Table) -> Table:

@@ -43,6 +43,8 @@ _ALOFT_SINES = (0.33, 0.43, 0.64)
 _FAR_SHARE, _NEAR_SHARE = 0.15, 0.6
 _TIMELY_S = 0.6  # However vague a fix is, a report that is further than this from its time is not on time.
 _CHANCE_STRAYS = 1  # So many in a district show no noise.
+# A noise's own chance tracks all expect echoes. Only one expected more than a light noise's strays is none.
+_LIGHT_NOISE_HZ = 0.1
 _PASSING_S = 1.5  # A shot's cracks and first echoes come within this time of its blast.
 # Hearers surround a sound if they are so many, and the mean of their unit bearings is shorter than this.
 _FEWEST_AROUND, _ONE_SIDED = 7, 0.6
@@ -82,6 +84,17 @@ def may_be_coincidence(scene: Scene, memory: Memory, track: Record) -> bool:
 def may_be_front(memory: Memory, track: Record) -> bool:
     """Return whether a track may be the first arrays that a front has reached, so that the next must tell."""
     return _rests_on_vague_times(memory, track) and not _is_plain_shot(memory, track)
+
+
+@kernel
+def proof_s(memory: Memory, track: Record) -> float:
+    """Return until when the reports must be heard, to tell a track from the first seconds of a noise.
+
+    A shot cannot wait for that, since it brings an alert.
+    """
+    if is_on_quiet_site(track) and track["kind"] != GUNSHOT_KIND and _rests_on_vague_times(memory, track):
+        return float(track["source"][3] + _AROUND_S)
+    return -math.inf
 
 
 @kernel
@@ -131,6 +144,7 @@ def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> 
     scratch, time_s, is_shot = memory.scratch, track["source"][3], _is_called_shot(memory, track)
     after_s = min(max(scratch["now_s"] - scratch["median_delay_s"] - time_s, 0.0), _AROUND_S)
     count = num_since = -_CHANCE_STRAYS
+    least_echo_hz = 0.0 if track["kind"] == GUNSHOT_KIND else _LIGHT_NOISE_HZ
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
         listener, (range_m, due_s) = memory.listeners[post["array"]], arrival(track, post)
@@ -139,7 +153,7 @@ def _strays_hz(scene: Scene, memory: Memory, track: Record, are_alike: bool) -> 
             other = at(memory.heard, listener["heard"][place % RECENT])
             is_own = abs(other["time_s"] - due_s) < passing_s or _has_source(memory, track, other)
             is_own = is_own or is_later_round(memory, other)
-            is_echo = other["echo_hz"] > other["clutter_hz"] or other["retrigger"] > 0
+            is_echo = other["echo_hz"] > max(other["clutter_hz"], least_echo_hz) or other["retrigger"] > 0
             if (other["family"] == track["family"]) == are_alike and not (is_own or is_echo):
                 count, num_since = count + 1, num_since + (other["time_s"] > time_s - _BEGUN_S)
     total_hz = max(count / (_AROUND_S + after_s), num_since / (_BEGUN_S + after_s), 0.0)

@@ -23,14 +23,14 @@ MOST_RETRIGGERS = 3
 """Of one report. A longer chain is automatic fire, hammering or a steady sound."""
 FASTEST_FIRE_S = 0.05
 """The fastest automatic weapons fire 1,200 rounds a minute."""
+TAIL_DB = 8.0
+"""A sound's tail is at least this much fainter than its onset. The shots of a volley are equally loud."""
 # Two directions are alike within 26°, which allows for the blur of a sound's tail.
 _ALIKE_COSINE = 0.9
 # Two gaps are alike within this ratio.
 _ALIKE_RATIO = 1.25
 # A window reaches this factor beyond the gaps that it was learned from.
 _MARGIN = 1.12
-# A sound's tail is at least this much fainter than its onset. The shots of a volley are equally loud.
-_TAIL_DB = 8.0
 # Other sounds come between a report and its retrigger, so this many chains may be open at once.
 _OPEN_CHAINS = 4
 # The number of an array's last chains that are remembered.
@@ -144,7 +144,7 @@ def follow_chains(
     elif chain["length"] == 1:
         chain["gap_s"] = time_s - chain["last_s"]
         gunfire = chain["gap_s"] >= FASTEST_FIRE_S and GUNSHOT_KIND in (report["kind"], chain["kind"])
-        tail = report["level_db"] < chain["level_db"] - _TAIL_DB
+        tail = report["level_db"] < chain["level_db"] - TAIL_DB
         chain["telling"] = not gunfire or tail or chain["unshared"]
     chain["length"] = min(chain["length"] + 1, MOST_RETRIGGERS + 2)
     chain["last_s"], chain["level_db"], chain["kind"] = time_s, report["level_db"], report["kind"]

@@ -11,7 +11,7 @@ import math
 from soundfix.compiler.small_matrices import invert
 from soundfix.locate.associate.evidence import place_of_array
 from soundfix.locate.associate.volleys import is_on_quiet_site
-from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S, LONGEST_GAP_S
+from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S, LONGEST_GAP_S, TAIL_DB
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import (
     LISTED,
@@ -76,13 +76,15 @@ def _has_rough_gaps(memory: Memory, track: Record, shot: Record) -> bool:
         return False
     # What is neither fainter nor scarcer than the shot may be another, at detectors with rough onsets.
     is_weaker = fall_db >= _FAINTER_DB or track["count"] <= _SCARCE_SHARE * shot["count"]
+    # A second gun may well be a little fainter, and then only its gaps speak against it.
+    as_fainter_gun = _OVER_LIKE_SHOT if fall_db < TAIL_DB else 0.0
     as_tail, as_shot = -math.inf, _nats_as_second_gun(memory, track, shot, _FAR_SIGMA_S, _FAR_ASIDE_S)
     for k in range(track["count"]):
         gap_s = _gap_s(memory, shot, at(memory.heard, track["members"][k]))
         as_tail = max(as_tail, _nats_as_tail(memory, track, shot, gap_s))
     for index in range(len(_SHOT_SIGMAS_S) - int(is_weaker)):
         sigma_s = _SHOT_SIGMAS_S[index]
-        as_shot = max(as_shot, _nats_as_second_gun(memory, track, shot, sigma_s, _ASIDE_S))
+        as_shot = max(as_shot, _nats_as_second_gun(memory, track, shot, sigma_s, _ASIDE_S) + as_fainter_gun)
         for k in range(track["count"]):
             heard = at(memory.heard, track["members"][k])
             listener, time_s = memory.listeners[heard["array"]], heard["time_s"]

@@ -11,6 +11,7 @@ from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained.again import fit_again
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import ARRAY, NO_ROW, ClockIndex
+from soundfix.model.report import GUNSHOT_KIND
 from soundfix.site.backfill.past_calibration import postdated, suited_to
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
@@ -39,6 +40,8 @@ def refit(report_ids: list[int], history: History, epoch: Epoch, sort: Sort = So
     if sort != Sort.BANG:
         return fit_again(reports, narrow, sort)
     sounds = associate(reports, narrow, options=_OPTIONS).proposals()
+    # A run of shots is only what a volley has left over, and would keep those shots from their own events.
+    sounds = [each for each in sounds if each.sort == Sort.BANG or each.kind != GUNSHOT_KIND]
     return max(sounds, key=lambda sound: len(sound.report_ids), default=None)
 
 
