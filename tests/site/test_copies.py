@@ -87,6 +87,26 @@ def test_receipts_tell_two_shots_from_a_step_of_clocks(is_one_shot, num_events):
     assert len(stage.standing()) - len(found) == num_events
 
 
+def test_a_part_that_has_ceased_to_read_some_arrays_does_not_take_their_silence_for_proof_of_a_copy():
+    first, second = (hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 20.8))
+    first = np.delete(first, np.s_[::3])
+    stage = Stage(reports := held_until(numbered(first, second), 100))
+    stage.until(150)
+    unread, events = (
+        np.delete(first["array"], np.s_[::3]),
+        stage.history.events_between(START_S, START_S + 50),
+    )
+    # The other arrays' late reports of the second shot have made an event of their own.
+    kept = [reports["id"][np.isin(reports["array"], unread) != is_read] for is_read in (False, True)]
+    split = [
+        Revision(event.location, sorted({*event.report_ids} & {*ids.tolist()}))
+        for event, ids in zip(sorted(events, key=lambda each: each.location.time), kept, strict=True)
+    ]
+    stage.history.events_between, around = lambda *_: split, stage.history.reports_around
+    stage.history.reports_around = lambda *span_s: (rows := around(*span_s))[~np.isin(rows["array"], unread)]
+    assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(len(reports))))
+
+
 @open_bug("In a backlog, one shot and a step of a third of the clocks give the same reports")
 def test_two_shots_in_a_backlog_stay_two_although_no_counter_shows_the_lost_reports():
     stage = Stage(held_until(one_report_each(), 100))

@@ -423,14 +423,17 @@ def _share_heard_twice(
 ) -> float:
     """Return the share of two events' reports whose array has made one like it for the other event.
 
-    The reports with `others_ids` are known to be of further sounds.
+    The reports with `others_ids` are known to be of further sounds. If few arrays are read, it is 1.
     """
     reports, later_s = joined(parts[0][1], parts[1][1]), (parts[1][0].time or 0.0) - (parts[0][0].time or 0.0)
     apart_s, to_other_s = abs(later_s), np.repeat([later_s, -later_s], [len(own) for _, own, _ in parts])
     received_s, both = np.sort(reports["received_s"]), np.zeros(len(reports), bool)
     reach_s = _DELIVERY_S + float(np.clip(apart_s - _APART_S, 0.0, _LONGEST_STEP_S))
+    is_read = np.zeros(len(reports), bool)
     for span_s in np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _DELIVERY_S) + 1):
         others = history.reports_around(span_s[0] - reach_s, span_s[-1] + reach_s)
+        # An array keeps its number in a part that has ceased to read it.
+        is_read |= np.isin(reports["id"], others["id"])
         others = others[np.isin(others["array"], reports["array"]) & (others["kind"] != HEARTBEAT_KIND)]
         others, own = others[~np.isin(others["id"], others_ids)], reports[:, None]
         alike = (others["array"] == own["array"]) & (others["id"] != own["id"])
@@ -440,4 +443,4 @@ def _share_heard_twice(
         alike &= (np.abs(after_s - to_other_s[:, None]) < _MISTIMED_S) | (not is_across_step)
         aimed = (others["reliability"] > 0) & (own["reliability"] > 0)
         both |= (alike & (~aimed | (np.vecdot(others["doa"], own["doa"]) > _SAME_WAY_COSINE))).any(axis=1)
-    return float(both[reports["array"] < UNNUMBERED].mean())
+    return float(both[is_read].mean()) if is_read.mean() >= _READ_SHARE else 1.0
