@@ -26,3 +26,10 @@ def test_scattered_blunders_widen_no_ellipse():
     errors_m = np.random.default_rng(0).normal(0, 45, (5, 2)) @ [1, 1j]
     woods = fired(dict(enumerate(errors_m)), 16)
     assert not woods.last.frames[0].unconfirmed and woods.fire(0j)[-1, 1] < 20
+
+
+def test_a_few_adjoining_ties_that_share_an_offset_are_outvoted():
+    places = Woods(1).places
+    woods = fired(dict.fromkeys(sorted(places, key=lambda array: abs(places[array]))[:4], 120j), 20)
+    assert len(woods.last.rejected_ties) == 4
+    assert not woods.last.frames[0].unconfirmed and woods.fire(0j)[-1, 1] < 25

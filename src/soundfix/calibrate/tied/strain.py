@@ -20,6 +20,7 @@ _ALIKE_SHARE = 0.4  # Two strains are alike if they differ by less than this sha
 _STRAINED_SIGMAS = 3.0
 _LEAST_SIGMA_M = 4.0  # Sounds alone may bend a map by so much, however fine its ties are.
 _AREA = 60  # So many stations round one hold it in place.
+_FEWEST_SHARING, _SHARING_SHARE = 6, 0.2  # of those; fewer are outvoted, and are placed anew by the rest
 _LOOSE_SIGMAS = 1.8  # The median strain of honest ties is at most 1.2 sigmas.
 
 
@@ -43,6 +44,11 @@ def strain_of(stations: Table, present: Mask) -> Strain:
     sigmas_m = np.maximum(stations["fix_sigma_m"][tested], _LEAST_SIGMA_M)
     area = tree.query(stations["position_m"][present, :2], min(_AREA, tree.n))[1]
     common_m = _common_m(strains_m[tree.query(tree.data, _NEIGHBOURS)[1]], sigmas_m)[area]
+    # An array that sounds have shown to have moved says nothing against the ties of those that stayed.
+    moved = (stations["from_s"] > stations["tied_from_s"])[tested][area]
+    common_m *= ~moved | (moved.mean(axis=1, keepdims=True) > 1 / 2)
+    fewest = max(_FEWEST_SHARING, _SHARING_SHARE * area.shape[1])
+    common_m *= np.count_nonzero(common_m, axis=1, keepdims=True) >= fewest
     # The map may lie anywhere between the two groups, so their strains may be opposite.
     one_m = np.take_along_axis(common_m, np.abs(common_m).argmax(axis=1)[:, None], axis=1)
     shifts_m = one_m[:, 0] - np.sign(one_m[:, 0]) * (common_m * np.sign(one_m).conj()).real.min(axis=1).clip(
