@@ -17,6 +17,7 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
+from tests.open_bugs import open_case
 
 
 def taught(seed):
@@ -45,14 +46,16 @@ def swap_the_west(woods, aside_m=0.0):
     return west
 
 
-@pytest.mark.parametrize(("seed", "aside_m"), [(2, 0.0), (3, 0.0), (3, 130.0)])
-def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed, aside_m):
+def four_shots_after_a_swap(seed, aside_m):
     west = swap_the_west(woods := taught(seed), aside_m)
     woods.fire(-400 + 100j)
     assert (woods.last.arrays["placement"] != NO_ROW).all()
     for place in (-400 - 200j, -300, -500 + 200j):
         woods.fire(place)
-    assert (woods.last.arrays["placement"][west] == NO_ROW).mean() > 0.7
+    return woods, west
+
+
+def assert_found_again(woods, west, aside_m):
     for _ in range(60):
         woods.fire(woods.rng.uniform([-700, -700], [300, 700]) @ [1, 1j])
     errors_m = [woods.error_m(array) for array in west if woods.last.arrays["placement"][array] != NO_ROW]
@@ -63,6 +66,20 @@ def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_aga
         for pick in (min, max)
     )
     assert west_m2 > east_m2 + 25 if aside_m else np.median(errors_m) < 8
+
+
+@pytest.mark.parametrize(
+    ("seed", "aside_m"),
+    [(2, 0.0), (3, 0.0), open_case(2, 130.0, reason="Only the fifth shot sets them aside"), (3, 130.0)],
+)
+def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed, aside_m):
+    woods, west = four_shots_after_a_swap(seed, aside_m)
+    assert (woods.last.arrays["placement"][west] == NO_ROW).mean() > 0.7
+    assert_found_again(woods, west, aside_m)
+
+
+def test_arrays_that_changed_spots_are_found_again_though_four_shots_left_them_in_use():
+    assert_found_again(*four_shots_after_a_swap(2, 130.0), 130.0)
 
 
 def test_an_array_that_was_carried_out_of_earshot_is_set_aside():
