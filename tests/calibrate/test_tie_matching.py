@@ -6,12 +6,13 @@ import pytest
 
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
 from tests.calibrate.test_tied_map import ALL, assert_located
 from tests.calibrate.test_tied_mending import swap_the_west, taught
-from tests.calibrate.woods import HOUR_S, Woods, lat_lon
-from tests.open_bugs import open_case
+from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
+from tests.open_bugs import open_bug, open_case
 
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
 
@@ -29,19 +30,22 @@ def assert_mended(woods, fewest):
     assert_located(woods.fire(-350 - 80j)[-1:], 30)
 
 
-def slipped(seed, step):
-    """Return a site whose file lists its arrays line by line with the names a row out, and the right file."""
-    woods = Woods(seed)
+def slip(woods, step, count=NUM_ARRAYS):
+    """List a site's arrays line by line, with so many names a row out. Return the right file."""
     right = [woods.ties[array] for array in by_lines(woods)]
-    names = np.roll([tie.array for tie in right], step).tolist()
+    names = [
+        *np.roll([tie.array for tie in right[:count]], step).tolist(),
+        *(tie.array for tie in right[count:]),
+    ]
     woods.ties = [msgspec.structs.replace(tie, array=name) for tie, name in zip(right, names, strict=True)]
     woods.restart()
-    return woods.wait(3 * HOUR_S), right
+    woods.wait(3 * HOUR_S)
+    return right
 
 
 @pytest.mark.parametrize("step", [1, -1])
 def test_names_that_have_slipped_a_row_are_put_back_and_stay_so_after_a_restart_or_a_correction(step):
-    woods, right = slipped(1, step)
+    right = slip(woods := Woods(1), step)
     first = Epoch(1, woods.last)
     for place in WEST_M:
         woods.fire(place)
@@ -57,6 +61,68 @@ def test_names_that_have_slipped_a_row_are_put_back_and_stay_so_after_a_restart_
     assert_mended(woods, len(ALL))
 
 
+def fire_in_the_far_west(woods):
+    for place in (-650 + 100j, -600 - 300j, -600 + 400j):
+        woods.fire(place)
+
+
+def test_arrays_that_were_set_aside_beyond_a_run_return_with_the_corrected_file():
+    right = slip(woods := Woods(2), 1, 18)
+    fire_in_the_far_west(woods)
+    assert len(placed(woods)) > 12 and any(cause == EXCHANGED for _, cause in woods.last.rejected_ties)
+    woods.calibrator.set_ties(right)
+    assert not woods.wait(HOUR_S).last.rejected_ties
+    assert_mended(woods, len(ALL))
+
+
+@open_bug("journal/bugs/right-neighbours-set-aside.md")
+def test_right_arrays_beyond_a_slipped_run_stay_in_use():
+    slip(woods := Woods(2), 1, 18)
+    fire_in_the_far_west(woods)
+    assert set(by_lines(woods)[18:]) <= set(placed(woods))
+
+
+def test_arrays_that_no_crew_has_switched_off_keep_their_ties():
+    slip(woods := Woods(2), 0)
+    lines = by_lines(woods)
+    woods.put(lines[:24], np.roll([woods.places[array] for array in lines[:24]], -1))
+    fire_in_the_far_west(woods.wait(2 * HOUR_S))
+    assert set(lines[24:]) <= set(placed(woods)) and max(map(woods.error_m, lines[24:])) < 20
+    assert_located(woods.fire(-550)[-1:], 30)
+
+
+def test_a_small_outpost_that_follows_a_slipped_run_in_the_file_keeps_its_ties():
+    outpost = by_lines(woods := Woods(2))[30:]
+    woods.put(outpost, [woods.places[array] + 1000 for array in outpost], reboot=False)
+    for array in outpost:
+        woods.ties[array] = Tie(f"a{array}", *lat_lon(woods.places[array]), 6.0)
+    slip(woods, 1, 30)
+    for place in WEST_M[:3]:
+        woods.fire(place)
+    assert set(outpost) <= set(placed(woods))
+    assert_mended(woods, 24)
+
+
+def test_a_crew_is_followed_though_its_route_runs_up_and_down_the_file():
+    slip(woods := Woods(2), 0)
+    lines, places = by_lines(woods), dict(woods.places)
+    route = [*lines[:6], *lines[11:5:-1], *lines[12:18]]
+    for array, spot in zip(route, np.roll(route, -1), strict=True):
+        woods.put([array], [places[spot]])
+        woods.wait(1200)
+    for place in WEST_M[:3]:
+        woods.fire(place)
+    assert_mended(woods, 32)
+
+
+def test_one_shot_that_fits_slipped_names_better_leaves_its_hearers_in_doubt():
+    slip(woods := Woods(1), 1)
+    woods.fire(WEST_M[0])
+    heard = woods.last.placements[woods.last.placements["num_observations"] > 0]
+    error_m = abs(woods._true(woods.last.kept_sounds["position_m"][0, :2] @ [1, 1j]) - WEST_M[0])
+    assert 150 < error_m < SIGMAS_95 * np.sqrt(heard["bending_covariance_m2"][:, 0, 0].min())
+
+
 def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_each_reboot():
     woods = Woods(2).wait(3 * HOUR_S)
     route, places = by_lines(woods)[:18], dict(woods.places)
@@ -69,7 +135,7 @@ def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_
     assert set(woods.last.changes["array"]) == set(route) and not woods.last.rejected_ties
 
 
-@pytest.mark.parametrize("seed", [open_case(2, reason="journal/matching-arrays-with-ties.md#open"), 4])
+@pytest.mark.parametrize("seed", [2, 4, open_case(3, reason="journal/matching-arrays-with-ties.md#open")])
 def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_earlier_places(seed):
     before = (woods := taught(seed)).last.placements["position_m"][:, :2]
     swap_the_west(woods)

@@ -6,9 +6,12 @@ An epoch has no table for this. It is read back from the placements that lie at 
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import KDTree
+from scipy.spatial.distance import cdist
 
 from soundfix.calibrate.tied.review import SAME_BOOT_S
-from soundfix.calibrate.tied.stations import SAME_PLACE_M, matched, nearest_ties, unoriented
+from soundfix.calibrate.tied.stations import SAME_PLACE_M, matched, nearest_ties, present, unoriented
+from soundfix.calibrate.tied.tie_matching import NEAR_M
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW
 
@@ -81,6 +84,26 @@ class Exchanges:
             if tie != NO_ROW and not _are_near(own_m, taken_m):
                 taken[_OF_THE_PLACE], taken["exchanged"] = tied[_OF_THE_PLACE][tie], True
                 listed[rows] = unoriented(taken)
+
+
+def restore_neighbours(old: Table, new: Table) -> None:
+    """Put back at their ties the stations that were set aside round exchanges which new ties have confirmed.
+
+    A run's end is seldom known, so right arrays beyond it were set aside too. Whoever has corrected the run
+    knows where it ends, and the next burst tests those ties again.
+    """
+    before = old[old["exchanged"] & (old["until_s"] == np.inf)]
+    after = new[present(new, int(new["array"].max(initial=0)) + 1)[before["array"]]]
+    confirmed = ~after["exchanged"] & _are_near(after["fix_m"], before["fix_m"])
+    if not confirmed.any():
+        return
+    standing = new["until_s"] == np.inf
+    rows = np.flatnonzero(standing & ~new["placed"] & ~np.isnan(new["fix_m"][:, 0]))
+    ties_m, others_m = new["fix_m"][rows, :2], new["position_m"][standing & new["placed"], :2]
+    votes = (cdist(ties_m, before["fix_m"][:, :2]) < NEAR_M) @ np.where(confirmed, 1, -1)
+    rows = rows[(votes > 0) & (KDTree(others_m).query(ties_m)[0] > SAME_PLACE_M)]
+    new["anchored"][rows] = new["placed"][rows] = True
+    new["position_m"][rows, :2] = new["fix_m"][rows, :2]
 
 
 def _are_near(ones_m: Floats, others_m: Floats) -> Mask:

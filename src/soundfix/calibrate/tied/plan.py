@@ -8,7 +8,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied import stations
 from soundfix.calibrate.tied.errors import forget_misdated
 from soundfix.calibrate.tied.evidence import SEEN, SOUND, STATION, Evidence, Spreads
-from soundfix.calibrate.tied.exchanges import EXCHANGED, Exchanges
+from soundfix.calibrate.tied.exchanges import EXCHANGED, Exchanges, restore_neighbours
 from soundfix.calibrate.tied.following import move_sounds
 from soundfix.calibrate.tied.layout import origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
@@ -127,6 +127,7 @@ class Plan:
         if resuming := not len(old):
             old = self._resume(evidence)
         evidence.stations, moved_m, moves_m = stations.carried_over(old, self._listed)
+        restore_neighbours(old, evidence.stations)
         has_moved = (moved_m > stations.SAME_PLACE_M).sum() > len(moved_m) / 2
         if has_moved or not self.frames or self._origin != self.frames[0].origin_lat_lon:
             self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1

@@ -30,8 +30,8 @@ _SETTLING_SIGHTINGS = 2  # Until it has so many, a fix beside a station may be o
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 
 
-def placements_of(stations: Table, checks: Checks) -> Table:
-    """Return a `PLACEMENT` row for each station that has a place."""
+def placements_of(stations: Table, checks: Checks, misfits_m: Floats) -> Table:
+    """Return a `PLACEMENT` row for each station that has a place. `misfits_m` is by `misfit_doubts_m`."""
     placed = stations[stations["placed"]]
     placements, tied = recast(placed, PLACEMENT), placed[placed["anchored"]]
     if len(tied):
@@ -42,6 +42,7 @@ def placements_of(stations: Table, checks: Checks) -> Table:
         shared_m2 = bias_m2 + learned_m2 + _taught_m2(placed)
         shared_m2 += _bent_m2(placed)
         disputed_m = placed["disputed_m"] * (placed["num_direct"] < _SETTLING_SIGHTINGS)
+        disputed_m = np.maximum(disputed_m, misfits_m[stations["placed"]])
         bending_m2 = placed["fields_m2"] + np.square(disputed_m / SIGMAS_95)[:, None, None] * np.eye(2)
         placements["shared_covariance_m2"] = shared_m2[:, None, None] * np.eye(2) + bending_m2
         placements["bending_covariance_m2"] = bending_m2

@@ -14,16 +14,18 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.bursts import FEWEST_HEARERS, Burst
 from soundfix.calibrate.tied.evidence import SPOT_M, Evidence
 from soundfix.calibrate.tied.review import SAME_BOOT_S, fitted_spots, last_reboots_s
-from soundfix.calibrate.tied.rough_fixes import ONSET, Layout
+from soundfix.calibrate.tied.rough_fixes import ONSET, ROUGH_FIX, Layout
 from soundfix.calibrate.tied.stations import nearest_ties
 from soundfix.calibrate.tied.tie_runs import STEPS, Order, Standing, TieRuns, Weighed
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, ClockIndex
 from soundfix.model.tables import joined, recast
 
+NEAR_M = 2500.0
+"""A trial takes in the stations within this distance of its newest burst."""
+
 _MOST_BURSTS = 12
 _FRESH_S = 60.0  # Bursts that are nearer in time may have one cause.
-_NEAR_M = 2500.0  # A trial takes in the stations within this distance of its newest burst.
 _EARSHOT_M = 850.0
 _LEAST_WIDTH_M = 40.0  # Ties with a smaller sigma across their main axis stand in a line.
 _VOUCHING_SPOTS = 4
@@ -35,6 +37,7 @@ _SURE_NATS = (
 _BACKING_NATS = 1.0
 _SHORTEST_RUN = 3
 _OPPOSED_RUN = 4  # Arrays that are merely shuffled seldom make runs so long.
+_CREW_SHARE = 0.75  # If more of the arrays at other ties have rebooted, a crew has moved them.
 _DATING_SPOTS = 2  # Arrays that sounds from so many spots had fitted, on average, were then at their ties.
 _SURE, _DOUBTED = 0.9, 0.6  # An array takes a tie with the first chance, and loses one below the second.
 _SHARP_S = 0.12  # Times on a wrong layout scatter by more.
@@ -65,6 +68,8 @@ class TieMatcher:
         self.bursts = list[Burst]()
         self._given = dict[int, tuple[int, int]]()
         """Each array's boot and tie at its last match. If sharper fits refute that, it is not given again."""
+        self.contested = np.zeros(0, ROUGH_FIX)
+        """Where other layouts put the newest bursts that they fitted better, if no match has followed."""
 
     def judge(self, bursts: list[Burst], site: Site, effort: Effort) -> list[Match]:
         """Take new bursts, and return what they and the earlier ones show."""
@@ -72,15 +77,20 @@ class TieMatcher:
         for burst in bursts:
             if not self.bursts or abs(burst.time_s - self.bursts[-1].time_s) > _FRESH_S:
                 self.bursts = [*self.bursts, burst][-_MOST_BURSTS:]
-        if len(self.bursts) < 2 or (newest and newest[0] is self.bursts[-1]):
+        if not self.bursts or (newest and newest[0] is self.bursts[-1]):
             return []
         trial = _Trial(self.bursts, site)
         if (trial.onsets["burst"] == len(self.bursts) - 1).sum() < FEWEST_HEARERS:
             return []
         runs = TieRuns(trial.onsets, trial.standing, effort)
-        if not trial.is_called_for(runs):
+        if trial.is_in_line():
             return []
-        return [match for match in trial.verdicts(runs) if self._is_new(match, site)]
+        self.contested = joined(self.contested, rival := trial.rival(runs))[-_MOST_BURSTS:]
+        if len(self.bursts) < 2 or not (len(rival) or trial.has_unplaced_hearers()):
+            return []
+        if matches := [match for match in trial.verdicts(runs) if self._is_new(match, site)]:
+            self.contested = self.contested[:0]
+        return matches
 
     def _is_new(self, match: Match, site: Site) -> bool:
         boot = int(site.runs["boot"][site.runs["array"] == match.array].max(initial=0))
@@ -109,11 +119,14 @@ class _Trial:
         spots = fitted_spots(
             site.evidence, stations["array"], np.maximum(self._booted_s, stations["from_s"]), np.inf
         )
+        vouched = stations["placed"] & ((spots >= _VOUCHING_SPOTS) | stations["exchanged"])
+        self._rebooted = np.isin(np.arange(len(stations)), self._orders[-1].stations)
         self.standing = Standing(
             site.tied["fix_m"][self._ties, :2] @ [1, 1j],
             np.where(stations["placed"] & ~stations["anchored"], NO_ROW, numbers[own]),
             Layout(places_m, site.speed_mps),
-            stations["placed"] & ((spots >= _VOUCHING_SPOTS) | stations["exchanged"]),
+            vouched,
+            ~stations["placed"] | (self._rebooted & ~vouched),
         )
         self.onsets = self._onsets(bursts)
 
@@ -127,19 +140,22 @@ class _Trial:
         since_s = np.maximum(self._booted_s, stations["tied_from_s"])
         return np.asarray(onsets[onsets["time_s"] > since_s[onsets["station"]]])
 
-    def is_called_for(self, runs: TieRuns) -> bool:
-        """Return whether the newest burst gives any reason to weigh the ties."""
+    def is_in_line(self) -> bool:
+        """Along a line, a slip of one part fits as well as the opposite slip of the rest."""
+        arms_m = self.standing.ties_m - self.standing.ties_m.mean()
+        return bool((np.mean(np.abs(arms_m) ** 2) - abs(np.mean(arms_m**2))) / 2 < _LEAST_WIDTH_M**2)
+
+    def has_unplaced_hearers(self) -> bool:
+        """Return whether the newest burst may bring back arrays that are set aside."""
+        newest = self.onsets[self.onsets["burst"] == self.onsets["burst"].max()]
+        return bool((~self._stations["placed"][newest["station"]]).sum() >= _FEWEST_UNPLACED)
+
+    def rival(self, runs: TieRuns) -> Table:
+        """Return the newest burst's best fix with a whole order one step along, if that beats the map's."""
         standing, newest = self.standing, int(self.onsets["burst"].max())
-        arms_m = standing.ties_m - standing.ties_m.mean()
-        # Along a line, a slip of one part fits as well as the opposite slip of the rest.
-        if (np.mean(np.abs(arms_m) ** 2) - abs(np.mean(arms_m**2))) / 2 < _LEAST_WIDTH_M**2:
-            return False
-        hearers = self._stations[self.onsets["station"][self.onsets["burst"] == newest]]
-        least = runs.fix(newest, standing.layout)["nats"] + _TRYING_NATS
-        rivals = (standing.stepped(order, step) for order in self._orders for step in range(1, len(STEPS)))
-        return bool((~hearers["placed"]).sum() >= _FEWEST_UNPLACED) or any(
-            runs.fix(newest, layout)["nats"] > least for layout in rivals
-        )
+        layouts = (standing.stepped(order, step) for order in self._orders for step in range(1, len(STEPS)))
+        fixes = np.sort(joined(*(runs.fix(newest, layout) for layout in layouts)), order="nats")[-1:]
+        return np.asarray(fixes[fixes["nats"] > runs.fix(newest, standing.layout)["nats"] + _TRYING_NATS])
 
     def verdicts(self, runs: TieRuns) -> list[Match]:
         """Return a match for each station that is surely at another tie, or can no longer keep its own."""
@@ -148,17 +164,20 @@ class _Trial:
         chance = found.chances[rows, best]
         is_free = found.chances.sum(axis=0)[best] - chance < 1 / 2
         takes = (chance > _SURE) & is_free & self._are_sharp(found)
-        if any(_has_opposite_runs(order, best) for order in self._orders):
+        if _has_opposite_runs(found.order, best):
             return []
         takes &= (best != standing.ties) | ~stations["placed"]
         changed = takes | (stations["placed"] & (found.chances[rows, standing.ties] < _DOUBTED))
         changed &= takes | self._can_return(takes)
+        # A crew's run ends with its reboots, though the file's rows may go on in the same order.
+        moved = takes & (best != standing.ties)
+        if self._rebooted[moved].sum() > _CREW_SHARE * moved.sum():
+            changed &= self._rebooted | ~stations["placed"]
         gains = found.fixes["nats"] - runs.fixes(standing.layout)["nats"]
         backing = found.fixes[(gains > _BACKING_NATS) & (found.fixes["scatter_s"] > 0)]
         backing = backing[backing["scatter_s"] < _SHARP_S]
         is_repeated = (np.abs(backing["place_m"][:, None] - backing["place_m"]) > 2 * SPOT_M).any()
-        num_moved = (takes & (best != standing.ties)).sum()
-        if num_moved < _SHORTEST_RUN or found.nats < _SURE_NATS * (2 - is_repeated):
+        if moved.sum() < _SHORTEST_RUN or found.nats < _SURE_NATS * (2 - is_repeated):
             # No new run is proven. Those that an earlier one left in doubt need only their own sightings.
             changed = takes & ~stations["placed"] & self._site.evidence.stations["exchanged"].any()
         if not changed.any():
@@ -215,7 +234,7 @@ def _are_near(stations: Table, burst: Burst) -> Mask:
     if not (known := hearers & ~np.isnan(places_m[:, 0])).any():
         return hearers
     return np.asarray(
-        hearers | ~(np.linalg.norm(places_m - np.median(places_m[known], axis=0), axis=1) > _NEAR_M)
+        hearers | ~(np.linalg.norm(places_m - np.median(places_m[known], axis=0), axis=1) > NEAR_M)
     )
 
 

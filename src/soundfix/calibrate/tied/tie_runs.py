@@ -12,6 +12,7 @@ import numpy as np
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.rough_fixes import Layout, place_ratios, rough_fix
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
 
 STEPS = (0, 1, -1)
 
@@ -23,6 +24,12 @@ _REACH_M = 900.0  # An array that is at no tie is within this distance of a burs
 _RING_M = 70.0 * np.exp(2j * np.pi * np.arange(6) / 6)  # Rough fixes place an array about so well.
 _LEAST_RATIO = 1e-4  # All of an array's reports may be strays, or be dated by a wrong clock.
 _PASSES = 3
+_SHUFFLED_SHARE = 0.7  # of the suspects, those that have left their ties if arrays were shuffled in no order
+_SHUFFLED_PASSES = 6
+_SHUFFLED_NATS = (
+    40.0  # So free a search finds some gain on a wrong layout too, and far more on the right one.
+)
+_GUIDING = 0.7  # A suspect helps to place the bursts once it has this chance at one tie.
 _TEMPER = 0.5  # The fixes are fitted to the same reports that weigh them, so their odds are overstated.
 
 
@@ -42,6 +49,8 @@ class Standing(NamedTuple):
     """The tie that it has, even if that is set aside; or NO_ROW."""
     layout: Layout
     vouched: Mask
+    suspect: Mask
+    """It is set aside, or has rebooted and is not vouched for."""
 
     def stepped(self, order: Order, step: int) -> Layout:
         """Return the layout in which a whole order has taken the step with this index."""
@@ -55,6 +64,10 @@ class Weighed(NamedTuple):
     chances: Floats
     """(stations, ties + 1). The last column is for standing at no tie."""
     fixes: Table
+    order: Order
+
+
+_NO_ORDER = Order(np.zeros(0, np.int64), np.zeros((0, len(STEPS)), np.int64))
 
 
 class TieRuns:
@@ -85,16 +98,18 @@ class TieRuns:
     def weigh(self, orders: list[Order]) -> Weighed:
         """Return the chances over all orders, and the best one's fixes and its nats over the map's own."""
         standing, own = self._standing, self.fixes(self._standing.layout)
-        found = [self._weigh(own, Order(np.zeros(0, np.int64), np.zeros((0, len(STEPS)), np.int64)))]
+        found = [self._weigh(own, _NO_ORDER)]
         for order in orders:
             whole = np.array([own, *(self.fixes(standing.stepped(order, k)) for k in range(len(STEPS)))])
             best = whole["nats"].argmax(axis=0)
             starts = [*whole[np.unique(best)], whole[best, np.arange(len(own))]]
             found += [self._settle(fixes, order) for fixes in starts]
+        if np.isnan(standing.layout.places_m[standing.suspect]).any():
+            found.append(self._shuffled())
         nats = np.array([each.nats for each in found])
         weights = np.exp(_TEMPER * (nats - nats.max()))
         chances = np.average([each.chances for each in found], axis=0, weights=weights)
-        return Weighed(nats.max() - nats[0], chances, found[nats.argmax()].fixes)
+        return found[nats.argmax()]._replace(nats=nats.max() - nats[0], chances=chances)
 
     def _settle(self, fixes: Table, order: Order) -> Weighed:
         standing, found = self._standing, self._weigh(fixes, order)
@@ -106,7 +121,22 @@ class TieRuns:
             found = self._weigh(self.fixes(layout), order)
         return found
 
-    def _weigh(self, fixes: Table, order: Order) -> Weighed:
+    def _shuffled(self) -> Weighed:
+        """Weigh suspects that may be at any ties, working inward from the bursts that the others place."""
+        standing, guides_m = self._standing, np.full(len(self._standing.ties), np.nan)
+        strays = self._strays.copy()
+        strays[:, np.setdiff1d(standing.ties[~standing.suspect], NO_ROW)] = 0.0
+        strays /= strays.sum(axis=1, keepdims=True)
+        for _ in range(_SHUFFLED_PASSES):
+            places_m = np.where(standing.suspect, guides_m, standing.layout.places_m)
+            fixes = self.fixes(standing.layout._replace(places_m=places_m))
+            found = self._weigh(fixes, _NO_ORDER, strays * (_SHUFFLED_SHARE * standing.suspect[:, None]))
+            guides_m = np.append(standing.ties_m, np.nan)[found.chances.argmax(axis=1)]
+            guides_m[found.chances.max(axis=1) < _GUIDING] = np.nan
+        return found._replace(nats=found.nats - _SHUFFLED_NATS)
+
+    def _weigh(self, fixes: Table, order: Order, shuffled: Floats | None = None) -> Weighed:
+        """`shuffled` has further chances by station and tie, at the cost of the order's."""
         standing, count = self._standing, len(self._standing.ties)
         ties, rows = np.repeat(standing.ties[:, None], len(STEPS), axis=1), np.arange(count)
         ties[order.stations] = order.ties
@@ -114,6 +144,8 @@ class TieRuns:
         odds[rows[:, None], np.arange(len(STEPS)), ties] = 1 - 2 * _STRAY_SHARE
         odds += _STRAY_SHARE * self._strays[:, None]
         odds[rows, :, standing.ties] += _STRAY_SHARE
+        if shuffled is not None:
+            odds = odds * (1 - shuffled.sum(axis=1))[:, None, None] + shuffled[:, None]
         odds[rows, :, standing.ties] *= np.where(standing.vouched, _VOUCHED_ODDS, 1.0)[:, None]
         onsets = self._onsets[fixes["scatter_s"][self._onsets["burst"]] > 0]
         for station in np.unique(onsets["station"]).tolist():
@@ -121,7 +153,7 @@ class TieRuns:
         by_step, steps = odds.sum(axis=2), np.eye(len(STEPS))[np.zeros(count, np.int64)]
         nats, steps[order.stations] = _along_chain(by_step[order.stations])
         nats += np.log(np.delete(by_step[:, 0], order.stations)).sum()
-        return Weighed(nats, np.vecmat(steps / by_step, odds), fixes)
+        return Weighed(nats, np.vecmat(steps / by_step, odds), fixes, order)
 
     def _ratios_of(self, onsets: Table, fixes: Table) -> Floats:
         """Return one station's likelihood ratio at each tie, and last at none."""

@@ -26,6 +26,7 @@ from soundfix.calibrate.tied.headings import contradicted_headings, doubted_head
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.learner import Learner
 from soundfix.calibrate.tied.links import link_delays_of, misread_steps
+from soundfix.calibrate.tied.misfits import misfit_doubts_m
 from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
@@ -270,7 +271,8 @@ class TiedMap:
         shared = np.setdiff1d(self._shared_names.arrays, np.flatnonzero(arrays["state"] == State.SUSPECT))
         arrays["reason"][shared] = Reason.SHARED_NAME
         arrays["state"][shared[arrays["state"][shared] == State.CALIBRATED]] = State.UNCONFIRMED
-        placements = tables.placements_of(evidence.stations, checks)
+        misfits_m = misfit_doubts_m(evidence, self._matcher.contested)
+        placements = tables.placements_of(evidence.stations, checks, misfits_m)
         chances = turn_chances(evidence, arrays["boot"], now_s)
         doubted = doubted_headings(evidence.stations, chances) | contradicted_headings(evidence)
         doubts = doubt_ties(evidence.stations, np.maximum(doubted, chances), now_s)
