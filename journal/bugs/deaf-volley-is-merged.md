@@ -27,3 +27,13 @@ Two events stay apart if their own reports came further apart than most of those
 The one new twin was not traced.
 
 **Open:** Two shots are still merged if no kept sound was heard by two arrays of each. The other 18 shots never get an event, since the silence of the deaf arrays counts against them.
+
+## A link that slowly turns slower
+
+- **Found by** an independent test of quiet tied sites (by a model). It was a regression of the fix above.
+- **How it showed.** Half of the links grew 1 s slower over eight hours, or swung daily by 1 to 1.5 s. In twelve worlds of about 19 shots, 29 shots stayed doubled, against 4 before that fix.
+- **Cause.** A sound that the gap splits in two is not kept whole. So the kept sounds that both groups heard are those from when the gap was small, and the copies passed for two shots.
+- **Tried first.** Asking whether the later event's arrays were the farther ones, or ringed the spot, did not part the two cases. In volleys of three, either event can have the near arrays.
+- **Fix.** Two events stay apart only if most kept sounds show their arrays' links to be within 0.2 s of each other. Those worlds then have 9 doubled shots, 7 of them under the daily swing of 1.5 s.
+- **Cost.** In twelve worlds of deaf volleys, 457 of 539 shots are located, against 459.
+- **Test.** `test_copies_are_merged_if_their_links_had_begun_to_part`.

@@ -54,6 +54,11 @@ def test_two_shots_stay_two_unless_an_earlier_one_was_split_alike(gap_s):
     assert count_copies(reports, after_a_shot(arrays, gap_s)) == 1
 
 
+def test_copies_are_merged_if_their_links_had_begun_to_part():
+    reports, arrays = parted(1.2)
+    assert count_copies(reports, after_a_shot(arrays, 0.3)) == 1
+
+
 @open_bug("journal/bugs/deaf-volley-is-merged.md")
 @pytest.mark.parametrize("gap_s", [0.4, 0.9])
 def test_two_shots_stay_two(gap_s):

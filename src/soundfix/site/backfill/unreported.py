@@ -37,6 +37,8 @@ _STEP_SIGMAS, _STEP_SHARE = 5.0, 0.25
 _GATEWAY_SIGMA_S = 0.05
 # A link may have changed by less than this since the last sound, unseen.
 _LEAST_GAP_S = 0.3
+# Two groups of arrays on one link differ by less than this, through their own lags.
+_ALIKE_LINKS_S = 0.2
 # Reports that all took longer than this to come were queued, so their receipts show nothing.
 _BACKLOG_S = 15.0
 # Three sigmas of a median are about so many median deviations, over the root of the count.
@@ -113,7 +115,8 @@ def were_timed_apart(first: Table, second: Table, apart_s: float, epochs: tuple[
     """Return whether two events' reports came further apart than their arrays' links explain.
 
     Where clocks follow receipts, a slower link makes copies. But it holds up every sound alike, so the kept
-    sounds that both groups of arrays heard show how much of the gap is the links'.
+    sounds that both groups of arrays heard show whether their links are alike. If not, the gap may have
+    grown since: sounds that it splits in two are not kept whole, so the kept ones understate it.
     """
     # The present calibration is passed with the number 0.
     newest = max(epochs, key=lambda each: each.number or math.inf)
@@ -126,10 +129,11 @@ def were_timed_apart(first: Table, second: Table, apart_s: float, epochs: tuple[
     if not all(each.min() < _BACKLOG_S for each in delays_s):
         return False
     links_s = _lags_s(second, newest) - _lags_s(first, newest)
-    left_s = apart_s + np.median(delays_s[1]) - np.median(delays_s[0]) - links_s[np.isfinite(links_s)]
+    links_s = links_s[np.isfinite(links_s)]
+    left_s = apart_s + np.median(delays_s[1]) - np.median(delays_s[0]) - links_s
     scatter_s = np.median(np.abs(np.concatenate([each - np.median(each) for each in delays_s])))
     least_s = max(apart_s / 2, _MEDIAN_SCATTERS * scatter_s * math.sqrt(1 / len(first) + 1 / len(second)))
-    return bool(2 * np.count_nonzero(left_s > least_s) > len(left_s))
+    return bool(2 * np.count_nonzero((left_s > least_s) & (np.abs(links_s) < _ALIKE_LINKS_S)) > len(left_s))
 
 
 def _lags_s(reports: Table, epoch: Epoch) -> Floats:
