@@ -92,10 +92,7 @@ def test_a_part_that_has_ceased_to_read_some_arrays_does_not_take_their_silence_
     first = np.delete(first, np.s_[::3])
     stage = Stage(reports := held_until(numbered(first, second), 100))
     stage.until(150)
-    unread, events = (
-        np.delete(first["array"], np.s_[::3]),
-        stage.history.events_between(START_S, START_S + 50),
-    )
+    unread, events = first["array"], stage.history.events_between(START_S, START_S + 50)
     # The other arrays' late reports of the second shot have made an event of their own.
     kept = [reports["id"][np.isin(reports["array"], unread) != is_read] for is_read in (False, True)]
     split = [
