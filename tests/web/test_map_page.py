@@ -157,6 +157,27 @@ def test_the_page_goes_on_with_another_node_when_its_own_falls_silent(two_ways, 
     relay.flowing.set()
 
 
+def test_a_feed_whose_cursor_has_expired_gives_up_none_of_the_page_s_other_calls(two_ways, visit):
+    node, relay = two_ways
+    page = visit(relay.url, siblings=[node.url])
+    expect(page.locator("#link")).to_have_text("Live")
+    outcome = page.evaluate("""async () => {
+        const api = await import("/static/api.js?afresh");
+        await api.status();
+        const [realFetch, refusedTwice] = [fetch, Promise.withResolvers()];
+        window.fetch = async (url, options) => {
+          if (url.includes("after=expired")) return new Response("{}", { status: 410 });
+          if (url.includes("limit=7")) await refusedTwice.promise;
+          return realFetch(url, options);
+        };
+        const reload = api.get("events", { limit: 7 }).then(() => "answered", () => "given up");
+        let count = 0;
+        const feed = new api.Feed("expired", {}, { gone: () => ++count === 2 && refusedTwice.resolve() });
+        return reload.finally(() => feed.stop());
+    }""")
+    assert outcome == "answered"
+
+
 def test_a_page_that_came_through_a_proxy_sends_its_token_nowhere_else(two_ways, visit):
     node, relay = two_ways
     node.app[ORIGINS][0] = node.url

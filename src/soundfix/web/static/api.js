@@ -145,6 +145,7 @@ export class Feed {
       const base = bases[0];
       const connection = (this.#connection = new AbortController());
       let heardMs = performance.now();
+      let isGone = false;
       const watchdog = setInterval(() => performance.now() - heardMs > SILENCE_MS && connection.abort(), 250);
       try {
         const query = { after: this.after, ...filter, marks: true, keepalive: KEEPALIVE_S };
@@ -156,13 +157,14 @@ export class Feed {
           for (const event of events) this.#take(event, listener);
         }
       } catch (error) {
-        if (error.status === 410) listener.gone();
+        if ((isGone = error.status === 410)) listener.gone();
       }
       clearInterval(watchdog);
       connection.abort();
       this.isConnected = false;
-      if (!this.#stopped) leave(base);
-      if (++failures >= bases.length) await sleep(RETRY_MS);
+      // A node that refuses an expired cursor is sound, and the page is loading afresh from it.
+      if (!this.#stopped && !isGone) leave(base);
+      if (++failures >= bases.length || isGone) await sleep(RETRY_MS);
     }
   }
 
