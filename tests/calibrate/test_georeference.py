@@ -8,6 +8,7 @@ from soundfix.calibrate.georeference.georeference import georeference
 from soundfix.model.earth import projection
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
+from tests.open_bugs import open_case
 
 GEOD = pyproj.Geod(ellps="WGS84")
 
@@ -98,7 +99,18 @@ def failed_sites(count, off_m=0.0, scale=1.0):
     return failed
 
 
-@pytest.mark.parametrize(("count", "off_m"), [(3, 150), (4, 60), (3, 30), (3, 60), (2, 30), (2, 60)])
+@pytest.mark.parametrize(
+    ("count", "off_m"),
+    [
+        (3, 150),
+        (4, 60),
+        (3, 30),
+        (3, 60),
+        (2, 30),
+        (2, 60),
+        open_case(2, 150, reason="journal/bugs/r30-few-ties.md"),
+    ],
+)
 def test_ellipses_cover_a_wrong_tie_that_is_not_set_aside(count, off_m):
     assert failed_sites(count, off_m) <= 5
 

@@ -1,5 +1,7 @@
 """Arrays that stand at each other's ties are given those ties, after a few shots."""
 
+import functools
+
 import msgspec
 import numpy as np
 import pytest
@@ -156,8 +158,9 @@ def test_radios_with_very_unequal_lags_cost_no_array_its_tie():
         assert not woods.last.rejected_ties
 
 
+@functools.cache
 def along_a_road(seed):
-    """Return the arrays that are given other ties, in a line whose first half has slipped two rows."""
+    """Return a line of arrays whose first half has slipped two rows, after ten shots."""
     woods = Woods(seed)
     places = 150.0 * (np.arange(len(ALL)) - 18) + woods.rng.normal(0, 8, (len(ALL), 2)) @ [1, 1j]
     woods.put(ALL, places, reboot=False)
@@ -168,8 +171,15 @@ def along_a_road(seed):
     for place in woods.rng.uniform([-1200, -120], [1200, 120], (10, 2)) @ [1, 1j]:
         woods.sound(woods.now_s + 1, place)
         woods.wait(20, 5).wait(HOUR_S)
-    return [array for array, cause in woods.last.rejected_ties if cause == EXCHANGED]
+    return woods
 
 
 def test_no_right_tie_is_exchanged_along_a_line():
-    assert all(array < 18 for array in along_a_road(10))
+    assert all(array < 18 for array, cause in along_a_road(10).last.rejected_ties if cause == EXCHANGED)
+
+
+@open_bug("journal/matching-arrays-with-ties.md#open")
+def test_no_array_stays_in_use_at_a_slipped_tie_along_a_line():
+    woods = along_a_road(10)
+    heard = [array for array in placed(woods) if woods.placement(array)["num_observations"] > 1]
+    assert max(map(woods.error_m, heard)) < 50

@@ -17,7 +17,7 @@ from tests.calibrate.plain import START_S
 from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
-from tests.open_bugs import open_case
+from tests.open_bugs import open_bug, open_case
 
 
 def taught(seed):
@@ -109,7 +109,7 @@ def test_a_move_and_a_turn_are_listed_as_changes_and_outlast_a_restart():
         woods.wait(HOUR_S)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="docs/limits.md: a wrong tie at a corner")
+@open_bug("journal/bugs/unchecked-tie-called-calibrated.md")
 def test_a_tie_that_puts_a_corner_array_too_far_out_is_set_aside():
     array, place = max(Woods(3).places.items(), key=lambda each: abs(each[1]))
     woods = Woods(3, wrong_m={array: 100 * place / abs(place)}).wait(3 * HOUR_S)

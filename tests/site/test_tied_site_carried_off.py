@@ -1,9 +1,14 @@
 """A site whose map is from ties is switched off for hours, and may be laid out again elsewhere."""
 
+import functools
+
+import numpy as np
+
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.model.tie import Tie
 from tests.calibrate.plain import Plain
+from tests.open_bugs import open_bug
 from tests.site.test_after_a_reboot import ARRAYS, BACK_S, PLACES, Forest, since_back, state_at
 from tests.site.test_any_order import TO_PLANE, CalibratedStage
 
@@ -47,3 +52,23 @@ def test_a_tied_site_that_was_hung_back_facing_any_way_locates_every_shot():
     assert [(each.state, each.reason) for each in stage.history.head().regions[0]] == [
         ("unconfirmed", "ties")
     ]
+
+
+@functools.cache
+def laid_out_alike(away_m):
+    """Return a site that is switched on again so far east, with the same layout and headings."""
+    forest = TiedForest(23)
+    return forest, forest.play(PLACES + away_m, list(forest.headings.values()), 1, spot=away_m + 100j)
+
+
+def test_a_site_that_is_laid_out_alike_elsewhere_sends_the_reports_of_one_that_stayed():
+    stayed, moved = (laid_out_alike(away_m)[0].reports for away_m in (0, 5000))
+    for name in stayed.dtype.names:
+        np.testing.assert_allclose(moved[name], stayed[name], rtol=0, atol=1e-6)
+    assert since_back(laid_out_alike(0)[1].standing())
+
+
+@open_bug("journal/bugs/site-laid-out-alike-elsewhere.md")
+def test_no_shot_is_put_at_the_old_site_of_one_that_is_laid_out_alike_elsewhere():
+    forest, stage = laid_out_alike(5000)
+    assert not any(map(forest.is_missed, since_back(stage.standing())))

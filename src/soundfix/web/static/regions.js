@@ -9,7 +9,7 @@ const REASONS = {
   quiet: ["Most arrays have been silent for unusually long in", "They may have stopped, or the forest is quiet."],
   rebooted: ["Most arrays were switched off in", "No sound has shown yet that they still stand there."],
   ties: [
-    "New ties disagree with the older ones, or most arrays were rehung after their ties were taken, in",
+    "Two groups of ties disagree, new ties disagree with older ones, or most arrays were rehung, in",
     "Ellipses are wide until the operator removes any wrong ties, or sends new ones with “The arrays were moved” ticked.",
   ],
   crowded: ["Sounds follow each other very fast in", "Faint sounds among them may be missed."],
