@@ -46,6 +46,9 @@ The later figures include the changes of [learning from chance](learning-from-ch
   | The strengths by the roots of their shares | 4.3% | It broke the same limit of 50 m. |
   | All strengths alike, once sounds favour a strong one | 4.9% against 5.5%, on seeds 3100 to 3107 | As many last lines missed as before. |
 
+- **Doubting first sounds whose times scatter.** On seeds 3100 to 3107, `far-rim` misses 5.8%, and about two thirds of those are lines from before the sound's own lesson. Widening the others by their bursts'
+  scatter left 33 misses of 34, and took the median from 22.9 to 27.3 m. Twenty other seeds miss 4.2% without it.
+
 ## What was not built
 
 - **Covering the very first shot.** A gradient of 1 s a kilometre shifts a fix by about 150 m, and leaves no misfit. To hold it, every

@@ -41,3 +41,6 @@ and the scale happen to absorb. The ties' file is then the same as an honest one
 Two or three ties on flat arrays were not measured again.
 
 Lines that rest on two ties, or on ties in a line, [say `unconfirmed`](../marking-what-may-be-wrong.md). `tests/site/test_unchecked_ties.py` tests that, and has the wrong place itself as an expected failure.
+
+Covering a blunder of 150 m was tried, with a sigma of 50 m for 22 m. Of 100 sites with two ties, those that fail went from 45 to none, but honest ones went from 99 to 219 m,
+and with a blunder of 300 m 20 failed either way. A sigma of 35 m gained nothing, at 154 m. It was left out. The case is an expected failure in `tests/calibrate/test_georeference.py`.

@@ -14,3 +14,6 @@
 - **Sounds beside such a tie.** Of the lines that used a survey's edge array whose tie was 60 or 150 m out, 6 of 217 missed, against 10 of 207 in 0.5.0.
   Four of the six were among the 28 with no directions and 150 m.
 - **Test.** `test_no_array_is_called_calibrated_at_a_wrong_tie_that_sounds_have_yet_to_check` in `tests/site/test_wrong_ties.py`, and `tests/calibrate/test_untested_ties.py`.
+- **Tried and left out.** Giving an unconfirmed array a sigma of 40 m, once most are confirmed, so that fixes rest on the others. Four worlds had a corner tie 100 m too far out, and three set it aside.
+  Of 40 shots near it, none missed against 2, at 11.4 m against 11.3, and right ties paid nothing. That is too few to prove a gain, and that sigma is also what the map learns by and resumes from.
+  From one side, such a tie gives the reports of a right one with a longer lag. The expected failure is the corner tie in `tests/calibrate/test_tied_mending.py`.
