@@ -5,7 +5,7 @@
 - **Cause.** The lesson gave each hearer the lag that suited that sound, which then fitted well. [Matching](../matching-arrays-with-ties.md) saw that another layout
   fitted 5 to 18 nats better, but it gives no verdict on one burst.
 - **Fix.** Until a match follows, ellipses round that sound's hearers reach to where the other layout puts it (`tied/misfits.py`). That fades as they hear three spots.
-- **Result.** With the [fix for a crew's route](crews-route-passes-for-two-row-slip.md), seeds 5100 to 5107 went from 25 misses of 389 to 4 of 379, and from 22.9 to 24.5 m.
+- **Result.** With the [fix for a crew's route](crews-route-passes-for-two-row-slip.md), seeds 5100 to 5107 went from 25 misses of 389 to 4 of 384, and from 22.9 to 24.1 m.
 - **What lost.** Doubting every first sound whose times scattered by over 60 ms, whatever other layouts said. `far-rim` then missed 33 lines against 34, and `slow-radio` went from 28 to 37 m.
 - **Open.** A restart forgets the doubt of all but the newest burst. A first line that fits the wrong layout well can still miss.
 - **Test.** `test_one_shot_that_fits_slipped_names_better_leaves_its_hearers_in_doubt`, in `tests/calibrate/test_tie_matching.py`.

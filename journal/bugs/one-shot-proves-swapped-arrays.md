@@ -17,7 +17,7 @@ withheld lessons after honest rounds, where misses rose from 1 to 15 in one worl
 **Open.** After a swap before the first shot, about 3% of the lines miss.
 
 **Tests.** `test_one_shot_does_not_prove_the_places_of_arrays_that_were_rehung` and
-`test_the_first_shots_after_arrays_changed_spots_are_not_misplaced`. The expected failure is `swapped` in `tests/site/test_quiet_faults.py`.
+`test_the_first_shots_after_arrays_changed_spots_are_not_misplaced`. The case `swapped` in `tests/site/test_quiet_faults.py` now passes too.
 
 **Second fix.** Arrays are now [matched with ties](../matching-arrays-with-ties.md) from raw bursts (`tests/calibrate/test_tie_matching.py`). After an early swap, 2% of the bench's
 lines miss, where 15% did. The first shot's first lines still can. Rebooted arrays whose bursts were all too doubtful to teach are now set aside with their fellows.

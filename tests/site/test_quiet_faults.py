@@ -9,7 +9,7 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
-from tests.open_bugs import open_bug, open_case
+from tests.open_bugs import open_bug
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def replayed(tmp_path, monkeypatch):
     ("condition", "seed"),
     [
         ("fair", 2),
-        open_case("swapped", 2, reason="The first shots can fit arrays that have each moved one spot along"),
+        ("swapped", 2),
         ("dropped-blasts", 1),
     ],
 )
