@@ -1,0 +1,10 @@
+# A radio with time slots lost, doubled and misdated shots
+
+- **Found by:** An independent test of quiet forests (by a model), with a generator of its own.
+- **How it showed:** Each array sent in its own slot every 5 or 10 s, and stated no ages. With 10 s, 4 of 14 shots were located. Release 0.6.0 has it too.
+- **Cause:** The heartbeats' gap was a multiple of the slots', so each array's heartbeats always waited alike. They looked perfectly steady, and arrays' steady delays were taken to differ by only 0.1 s.
+- **Fix:** Detections that overtake the steady heartbeats on both sides of them show that those wait, and their scatter shows by how much. That widens the prior of the lags, and moves site time by the mean wait.
+- **Tried first:** Going back to no wait whenever few detections overtook. The estimate then flickered from shot to shot, and gained next to nothing. It now falls to zero only when none does.
+- **Figures:** Of 142 shots in five such worlds, 91 ended with a position before, and 135 now. Those dated outside their bounds fell from 23 to 1, and doubles from 3 to 2. Three of those worlds were used while making the fix. It did not engage in ten worlds with jittered heartbeats, slow radios, steps, leaps or outages.
+- **Left:** It needs about a dozen detections and the next heartbeats, so the first shot or two are late or lost. Ages avoid that.
+- **Test:** `test_shots_teach_the_clocks_although_each_array_s_heartbeats_wait_for_its_slot`.
