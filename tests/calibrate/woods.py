@@ -19,17 +19,18 @@ _BEAT_S, _ROUND_S = 600.0, 1800.0
 class Woods(Plain):
     """Time runs on as shots are fired. A live locator reads the reports by the epochs of the moment."""
 
-    def __init__(self, seed, untied=(), wrong_m=None):
+    def __init__(self, seed, untied=(), wrong_m=None, columns=6):
         super().__init__(seed)
-        self.put(range(NUM_ARRAYS), self.grid(6, 6))
-        self.drifts = self.rng.uniform(-20e-6, 20e-6, NUM_ARRAYS)
-        self.lags_s = self.rng.uniform(0.1, 0.3, NUM_ARRAYS)
-        fixes = np.array(list(self.places.values())) + self.rng.normal(0, 4, (NUM_ARRAYS, 2)) @ [1, 1j]
+        count = 6 * columns
+        self.put(range(count), self.grid(columns, 6))
+        self.drifts = self.rng.uniform(-20e-6, 20e-6, count)
+        self.lags_s = self.rng.uniform(0.1, 0.3, count)
+        fixes = np.array(list(self.places.values())) + self.rng.normal(0, 4, (count, 2)) @ [1, 1j]
         for array, error_m in (wrong_m or {}).items():
             fixes[array] += error_m
-        self.ties = [Tie(f"a{k}", *lat_lon(fixes[k]), 6.0) for k in range(NUM_ARRAYS) if k not in untied]
+        self.ties = [Tie(f"a{k}", *lat_lon(fixes[k]), 6.0) for k in range(count) if k not in untied]
         self.now_s, self.last, self.num_epochs, self.log = 0.0, Calibration(), 0, []
-        self._beat_s = self.rng.uniform(0, _BEAT_S, NUM_ARRAYS)
+        self._beat_s = self.rng.uniform(0, _BEAT_S, count)
         self._locator, self._proposals = Locator(self.last), []
         self.restart()
 

@@ -7,7 +7,7 @@ import numpy as np
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.errors import reweigh
 from soundfix.calibrate.tied.evidence import TIME, Evidence, Spreads
-from soundfix.calibrate.tied.fit_jointly import fit_jointly, patches
+from soundfix.calibrate.tied.fit_jointly import fit_jointly, patches, seek_seam
 from soundfix.calibrate.tied.fit_sounds import fit_sounds
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.headings import choose_headings
@@ -74,6 +74,7 @@ def _fit_patch(evidence: Evidence, receipts: Receipts, patch: Ints, effort: Effo
         effort.spend(Task.SOLVE_OBSERVATION, 8 * len(rows) + len(patch) ** 2)
         if moved_m < _SETTLED_M:
             break
+    seek_seam(evidence, patch, lag_sigma_s)
 
 
 def _learn_lags(evidence: Evidence, receipts: Receipts) -> None:

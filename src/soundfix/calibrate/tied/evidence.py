@@ -49,7 +49,8 @@ STATION = extended(
     ("ground_m", "f8"),  # the height and the lag that the site's smooth fields have here
     ("usual_lag_s", "f8"),
     ("fields_m2", "f8", (2, 2)),  # the error that a fix beside it has from what is unknown of those
-    ("seam_m", "f8", 2),  # by how much two groups of the ties round it disagree; or zeros
+    ("seam_m", "f8", 2),  # by how much the two groups of ties that meet here disagree; or zeros
+    ("seam_is_long", "?"),  # both of those groups are large, and may go on to the edge of the map
     ("lag_prior_s2", "f8"),  # what that variance would be without its sightings
     ("offsets_s", "f8", 2),  # its present run's lead and that lag, at the run's reference and `AHEAD_S` later
     ("offset_covariance_s2", "f8", (2, 2)),

@@ -4,6 +4,7 @@ Each is a smooth field over the site, written as a sum of shapes with independen
 a field is on this site is not known either, so the evidence chooses between a few strengths.
 """
 
+from collections.abc import Sequence
 from itertools import product
 from typing import NamedTuple
 
@@ -48,18 +49,28 @@ class Fields(NamedTuple):
 
     def weigh(self, information: Floats, pull: Floats) -> tuple[Floats, Floats]:
         """Return the weights' mean and covariance over all strengths, given their normal equations."""
-        means, covariances, logs = [], [], []
-        for strengths in product(*(part.items() for part in _PARTS)):
-            sigmas, shares = np.transpose(strengths)
-            scales = sigmas[self.parts]
-            root = np.linalg.cholesky(information * np.outer(scales, scales) + np.eye(len(scales)))
-            half = solve_triangular(root, np.diag(scales), lower=True)
-            covariances.append(half.T @ half)
-            means.append(covariances[-1] @ pull)
-            logs.append(np.log(shares).sum() + pull @ means[-1] / 2 - np.log(root.diagonal()).sum())
+        means, covariances, logs = zip(
+            *(self._at(each, information, pull) for each in product(*(part.items() for part in _PARTS))),
+            strict=True,
+        )
         chances = np.exp(np.subtract(logs, max(logs)))
         between = np.cov(means, rowvar=False, aweights=chances, ddof=0)
         return np.average(means, 0, chances), np.average(covariances, 0, chances) + between
+
+    def weigh_strongest(self, information: Floats, pull: Floats) -> tuple[Floats, Floats]:
+        """Return them at the greatest strengths alone, which explain all that fields could."""
+        return self._at([max(part.items()) for part in _PARTS], information, pull)[:2]
+
+    def _at(
+        self, strengths: Sequence[tuple[float, float]], information: Floats, pull: Floats
+    ) -> tuple[Floats, Floats, float]:
+        """Return the weights' mean and covariance at one sigma for each part, and the log of its chance."""
+        sigmas, shares = np.transpose(strengths)
+        scales = sigmas[self.parts]
+        root = np.linalg.cholesky(information * np.outer(scales, scales) + np.eye(len(scales)))
+        half = solve_triangular(root, np.diag(scales), lower=True)
+        mean = (covariance := half.T @ half) @ pull
+        return mean, covariance, np.log(shares).sum() + pull @ mean / 2 - np.log(root.diagonal()).sum()
 
 
 def _shapes(places_m: Floats, alike_m: float) -> Floats:

@@ -18,7 +18,7 @@ from soundfix.calibrate.tied.fields import Fields
 from soundfix.calibrate.tied.fit_sounds import sound_priors
 from soundfix.calibrate.tied.fit_stations import station_priors
 from soundfix.calibrate.tied.lags import LAG_DOF
-from soundfix.calibrate.tied.seams import seam_offset_m
+from soundfix.calibrate.tied.seams import mark_seam
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import has_heading
 
@@ -41,6 +41,23 @@ class _Equations(NamedTuple):
     misfits: Floats
     by_stations: sparse.csr_array
     by_sounds: sparse.csr_array
+
+
+class _Reduced(NamedTuple):
+    """A patch's normal equations, solved for all but the fields' weights."""
+
+    sound_steps: Floats
+    following: sparse.csr_array
+    """What a step of the stations takes from those."""
+    off: Floats
+    precisions: Floats
+    """These two are of the stations' priors."""
+    factor: tuple[Floats, bool]
+    alone: Floats
+    by_weights: Floats
+    """These two are the stations' step with no fields, and its slopes by their weights."""
+    fields: Fields
+    of_fields: tuple[Floats, Floats]
 
 
 def patches(stations: Table, wanted: Ints, most: int) -> list[Ints]:
@@ -67,28 +84,15 @@ def fit_jointly(evidence: Evidence, patch: Ints, lag_sigma_s: float) -> float:
     seen, table = evidence.seen, evidence.stations[patch]
     sounds = np.unique(seen["sound"][np.isin(seen["station"], patch)])
     rows = np.flatnonzero(np.isin(seen["sound"], sounds) & evidence.stations["placed"][seen["station"]])
-    misfits, by_stations, by_sounds = _equations(evidence, patch, sounds, rows)
-    # The sounds are eliminated first, and then the stations, which leaves the fields' weights.
-    sound_covariance, coupling = _inverse(by_sounds.T @ by_sounds), by_sounds.T @ by_stations
-    sound_steps, following = -sound_covariance @ (by_sounds.T @ misfits), sound_covariance @ coupling
-    information = (by_stations.T @ by_stations - coupling.T @ following).toarray()
-    pull = -by_stations.T @ misfits - coupling.T @ sound_steps
-
-    fields, level_m = (
-        Fields.over(table["position_m"][:, :2], lag_sigma_s > 0),
-        table["position_m"][:, _Z].mean(),
+    found, level_m = _reduced(evidence, patch, rows, lag_sigma_s), table["position_m"][:, _Z].mean()
+    fields, by_weights, following, sound_steps = (
+        found.fields,
+        found.by_weights,
+        found.following,
+        found.sound_steps,
     )
-    off, precisions, shapes = _priors(table, fields, level_m, lag_sigma_s)
-    drawn, factor = precisions[:, None] * shapes, cho_factor(information + np.diag(precisions))
-    alone, by_weights = cho_solve(factor, pull - precisions * off), cho_solve(factor, drawn)
-    weights, covariance = fields.weigh(drawn.T @ (shapes - by_weights), drawn.T @ (off + alone))
-    steps = alone + by_weights @ weights
-    if len(tied := np.flatnonzero(table["anchored"])):
-        # The stations and the fields would follow a shift of some ties in part.
-        xy = (_TERMS * tied[:, None] + np.arange(2)).ravel()
-        held, by_fields = np.diag(precisions)[:, xy], precisions[xy, None] * by_weights[xy]
-        resisting = held[xy] - held.T @ cho_solve(factor, held) - by_fields @ covariance @ by_fields.T
-        table["seam_m"] = seam_offset_m(table["fix_m"][tied, :2], resisting, (precisions * (off + steps))[xy])
+    weights, covariance = fields.weigh(*found.of_fields)
+    steps = found.alone + by_weights @ weights
     sound_steps, steps = (sound_steps - following @ steps).reshape(-1, SOUND_TERMS), steps.reshape(-1, _TERMS)
 
     own = seen[rows[np.isin(seen["station"][rows], patch)]]
@@ -105,6 +109,46 @@ def fit_jointly(evidence: Evidence, patch: Ints, lag_sigma_s: float) -> float:
     evidence.stations[patch] = table
     _move(evidence, patch, share * steps, sounds, share * sound_steps)
     return longest_m
+
+
+def seek_seam(evidence: Evidence, patch: Ints, lag_sigma_s: float) -> None:
+    """Test a fitted patch's ties by its own sightings alone, and mark any seam between them.
+
+    The stations outside would hold each side at its ties, whose error they may share.
+    """
+    table, rows = evidence.stations[patch], np.flatnonzero(np.isin(evidence.seen["station"], patch))
+    if not len(rows):
+        return
+    found = _reduced(evidence, patch, rows, lag_sigma_s)
+    # The covariance over all strengths belongs to no one Gaussian, and can make `resisting` negative.
+    weights, covariance = found.fields.weigh_strongest(*found.of_fields)
+    # The stations and the fields would follow a shift of some ties in part.
+    xy = (_TERMS * np.flatnonzero(table["anchored"])[:, None] + np.arange(2)).ravel()
+    held, by_fields = np.diag(found.precisions)[:, xy], found.precisions[xy, None] * found.by_weights[xy]
+    resisting = held[xy] - held.T @ cho_solve(found.factor, held) - by_fields @ covariance @ by_fields.T
+    pull = found.precisions * (found.off + found.alone + found.by_weights @ weights)
+    places_m = table["position_m"][:, :2]
+    ranks = np.linalg.norm(places_m - places_m.mean(axis=0), axis=1).argsort().argsort()
+    is_whole = len(patch) == evidence.stations["placed"].sum()
+    mark_seam(table, is_whole | (ranks < _CORE), resisting, pull[xy])
+    evidence.stations[patch] = table
+
+
+def _reduced(evidence: Evidence, patch: Ints, rows: Ints, lag_sigma_s: float) -> _Reduced:
+    """Eliminate the sounds of some sightings, and then the stations, which leaves the fields' weights."""
+    table, sounds = evidence.stations[patch], np.unique(evidence.seen["sound"][rows])
+    misfits, by_stations, by_sounds = _equations(evidence, patch, sounds, rows)
+    sound_covariance, coupling = _inverse(by_sounds.T @ by_sounds), by_sounds.T @ by_stations
+    sound_steps, following = -sound_covariance @ (by_sounds.T @ misfits), sound_covariance @ coupling
+    information = (by_stations.T @ by_stations - coupling.T @ following).toarray()
+    pull = -by_stations.T @ misfits - coupling.T @ sound_steps
+
+    fields = Fields.over(table["position_m"][:, :2], lag_sigma_s > 0)
+    off, precisions, shapes = _priors(table, fields, table["position_m"][:, _Z].mean(), lag_sigma_s)
+    drawn, factor = precisions[:, None] * shapes, cho_factor(information + np.diag(precisions))
+    alone, by_weights = cho_solve(factor, pull - precisions * off), cho_solve(factor, drawn)
+    of_fields = drawn.T @ (shapes - by_weights), drawn.T @ (off + alone)
+    return _Reduced(sound_steps, following, off, precisions, factor, alone, by_weights, fields, of_fields)
 
 
 def _equations(evidence: Evidence, patch: Ints, sounds: Ints, rows: Ints) -> _Equations:

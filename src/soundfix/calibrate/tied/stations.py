@@ -95,6 +95,9 @@ def carried_over(old: Table, new: Table) -> tuple[Table, Floats, Floats]:
     stations[after[same]] = old[before[same]]
     for name in _GIVEN:
         stations[name] = new[name]
+    if (moved_m > 0).any():
+        # The fit that follows finds a seam again, unless these ties have mended it.
+        stations["seam_m"], stations["seam_is_long"] = 0.0, False
     for row in np.setdiff1d(np.arange(1, len(new)), after).tolist():
         follows = (
             new["array"][row] == new["array"][row - 1] and (new["fix_m"][row] == new["fix_m"][row - 1]).all()

@@ -10,6 +10,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.georeference.carrying import LEAST_MOVES, SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.georeference.eras import LATER_TIES
+from soundfix.calibrate.tied.seams import seam_shifts_m
 from soundfix.calibrate.tied.strain import strain_of
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
@@ -46,7 +47,7 @@ def doubt_ties(stations: Table, maybe_turned: Floats, now_s: float) -> TieDoubts
     )
     shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
     # These may all be measures of one shift, so the longest is taken.
-    rivals_m = np.array([shifts_m, strain.shifts_m, stations["seam_m"]])
+    rivals_m = np.array([shifts_m, strain.shifts_m, seam_shifts_m(stations)])
     shifts_m = (
         rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
     )
