@@ -20,6 +20,7 @@ _ALIKE_SIGMAS, _SHIFTED_SIGMAS = 3.0, 4.0
 _EARSHOT_M = 700.0  # Fixes within this distance of a shifted station may rest on it.
 _COVERED_SIGMAS = 1.5  # The other survey's place lies this far out, which leaves room for a fix's own error.
 _ACROSS_SHARE = 0.1  # Where both surveys are in use they bend the map, by this share of the shift.
+_SEAM_ERROR_SHARE = 0.2  # A seam's offset is measured on a bent map, to about this share of itself.
 _TESTING_SIGHTINGS = 3
 _FEWEST_OFF, _OFF_SHARE = 5, 0.2  # Of a right survey's tested ties, about one in twenty is set aside.
 _ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
@@ -47,7 +48,7 @@ def doubt_ties(stations: Table, maybe_turned: Floats, now_s: float) -> TieDoubts
     )
     shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
     # These may all be measures of one shift, so the longest is taken.
-    rivals_m = np.array([shifts_m, strain.shifts_m, seam_shifts_m(stations)])
+    rivals_m = np.array([shifts_m, strain.shifts_m, seams_m := seam_shifts_m(stations)])
     shifts_m = (
         rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
     )
@@ -56,6 +57,7 @@ def doubt_ties(stations: Table, maybe_turned: Floats, now_s: float) -> TieDoubts
         np.maximum(rehung_m2, strain.loose_m2)
         + (adrift_m / _COVERED_SIGMAS) ** 2
         + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
+        + _SEAM_ERROR_SHARE**2 * np.vecdot(seams_m, seams_m)
     )
     covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
     return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any() or adrift_m.any()))
