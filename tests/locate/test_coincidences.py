@@ -71,6 +71,15 @@ def test_a_loud_shot_is_located_though_many_hearers_call_it_something_else():
     assert located(QUIET, reports) == (1, 1)
 
 
+@pytest.mark.parametrize("calibration", [NEW, QUIET], ids=["new", "learned"])
+def test_a_shot_that_fades_slowly_is_located_though_far_hearers_call_it_something_else(calibration):
+    reports = hear(GROVE, 0.0, 0.0, 60.0, 49)
+    reports = reports[np.arange(49) % 7 % 3 == 0]
+    reports["kind"][-10:] = OTHER_KIND
+    noise = replace(calibration.noise, half_range_m=0.75 * calibration.noise.half_range_m)
+    assert located(replace(calibration, noise=noise), reports) == (1, 1)
+
+
 def test_the_echo_from_a_rock_face_is_no_second_shot():
     face_m = GROVE.placements["position_m"][:, 0].max() + 60
     assert located(

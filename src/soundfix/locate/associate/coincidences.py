@@ -255,6 +255,11 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
     A second gun is no noise.
     """
     scratch, is_known, is_shot = memory.scratch, _has_one_label(memory, track), _is_plain_shot(memory, track)
+    # A front from afar fits no shot that is pinned down among the arrays, whatever its labels.
+    may_carry = is_known or (
+        is_shot_among_arrays(track)
+        and (_is_surrounded(memory, track) or not _rests_on_vague_times(memory, track))
+    )
     num_outsiders = num_reporting = 0
     for index in range(scratch["num_near"]):
         post = scene.posts[scratch["near"][index]]
@@ -265,7 +270,7 @@ def _is_noisy_beyond_earshot(scene: Scene, memory: Memory, track: Record) -> boo
             )
             has_heard_it = len(heard_between(listener, due_s - slack_s, due_s + slack_s)) > 0
             num_outsiders += 1
-            if not (has_heard_it and is_known):
+            if not (has_heard_it and may_carry):
                 for place in heard_between(listener, due_s - _AROUND_S, due_s + _AROUND_S):
                     other = at(memory.heard, listener["heard"][place % RECENT])
                     is_alike = other["kind"] == track["kind"] or not is_known
