@@ -151,7 +151,6 @@ def test_a_slight_delay_that_comes_and_goes_does_not_add_up():
     assert woods.crack_s() < 0.25
 
 
-@open_bug("journal/bugs/steady-slower-link-is-not-learned.md")
 def test_sounds_show_a_link_that_has_always_been_slower():
     woods = Unsteady(1)
     woods.links_s[woods.east] = 1.5
@@ -159,6 +158,39 @@ def test_sounds_show_a_link_that_has_always_been_slower():
     for _ in range(8):
         woods.shoot_between_halves()
     assert woods.crack_s() < 0.2
+
+
+def test_a_link_that_was_always_slower_is_kept_through_a_restart_and_may_recover():
+    woods = Unsteady(2)
+    woods.links_s[woods.east] = 2.5
+    woods.wait(6 * HOUR_S)
+    for _ in range(6):
+        woods.shoot_between_halves()
+    woods.restart()
+    for link_s in (2.5, 0.0):
+        woods.links_s[woods.east] = link_s
+        assert np.median(np.abs(woods.wait(2 * HOUR_S).errors_s(woods.log[-1]))) < 0.3
+        assert woods.crack_s() < 0.3
+
+
+def test_sounds_show_that_a_link_which_was_always_slower_has_recovered_in_a_reboot():
+    woods = Unsteady(1)
+    woods.links_s[woods.east] = 1.5
+    woods.wait(6 * HOUR_S)
+    for _ in range(8):
+        woods.shoot_between_halves()
+    woods.links_s[woods.east], woods.reboots[woods.east] = 0.0, 1
+    assert woods.wait(2 * HOUR_S).shoot_between_halves().shoot_between_halves().crack_s() < 0.2
+
+
+@open_bug("journal/bugs/steady-slower-link-is-not-learned.md")
+def test_sounds_show_two_links_that_have_always_been_slower():
+    woods = Unsteady(1)
+    woods.links_s[:] = np.arange(NUM_ARRAYS) % 3 * 1.4
+    woods.wait(6 * HOUR_S)
+    for _ in range(8):
+        woods.shoot_between_halves()
+    assert np.quantile(np.abs(woods.errors_s(woods.log[-1])), 0.8) < 0.5
 
 
 def test_ellipses_hold_after_a_step_that_sounds_show_before_receipts_do():

@@ -19,6 +19,7 @@ from soundfix.calibrate.tied.plan import Plan
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.review import find_changes, relocate, unproven_boots
 from soundfix.calibrate.tied.slips import UNAIMED_COST, Slips
+from soundfix.calibrate.tied.slow_links import SlowLinks
 from soundfix.calibrate.tied.surroundings import Surroundings
 from soundfix.calibrate.tied.unsteadiness import note_twins
 from soundfix.calibrate.tracking.learn_noise import learn_noise
@@ -56,6 +57,7 @@ class Learner:
         self._slips, self._misses, self._lesson_s = Slips(), Misses(), -math.inf
         self.tests = np.zeros(0, known_sounds.NOTED)
         self._surroundings, self._silences = Surroundings(), Silences()
+        self._slow_links = SlowLinks(evidence, receipts)
 
     def observe(self, reports: Table) -> None:
         if self._surroundings.begun_s == -math.inf:
@@ -145,9 +147,12 @@ class Learner:
         has_changed = self._set_misplaced_aside(heard, kept, working_map, effort)
         has_changed |= self._set_deaf_aside(heard, kept, now_s)
         if kept.any():
+            self._slow_links.note(heard.sounds[kept], association, calibration.regions["speed_mps"][0])
             delay_s = self._receipts.usual_delay_s
             sounds, sound = lessons.as_evidence(heard, kept, calibration.regions, delay_s)
             self._add(sounds, heard.reports, sound, free, association.sounds, effort)
+            if not self._receipts.true_clocks and self._slow_links.sort():
+                self.fit_all(effort)
         note_twins(evidence, heard.trusted())
         return has_changed or bool(trusted.any())
 
