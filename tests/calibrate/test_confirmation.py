@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from soundfix.model.calibration import State
 from soundfix.site.epochs.calibration_lines import calibration_lines
@@ -33,6 +34,20 @@ def test_an_array_out_of_earshot_is_unconfirmed_and_stays_so_through_a_restart()
     reports = plain.reports
     restarted = Drive(plain, reports[reports["received_s"] > START_S + 250], found, 250).until(400)
     assert all(each.arrays["state"][array] == State.UNCONFIRMED for _, each in restarted.epochs)
+
+
+@pytest.mark.parametrize(("sends_until_s", "reason"), [(240, "misses_sounds"), (120, None)])
+def test_a_silent_array_keeps_its_reason_only_if_it_missed_sounds_while_it_still_sent(sends_until_s, reason):
+    plain, array = mapped_plain()
+    plain.put([array], [5000], reboot=False)
+    plain.false_reports(0, sends_until_s, 0.1)
+    plain.sounds(120, 240, 0.5)
+    plain.take_up([array])
+    plain.sounds(240, 900, 0.5)
+    found, reports = plain.drive(450).last, plain.reports
+    restarted = Drive(plain, reports[reports["received_s"] > START_S + 450], found, 450).until(900).last
+    lines = [calibration_lines(1, START_S, each, plain.roster)[array] for each in (found, restarted)]
+    assert [(line.state, line.reason) for line in lines] == 2 * [("silent", reason)]
 
 
 def test_two_misses_are_enough_against_a_provisional_place_that_rests_on_a_few_sounds():

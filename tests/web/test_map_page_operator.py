@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from playwright.sync_api import expect
 
-from soundfix.model.calibration import Reason, State
+from soundfix.model.calibration import Reason, Refusal, State
 from soundfix.site.parts.checkpoint import Checkpoint
 from tests.web.maps import NAMES, Axes, beat, calibration
 from tests.web.scripted import region, wait_for
@@ -126,6 +126,16 @@ def test_no_line_gives_an_ellipse_for_an_array_that_may_have_moved(node):
     features = msgspec.json.decode(node.ask("GET", "/v1/arrays?format=geojson").body)["features"]
     shapes = [(each["properties"]["array"], each["properties"]["shape"]) for each in features]
     assert ("a0", "position") in shapes and ("a0", "ellipse") not in shapes and ("a1", "ellipse") in shapes
+
+
+def test_a_rebooted_array_has_no_ellipse_once_its_reports_do_not_fit_its_place(node):
+    beat(node)
+    made = calibration(Axes("f1"))
+    made.arrays["state"][:3] = State.CALIBRATING, State.SUSPECT, State.CALIBRATING
+    made.arrays["reason"][:3], made.arrays["refusal"][0] = Reason.REBOOTED, Refusal.NO_MATCH
+    node.calibrate(made)
+    lines = {line["array"]: line for line in node.ask("GET", "/v1/arrays").json["arrays"]}
+    assert ["ellipse" in lines[f"a{array}"] for array in range(3)] == [False, False, True]
 
 
 def test_a_tapped_array_does_not_replace_the_name_in_a_half_typed_tie(node, visit):

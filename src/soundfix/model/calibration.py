@@ -449,3 +449,9 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
                 if rows[i] == NO_ROW or out_s <= least_s:
                     rows[i], site_time_s[i], least_s = order[k], read_s, out_s
     return rows, site_time_s
+
+
+def are_unconfirmed(arrays: Table) -> Mask:
+    """Return the `ARRAY` rows that are `unconfirmed`, or were while they still sent and are now `silent`."""
+    was = (arrays["state"] == State.SILENT) & (arrays["refusal"] == Refusal.UNHEARD)
+    return np.asarray(was | (arrays["state"] == State.UNCONFIRMED))

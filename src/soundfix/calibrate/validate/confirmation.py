@@ -16,7 +16,7 @@ from soundfix.calibrate.state.sound_reservoir import spots
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.calibrate.validate.trials import apart_by_frame
-from soundfix.model.calibration import NO_ROW, State
+from soundfix.model.calibration import NO_ROW, Refusal, are_unconfirmed
 from soundfix.model.tables import joined, recast
 
 _MISSED_NATS = 14.0  # a well array would miss so much once in a million times, if paths were independent
@@ -33,7 +33,8 @@ class Confirmation:
     def __init__(self, working_map: WorkingMap) -> None:
         self._working_map, self._misses = working_map, np.zeros(0, _MISS)
         # A restart forgets the misses, so an array that was unconfirmed stays so until it hears a sound.
-        self._inherited = np.flatnonzero(working_map.arrays["state"] == State.UNCONFIRMED)
+        self._inherited = np.flatnonzero(are_unconfirmed(working_map.arrays))
+        self._was_deaf = working_map.arrays["refusal"][self._inherited] == Refusal.UNHEARD
         self._inherited_s = working_map.gaps.heard_s[self._inherited]
 
     def note(self, trusted: Association) -> None:
@@ -73,7 +74,7 @@ class Confirmation:
         """Mark the unconfirmed arrays in the working map. The publisher decides the others' `state`."""
         working_map, heard_s = self._working_map, self._working_map.gaps.heard_s
         timed, misses = working_map.arrays["clock"] != NO_ROW, self._misses
-        self._misses = misses[timed[misses["array"]] & (misses["time_s"] > heard_s[misses["array"]])]
+        self._misses = misses = misses[timed[misses["array"]] & (misses["time_s"] > heard_s[misses["array"]])]
         thin = working_map.placements["provisional"] & (
             working_map.placements["num_observations"] < CONFIRMING_SPOTS
         )
@@ -81,5 +82,13 @@ class Confirmation:
             np.append(thin, False)[working_map.arrays["placement"]], _THIN_NATS, _MISSED_NATS
         )
         unconfirmed = np.bincount(self._misses["array"], self._misses["nats"], len(timed)) > most_nats
-        unconfirmed[self._inherited] |= heard_s[self._inherited] <= self._inherited_s
+        unconfirmed[self._inherited] |= (unheard := heard_s[self._inherited] <= self._inherited_s)
         working_map.note_unconfirmed(unconfirmed)
+        # Falling silent explains the misses that follow, but not those of an array that was still sending.
+        sending = misses[misses["time_s"] < working_map.arrays["last_received_s"][misses["array"]]]
+        deaf = np.bincount(sending["array"], sending["nats"], len(timed)) > most_nats
+        deaf[self._inherited] |= unheard & self._was_deaf
+        was_deaf = working_map.arrays["refusal"] == Refusal.UNHEARD
+        shown = timed & np.append(working_map.placements["shown"], False)[working_map.arrays["placement"]]
+        for array in np.flatnonzero(shown & (deaf != was_deaf)).tolist():
+            working_map.note_refusal(array, Refusal.UNHEARD if deaf[array] else Refusal.NONE)

@@ -16,6 +16,7 @@ from soundfix.model.calibration import (
     Refusal,
     State,
     are_mirrored,
+    are_unconfirmed,
     has_heading,
     position_covariance_m2,
 )
@@ -124,7 +125,7 @@ def calibration_lines(
         for array in np.flatnonzero(arrays["second_name"]).tolist():
             lines[array].reason, lines[array].refusal = "second_name", None
     _add_placements(lines, Epoch(epoch, calibration), widened)
-    for array in np.flatnonzero(arrays["state"] == State.UNCONFIRMED).tolist():
+    for array in np.flatnonzero(are_unconfirmed(arrays)).tolist():
         line = lines[array]
         line.reason = line.reason or ("few_sounds" if line.provisional else "misses_sounds")
     _add_clocks(lines, calibration, published_s)

@@ -75,13 +75,13 @@ class Chosen(NamedTuple):
 
     def _bring_up_to_date(self, line: ArrayLine, row: int, state_since_s: float) -> None:
         heard = self.heard[row]
+        if _may_have_moved(line):
+            line.ellipse = None
         line.state = State(self.states.item(row)).name.lower()
         line.last_heard = _rounded(heard["received_s"], 1)
         line.gateway = self.gateways[row]
         line.battery_percent = _rounded(heard["battery_percent"], 0)
         line.battery_v = _rounded(heard["battery_v"], 2)
-        if line.reason in _MAY_HAVE_MOVED:
-            line.ellipse = None
         if self.quiet[row]:
             line.reason = "quiet"
         if self.quiet[row] or line.state == "silent":
@@ -146,6 +146,12 @@ class LiveArrays:
     def _number_of(self, name: str) -> int:
         number = self.now.roster.arrays.index.get(name, UNNUMBERED)
         return number if number < len(self._states) else UNNUMBERED
+
+
+def _may_have_moved(line: ArrayLine) -> bool:
+    """A rebooted array may have, if sounds refute its place or its reports have fitted no clock there."""
+    is_unfit = line.state == "suspect" or line.refusal in ("no_match", "unheard")
+    return line.reason in _MAY_HAVE_MOVED or (line.reason == "rebooted" and is_unfit)
 
 
 def _rounded(value: float, digits: int) -> float | None:
