@@ -122,7 +122,7 @@ groups:
           summary: "No node is subscribed to the broker {{ $labels.name }}, so its uplinks are being lost."
 
       - alert: SoundfixAlertsNotArriving
-        # The second half is for a tool that has asked to be left alone, and so fails no more.
+        # The second half is for a tool that is seldom tried, as after a 410, and so seldom fails.
         expr: >-
           sum by (name) (rate(soundfix_alerts_total{outcome=~"failed|untied"}[2m])) > 0
           or (max by (name) (min_over_time(soundfix_alerts_owed[5m])) > 0

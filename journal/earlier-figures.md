@@ -502,7 +502,7 @@ The five `fernmoor` worlds have a cold start of 78 s, a recall of 99.96%, 0.2% m
 ## What falls short
 
 These are the eleven runs above. Release 0.5.0 met the targets that are starred, and broke another in one world of `camps`.
-[Limits](limits.md) has the rest.
+[Limits](../docs/limits.md) has the rest.
 
 | Target | Measured |
 |---|---|
@@ -512,7 +512,7 @@ These are the eleven runs above. Release 0.5.0 met the targets that are starred,
 | A tied semi-major of at most 50 m | Six times that in one world of `mixed`, and 50 to 56 m\* in three of `islands`, whose parts have under four ties each |
 | Twins of at most 1% | 1.2% in one world of `mixed`, and 1.3% in one of `offpeak` |
 
-Waits on 2-core machines [miss their targets](promises.md#figures), and a replay is [slower](#cost-of-a-replay) than 20 times real time.
+Waits on 2-core machines [miss their targets](../docs/promises.md#figures), and a replay is [slower](#cost-of-a-replay) than 20 times real time.
 
 ## Real forests
 
@@ -547,7 +547,7 @@ No run broke an order rule.
 ## Kind forests
 
 The same command with `--first-seed 2001 --seeds 5`, at each scenario's own size, but for the last worlds of `rollout`. Both releases replayed the same worlds, and one scorer judged them.
-Untied ellipses are longer because they now [allow for warm thermometers](method-ellipses.md).
+Untied ellipses are longer because they now [allow for warm thermometers](../docs/method-ellipses.md).
 
 | Scenario | Release | Runs right | Misses | Semi-major: untied; tied | Recall | Ghosts | Twins | Cold start, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -584,7 +584,7 @@ These have not been measured since, and their targets are that release's.
 ### Time
 
 `make bench ARGS="time --seed 7501"`: Fernmoor at peak on even traffic, for 420 s from a cold start, with three nodes and 200 clients on
-one machine, which had other work on about a third of its cores. On [separate 2-core machines](operations.md#fernmoor-on-three-2-core-machines)
+one machine, which had other work on about a third of its cores. On [separate 2-core machines](../docs/operations.md#fernmoor-on-three-2-core-machines)
 the waits are longer, and several of these rows are missed.
 
 | Time | Target | Seed 7501 |
@@ -622,7 +622,7 @@ This world is a noisy one, of 900 reports a second.
 On a quieter machine, `bench.peers.association` gave 53, 82 and 72 times PyOcto's fastest setting on seeds 7500, 7503 and 7504.
 
 soundfix uses directions, and the first two peers cannot. With times alone it associates 1,700 reports a second with 79% recall, and locates
-to 1.30 m. GTSAM is given true clocks and air. The live park's CPU and memory are in [sizing.md](sizing.md).
+to 1.30 m. GTSAM is given true clocks and air. The live park's CPU and memory are in [sizing.md](../docs/sizing.md).
 
 ### Commands
 

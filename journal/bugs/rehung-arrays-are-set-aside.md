@@ -1,12 +1,12 @@
 # Arrays that were rehung on nearby trees were set aside
 
 - **Found by** an independent test of the quiet forest (by a model).
-- **How it shows.** A crew reboots every array of a settled, tied site, and hangs it about 30 m away with no new tie. In the tester's
+- **How it shows.** A crew reboots every array of a settled, tied site, and hangs it about 30 m away with no new tie. In that test's
   worst world, 10 of 36 shots then got no position. Release 0.6.0 located them all, but up to 10 of 36 ellipses missed. In the
   project's own test worlds, as few as 4 of the next 20 shots are located when they come.
 - **Cause.** A rebooted array keeps the few metres of doubt that its old place had. Its times then speak against it, so
   `Retrials` withholds the bursts and sets the array aside, where it should have been fitted again from a looser place.
-- **Fix.** Those trials now allow each rebooted array 20 m more. The tester's world locates all 36 shots, with one miss. Four test worlds
+- **Fix.** Those trials now allow each rebooted array 20 m more. That test's world locates all 36 shots, with one miss. Four test worlds
   locate all 80, with 5 misses, all in one world, and ellipses of about 57 m.
 - **Cost.** Of six worlds whose arrays had changed spots, one located 5 of 24 shots where it had located 23. None had a miss, before or after.
 - **Test.** The last one in `tests/calibrate/test_tied_mending.py`.

@@ -1,6 +1,6 @@
 # A backlog that was a week old was located badly or not at all
 
-- **Found by:** A tester (a model), by reading the code.
+- **Found by:** An independent reading of the code (by a model).
 - **How it showed:** It was not seen in use. A scripted site lost or blurred its shots.
 - **Cause:** As for [a cancelled withdrawal](cancel-loses-old-sounds.md).
 - **Fix:** `site/backfill/past_calibration.py` reads a past sound with the clocks and air of the epochs that followed it. See [the

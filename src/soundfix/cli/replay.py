@@ -69,7 +69,7 @@ class _Logged(core.Inline):
     help="The most in °C by which the thermometers may all be wrong. Less narrows untied ellipses.",
 )
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
-@click.option("--true-clocks", is_flag=True, help="The clocks are right: start from ties for most arrays.")
+@click.option("--true-clocks", is_flag=True, help="The arrays' clocks are right, as from GPS.")
 @click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
 def replay(

@@ -331,7 +331,7 @@ listen = {_toml(http.listen)}
 # humidity_percent = 80
 # The most by which the thermometers may all be wrong. For shaded ones in open air, 1 narrows untied ellipses.
 # thermometer_error_c = 15.0
-# Whether the arrays' clocks are right, as by GPS. Ties for most arrays then locate the very first sound.
+# Whether the arrays' clocks are right, as by GPS. That sharpens the first shots on a map from ties.
 # true_clocks = false
 # Whether the arrays' axes are left-handed. Without it, their ties are set aside as the map's mirror image.
 # left_handed = false
