@@ -12,6 +12,10 @@
 - **A fault of the second fix:** An independent test of it (by a model) withdrew two other seconds of the token, and the
   restore then withdrew a true shot without a word. The restore now looks the uplinks up in the archives that survive, and
   keeps those whose receipts no withdrawal covers. It says how many of the rest will be withdrawn, and under which token.
+- **Faults of the third fix:** A further independent test (by a model) let the arrays' 8-bit counters wrap, and a later heartbeat
+  vouched for a forged detection. The look-up now goes by the report's time too. It also found that a later withdrawal with no
+  end covers the new receipts of true uplinks. Those are now stored under a withdrawal of their own, which the restore names
+  and an admin can cancel. Keeping them in force needs the log to take old receipts, so that is an expected failure.
 - **Also:** `--withdraw-token` refused a token whose only reports in the backup were such uplinks. It now knows their names too.
 - **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
 - **Test:** `tests/cluster/test_backed_up_uplinks.py`.

@@ -12,4 +12,6 @@
   That in turn gave all the phones of a moved list one phone's alerts, so each now follows the phone that had its line.
   A further independent test (by a model) corrected a URL and also added or removed a line, and that ranger never got the gunshot
   that waited. Nothing then tells which old URL a new one replaces, so it takes the waiting alerts of all that have gone.
+  An independent test of that (by a model) found that a phone so lost the record of having been told, and then missed a retraction.
+  It now keeps that. Lines are trusted only if the list keeps its length, and one URL or all of them change.
 - **Test:** `test_a_table_takes_its_waiting_alerts_to_its_new_address` in `tests/connectors/test_tables_of_one_tool.py`.

@@ -13,6 +13,7 @@ from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.cluster.test_lineage import backed_up
 from tests.connectors.test_uplinks import frame
+from tests.open_bugs import open_bug
 
 EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
 
@@ -63,7 +64,8 @@ def test_a_surviving_archive_shows_which_uplinks_a_later_withdrawal_covered(tmp_
         id="w", token="mqtt/north", since=now_s + 0.1, until=now_s + 0.3, time=now_s, by="Ada", first_report=0
     )
     with writing(site.n1) as store:
-        for each, received_s in (true, now_s), (forged, now_s + 0.2):
+        wrapped = forged._replace(frame=frame(1, time_s=1.8e9 + 9000))  # A frame's count has only 8 bits.
+        for each, received_s in (true, now_s), (forged, now_s + 0.2), (wrapped, now_s + 0.4):
             store.apply(store.record_of(decode_frame(each.array, each.frame), received_s, each.sender))
         store.apply(Put(WITHDRAWAL_PREFIX + made.id, 0, msgspec.msgpack.encode(made)))
     said = soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
@@ -86,3 +88,30 @@ def test_a_restore_can_withdraw_what_a_backup_has_only_as_held_uplinks(tmp_path,
     soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", tmp_path / "new", *withdrawing)
     (made,) = read_all(history_of(tmp_path / "new/n1").settings, WITHDRAWAL_PREFIX, Withdrawal)
     assert made.covers(LATER.sender, LATER.array, time.time())
+
+
+def backed_up_before_an_endless_withdrawal(tmp_path, ports):
+    """Return a site whose log took an uplink after the backup, and before the withdrawal of its sender."""
+    site, true = backed_up(tmp_path, ports, 1), Uplink("mqtt/north", "oak", frame(1))
+    with contextlib.closing(UplinkFile(site.n1 / HOLD_FILE)) as file:
+        file.change((), {true: None}, {})
+        soundfix("backup", tmp_path / "held", "--dir", site.dir)
+        file.change([true], {}, {})
+    now_s = time.time()
+    made = Withdrawal(id="w", token=true.sender, since=now_s + 0.1, time=now_s, by="Ada", first_report=0)
+    with writing(site.n1) as store:
+        store.apply(store.record_of(decode_frame(true.array, true.frame), now_s, true.sender))
+        store.apply(Put(WITHDRAWAL_PREFIX + made.id, 0, msgspec.msgpack.encode(made)))
+    return site
+
+
+def test_a_restore_tells_of_the_uplinks_that_a_later_withdrawal_with_no_end_will_take(tmp_path, ports):
+    site = backed_up_before_an_endless_withdrawal(tmp_path, ports)
+    said = soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
+    assert "WITHDRAWN, under the token held/restored/mqtt/north" in said
+
+
+@open_bug("The log cannot give a restored uplink its old receipt")
+def test_a_later_withdrawal_with_no_end_takes_no_uplink_that_came_before_it(tmp_path, ports):
+    site = backed_up_before_an_endless_withdrawal(tmp_path, ports)
+    assert "WITHDRAWN" not in soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")

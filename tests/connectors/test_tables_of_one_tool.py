@@ -1,5 +1,6 @@
 """A tool ends right whichever tables and leaders write to it, and however the tables are changed."""
 
+import asyncio
 import contextlib
 import json
 import threading
@@ -9,8 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from soundfix.connectors import outbox
+from soundfix.connectors.courier import Shelf
 from soundfix.connectors.tables import find_moves
-from soundfix.connectors.told import Place
+from soundfix.connectors.told import Place, Records, Told
 from soundfix.store.records import LEADER
 from tests.connectors.test_alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.connectors.test_outbox import DAY_S
@@ -215,12 +217,12 @@ def test_a_table_takes_its_waiting_alerts_to_its_new_address(site, way):  # noqa
     assert any(each["data"]["kind"] == "other" for each in live.by_id.values()) == (other is live)
 
 
-def formers_of(phones):
+def formers_of(phones, before=("ada", "bob")):
     """Return the phones from which each takes alerts, once these have replaced Ada's and Bob's in a file."""
     names = ["sms", "sms.2", "sms.3"]
     before = {
         key: Place(tool="apprise", address=key, names=[name], cursor=1, epoch=1)
-        for key, name in zip(["ada", "bob"], names, strict=False)
+        for key, name in zip(before, names, strict=False)
     }
     after = [
         SimpleNamespace(
@@ -247,6 +249,26 @@ def test_each_phone_of_a_list_that_moves_takes_its_own_alerts_along():
 @pytest.mark.parametrize("phones", [["new", "ada's new", "bob's new"], ["bob's new"]])
 def test_a_corrected_phone_whose_line_has_changed_too_takes_all_that_may_be_its_own(phones):
     assert "bob" in formers_of(phones)[-1]
+
+
+def test_so_does_one_that_moves_up_as_one_ranger_leaves_and_another_joins():
+    assert "cy" in formers_of(["ada", "cy's new", "di"], before=["ada", "bob", "cy"])[1]
+
+
+def test_a_phone_that_takes_another_s_waiting_alert_is_still_known_to_have_had_it():
+    class Former:
+        async def load(self):
+            return place, {"i1": Told("gunshot", 1.0)}
+
+    async def read(*_):
+        pass
+
+    place, records = Place(tool="apprise", address="old", names=["sms"], cursor=1, epoch=1), Records()
+    records["i1"] = Told("gunshot", 1.0, owed=False, sent=True, opened=True)
+    phone = SimpleNamespace(address="new", traits=SimpleNamespace(wakes_people=True))
+    table = SimpleNamespace(tool=phone, takes=lambda _: True)
+    asyncio.run(Shelf.take_waiting(SimpleNamespace(read=read), place, records, Former(), table))
+    assert (records["i1"].owed, records["i1"].sent) == (True, True)
 
 
 @pytest.mark.parametrize("removed", ["table", "kind"])

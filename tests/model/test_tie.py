@@ -22,3 +22,8 @@ def test_a_later_survey_that_lacks_its_signs_leaves_the_first_one_s_ties(first_s
     first = Tie("oak", 54.0, -2.0, 5.0, first_s)
     wrong, right = Tie("oak", 54.001, 2.0, 5.0, 1.9e9), Tie("oak", 54.001, -2.0, 5.0, 1.9e9 + 60)
     assert merged(merged([first], [wrong]), [right]) == [first, right]
+
+
+def test_a_phone_s_own_file_corrects_ties_that_were_typed_short_and_without_signs():
+    typed, recorded = Tie("oak", 54.0012, 2.0034, 10.0), Tie("oak", 54.0012345, -2.0034321, 5.0, 1.8e9)
+    assert merged([typed], [recorded]) == [recorded]

@@ -14,6 +14,7 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.model.tie import Tie
 from soundfix.store.fix_sets import Register
 from soundfix.store.records import GuardedPut
 from tests.web.scripted import region
@@ -178,6 +179,15 @@ def test_undo_leaves_the_ties_of_another_token_with_the_same_label(node):
         assert node.ask("POST", "/v1/ties", HEADER + rows, token=secret).status == 200
     assert node.ask("POST", "/v1/ties/undo", "{}", token=north).status == 200
     assert tied(node) == ["a1", "a2"]
+
+
+def test_a_renewed_token_does_not_undo_past_its_forerunner_s_change(node):
+    old, new = (node.ask("POST", "/v1/tokens", '{"role":"admin","label":"crew"}').json["token"] for _ in "ab")
+    survey = node.service.ties.replace([Tie("a0", 54.0, -2.0, 8.0)], "crew")  # 0.6.0 kept only the label.
+    asyncio.run_coroutine_threadsafe(survey, node._loop).result()
+    assert node.ask("POST", "/v1/ties", HEADER + "a1,54.001,-2.0,8\n", token=old).status == 200
+    assert node.ask("POST", "/v1/ties/undo", "{}", token=new).status == 400
+    assert tied(node) == ["a0", "a1"]
 
 
 def test_of_edits_made_from_one_version_only_one_is_taken(node):

@@ -115,8 +115,12 @@ class Shelf:
         # A new URL on an old one's line has that one's records, but may be another ranger's.
         is_told = not (table.tool.traits.wakes_people and place.address != digest_of(table.tool.address))
         for name in waiting:
-            if name not in records or not ((records[name].sent and is_told) or records[name].owed):
-                records[name] = theirs[name]
+            own = records.get(name)
+            if own is None or not ((own.sent and is_told) or own.owed):
+                records[name] = told = theirs[name]
+                if own and own.sent and not told.sent:  # It may have the alert, and so needs any retraction.
+                    told.sent, told.unanswered, told.opening = True, True, -1
+                    told.tried, told.quote = own.tried, own.quote
                 records.touch(name)
 
     async def store(self, place: Place, records: Records) -> None:

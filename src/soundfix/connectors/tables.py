@@ -157,7 +157,8 @@ def _unsure_formers(
 ) -> list[str]:
     """Return the places of all the URLs that a list has lost, if a new one may be the heir of any.
 
-    That is so where the list has also grown or shrunk. A repeated alert does less harm than a lost one.
+    Lines tell only if the list has kept its length, and one URL or all have changed. A repeated alert does
+    less harm than a lost one.
     """
     now = {each.address for each in destinations if name in _unnumbered(each.names)}
     before = {
@@ -165,8 +166,9 @@ def _unsure_formers(
         for key, place in places.items()
         if place.tool == phone.tool_kind and not place.absent and name in _unnumbered(place.names)
     }
-    is_unsure = phone.address not in before and len(now) != len(before)
-    return [key for address, key in before.items() if is_unsure and address not in now]
+    gone = [key for address, key in before.items() if address not in now]
+    keeps_lines = len(now) == len(before) and len(gone) in (1, len(before))
+    return [] if phone.address in before or keeps_lines else gone
 
 
 def _unnumbered(names: Iterable[str]) -> list[str]:

@@ -98,10 +98,11 @@ def _is_same_fix(one: Tie, other: Tie) -> bool:
 def _is_slip_of(one: Tie, other: Tie) -> bool:
     """Return whether two ties are one fix, but for swapped columns or dropped signs.
 
-    One that is only near the other is a later survey's, unless their times agree.
+    One that is only near the other is a later survey's, unless their times agree or it restores a sign.
     """
     first, second = (sorted((abs(tie.lat), abs(tie.lon))) for tie in (one, other))
-    within_deg = _SAME_SPOT_DEG if one.time == other.time else _ROUNDING_DEG
+    restores_sign = min(one.lat, one.lon) < 0 <= min(other.lat, other.lon)
+    within_deg = _SAME_SPOT_DEG if one.time == other.time or restores_sign else _ROUNDING_DEG
     is_elsewhere = math.dist((one.lat, one.lon), (other.lat, other.lon)) > 2 * _SAME_SPOT_DEG
     return is_elsewhere and math.dist(first, second) < within_deg
 

@@ -47,17 +47,17 @@ def hold_again(
     a survivor shows that none did, they get a sender that no token has, and so are stored as withdrawn.
     Return how many those are, by the token that their withdrawal will name.
     """
-    ended = [
-        each
-        for each in read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
-        if not each.cancelled and each.until is not None and each.until >= carried.taken_s
-    ]
-    senders, arrays = {each.token for each in ended}, {each.array for each in ended}
-    doubted = {each for each in carried.uplinks if each.sender in senders or each.array in arrays}
+    made = [each for each in read_all(settings, WITHDRAWAL_PREFIX, Withdrawal) if not each.cancelled]
+    ended = [each for each in made if each.until is not None and each.until >= carried.taken_s]
+    doubted = _named_by(ended, carried.uplinks)
     for survivor in survivors:
         if doubted and survivor.covers(source):
             with contextlib.suppress(InputError, *_FAULTS):
                 doubted -= _never_withdrawn(doubted, ended, source, survivor)
+    # One that began later and has no end covers the new receipts, although it may not have covered the old.
+    doubted |= _named_by(
+        [each for each in made if each.until is None and each.since > carried.taken_s], carried.uplinks
+    )
     uplinks = [
         each._replace(sender=_DOUBTED + each.sender) if each in doubted else each for each in carried.uplinks
     ]
@@ -70,6 +70,11 @@ def hold_again(
     return Counter(HELD_PREFIX + _DOUBTED + each.sender for each in doubted)
 
 
+def _named_by(withdrawals: list[Withdrawal], uplinks: list[Uplink]) -> set[Uplink]:
+    senders, arrays = {each.token for each in withdrawals}, {each.array for each in withdrawals}
+    return {each for each in uplinks if each.sender in senders or each.array in arrays}
+
+
 def _never_withdrawn(
     uplinks: set[Uplink], withdrawals: list[Withdrawal], source: History, survivor: History
 ) -> set[Uplink]:
@@ -77,7 +82,7 @@ def _never_withdrawn(
     first_id = source.state.next_report_id
     ids = range(first_id, min(first_id + _SOUGHT_REPORTS, survivor.state.next_report_id))
     standing = {
-        (report.token, report.array, report.boot, report.seq)
+        (report.token, report.array, report.boot, report.seq, report.time)
         for report in stored_reports(survivor.path, ids)
         if not any(each.covers(report.token, report.array, report.received or 0.0) for each in withdrawals)
     }
@@ -85,7 +90,7 @@ def _never_withdrawn(
         each
         for each in uplinks
         if all(
-            (each.sender, each.array, report.boot, report.seq) in standing
+            (each.sender, each.array, report.boot, report.seq, report.time) in standing
             for report in decode_frame(each.array, each.frame)
         )
     }

@@ -159,15 +159,18 @@ class Fixes(Generic[Row]):
     def _to_undo(self, present: KeptSet[Row], by: str, token: str | None) -> KeptSet[Row] | None:
         """A change that later ones have wholly replaced, or that others have made too, no longer stands."""
         undone, made = set[int](), present
+        label: str | None = by
         while made.undo is not None:
             if made.undoes is not None:
                 undone.add(made.undoes)
-            elif made.first_version not in undone and self._kept(made.first_version).may_be_by(by, token):
+            elif made.first_version not in undone and self._kept(made.first_version).may_be_by(label, token):
                 if made is present and not self._register.shared_rows(self._settings, made):
                     return made
                 rows = self._register.rows(self._settings, present.pieces)
                 if self._taken_back(made, rows) != rows:
                     return made
+            if (first := self._kept(made.first_version)).by == label and first.token not in (None, token):
+                label = None  # Another token has had it, so the sets before that may be that one's.
             made = self._kept(made.undo)
         return None
 
