@@ -44,7 +44,8 @@ def a_wrong_clock_moves_no_line(record: Record) -> Breaches:
 def the_map_is_kept(record: Record) -> Breaches:
     answers = [each.answer for each in record.lookups if each.call == "calibration" and each.status == 200]
     most = 0
-    for epoch, placed in sorted({(answer["epoch"], answer["placed"]) for answer in answers}):
+    found = {(answer["epoch"], answer["placed"]) for answer in answers}
+    for epoch, placed in sorted(found, key=lambda each: (each[0], -each[1])):
         if placed < _KEPT_SHARE * most:
             yield f"epoch {epoch} places {placed} arrays, after {most}"
         most = max(most, placed)
