@@ -84,6 +84,17 @@ def test_a_degraded_region_is_told_to_every_tool_once_and_so_is_its_end(site, ph
     )
 
 
+def test_a_crowded_region_is_another_problem_than_a_quiet_one(site):  # noqa: F811
+    south, north = region("r1", box_m=(100, 100, 900, 900)), region("r2", box_m=(100, 1100, 900, 1900))
+    quiet = replace(south, state="unconfirmed", reason="quiet")
+    with site.node() as node:
+        until_placed(node)
+        node.publish(regions=[quiet, replace(north, state="unconfirmed", reason="crowded")])
+        found = titles(node)
+    assert found["crowded"] == "Faint sounds may be missed among so many: 1 region crowded"
+    assert found["unconfirmed"] == "Nothing shows that sounds are heard: 1 region unconfirmed (quiet)"
+
+
 class Clockwork:
     """A service whose time is set by hand, and a tool that keeps its notices."""
 

@@ -39,13 +39,14 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
         1800.0,
         "Nothing shows that sounds are heard{where}: {count} unconfirmed ({cause})",
     ),
+    "crowded": ("regions", 1800.0, "Faint sounds may be missed among so many{where}: {count} crowded"),
     "silent": ("arrays", 900.0, "{count} silent{where}"),
     "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
+_KEYS_BY_REASON = {"unreachable": "degraded", "quiet": "unconfirmed", "crowded": "crowded"}
 _CAUSES = {
     "unlocated": "shots were heard that could not be located, so positions there may be wrong",
-    "crowded": "so many sounds that faint ones may be missed",
 }
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
 _NODE_LASTS_S = 120.0  # longer than a restart
@@ -108,10 +109,10 @@ def as_problems(signs: Sequence[Sign], locale: Locale) -> list[Problem]:
 def _of_regions(service: Service) -> Iterator[Sign]:
     """Arrays with no place yet are `calibrating` whatever happens to them, and only their reason tells."""
     for region in service.regions:
-        state = {"unreachable": "degraded", "quiet": "unconfirmed"}.get(region.reason or "", region.state)
-        if state in _KINDS:
+        key = _KEYS_BY_REASON.get(region.reason or "", region.state)
+        if key in _KINDS:
             cause = region.reason or "cause unknown"
-            yield Sign(state, _CAUSES.get(cause, cause), 1, region.bbox)
+            yield Sign(key, _CAUSES.get(cause, cause), 1, region.bbox)
 
 
 def _of_arrays(service: Service, overview: Overview) -> Iterator[Sign]:
