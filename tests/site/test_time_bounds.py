@@ -184,6 +184,17 @@ def test_bounds_hold_behind_a_link_that_turns_slower_by_a_minute_at_a_reboot():
     assert (earliest_s < 0).all() and (latest_s > 0).all()
 
 
+@UNSEEN
+def test_bounds_hold_between_a_step_and_its_reversal_in_one_backlog():
+    """Its reports are exactly those of true clocks and a shot at 203 s."""
+    backlog = held_until(shots(200), 600)
+    backlog["array_time_s"] += 3.0
+    stage = Stage(heartbeats([0, 30, 60, 700]), backlog)
+    stage.until(720)
+    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
+    assert earliest_s < 200 < latest_s
+
+
 def shots_behind_a_lag_that_grows_like_drift(states_ages):
     """Return the bounds of some shots, less their true times, after a link has lost 20 µs a second for days.
 
