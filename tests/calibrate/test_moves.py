@@ -10,6 +10,7 @@ from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
 from soundfix.site.epochs.restating import EpochPlacements, Passage
 from tests.calibrate.driving import after, calibrated, central, errors_m, grove, present
+from tests.calibrate.plain import Plain
 from tests.calibrate.test_mend import CHANGE_S, spoiled
 
 
@@ -31,6 +32,21 @@ def test_a_short_move_of_a_young_placement_is_a_move_and_no_correction(monkeypat
     old, new = last.placements[last.placements["array"] == array]
     assert 12 < np.linalg.norm((new["position_m"] - old["position_m"])[:2]) < 24
     assert Reason.MOVED in last.changes["what"][last.changes["array"] == array]
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_corner_array_that_is_carried_outward_is_found_moved_though_a_new_clock_fits(rebooted):
+    plain = Plain(2)
+    plain.put(range(16), plain.grid(4, 4))
+    plain.sounds(0, 150, 1.5, width_m=900)
+    corner = max(plain.places, key=lambda array: abs(plain.places[array]))
+    place = plain.places[corner]
+    plain.put([corner], [place * (1 + 80 / abs(place))], [plain.headings[corner]], reboot=rebooted)
+    plain.sounds(153, 240, 1.5, width_m=900)
+    last = plain.drive(240).last
+    errors_m = plain.map_errors_m(last, range(16))
+    assert len(errors_m) == 16 and errors_m.max() < 20
+    assert last.changes["array"][last.changes["what"] == Reason.MOVED].tolist() == [corner]
 
 
 @pytest.mark.parametrize("stepped", [False, True])

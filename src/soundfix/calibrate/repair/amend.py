@@ -15,7 +15,7 @@ from soundfix.calibrate.clocks.repair.receipt_clocks import record_steps
 from soundfix.calibrate.mapping.frontier import from_landmarks_m2
 from soundfix.calibrate.repair.diagnose import DRIFT_CHANGE
 from soundfix.calibrate.repair.resector import blur_of, guess_of
-from soundfix.calibrate.resect.case import DRIFT, OFFSET, Case, Guess, sigmas
+from soundfix.calibrate.resect.case import DRIFT, OFFSET, POSITION, Case, Guess, sigmas
 from soundfix.calibrate.resect.fit import Fit, fit
 from soundfix.calibrate.resect.search import FREE_PLACEMENT, refusal_of
 from soundfix.calibrate.state.gate import admit, confirm
@@ -32,6 +32,8 @@ _SAME_SPOT_M = 2.0
 _SAME_SPOT_SIGMAS = 3.0
 YOUNG_SUPPORT = 60
 """A resection on fewer sounds is reviewed when its reports have doubled."""
+RECHECK_REPORTS = 6
+"""A clock that was found with the place held has that place checked after so many more reports."""
 # So many reports tell a clock better than a tracker that had begun to follow its change, by about this much.
 _REFIT_REPORTS = 20
 _REFIT_BLUR_S = 0.003
@@ -69,6 +71,7 @@ class Amender:
         clock["array"], clock["boot"] = array, working_map.arrays["boot"][array]
         clock["from_array_time_s"] = -np.inf
         write_clock(clock, found)
+        working_map.plan_recheck(array, None if found.sigmas[POSITION].any() else RECHECK_REPORTS)
         if (ended := last_ended_clocks(working_map)[array]) != NO_ROW:
             clock["from_array_time_s"], clock["first_id"] = (
                 _first_match_s(found),

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S
-from soundfix.calibrate.repair.amend import YOUNG_SUPPORT, Amender
+from soundfix.calibrate.repair.amend import RECHECK_REPORTS, YOUNG_SUPPORT, Amender
 from soundfix.calibrate.repair.diagnose import MOVE, STEP, TURNING, Change, Diagnosis, Kind
 from soundfix.calibrate.repair.resector import (
     CARRY_M,
@@ -46,6 +46,7 @@ _MISPLACED_M = 300.0  # wrong placements that matched sounds were 60 to 110 m ou
 # A review reads so many reports, and replaces a young fit if it matches this many times as many sounds.
 _REVIEWED_REPORTS = 160
 _REFIT_GROWTH = 1.3
+_RECHECKED_REPORTS = 40  # A move that so many reports under a new clock do not show is left to the watch.
 _ACQUITTAL = 0.6  # what is left of the symptoms of an array that shows no change
 
 
@@ -92,6 +93,23 @@ def review(array: int, working_map: WorkingMap, resector: Resector, amender: Ame
     working_map.cancel_review(array)
     if sample := resector.sample(array, None, _REVIEWED_REPORTS):
         _Audit(sample, working_map, resector).review(amender)
+
+
+def recheck(
+    array: int, working_map: WorkingMap, resector: Resector, amender: Amender, effort: Effort
+) -> None:
+    """Ask whether an array that got a new clock is still in its place.
+
+    Where its sounds all lie one way, a move delays them alike. A clock then fits, and leaves no symptoms.
+    """
+    working_map.plan_recheck(array, None)
+    if sample := resector.sample(array, None, _REVIEWED_REPORTS):
+        effort.spend(Task.FIT_REPORT, len(sample.reports))
+        examined = _Audit(sample, working_map, resector)
+        if move := examined.hidden_move():
+            examined.apply(move, amender)
+        elif len(sample.reports) < _RECHECKED_REPORTS:
+            working_map.plan_recheck(array, max(RECHECK_REPORTS, len(sample.reports) // 2))
 
 
 class _Audit:
@@ -142,6 +160,10 @@ class _Audit:
         first = max(len(self._case.heard) - _LEANING_REPORTS, 0)
         changes = [self._diagnosis.slight_change(kind, first) for kind in kinds]
         return [change for change in changes if change is not None]
+
+    def hidden_move(self) -> Change | None:
+        move = self._diagnosis.hidden_move()
+        return None if move is None or self._is_near(move.after) or refusal_of(move.after) else move
 
     def last_match(self) -> int:
         """Return the last report before the run that a sound explains, or -1."""

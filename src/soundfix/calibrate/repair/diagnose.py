@@ -40,6 +40,7 @@ TURNING = Kind(
 MOVE = Kind(
     Reason.MOVED, np.append(FREE_PLACEMENT[:-1], DRIFT_CHANGE), sigmas(12.0, 4.0, 0.15, 0.25, 0.01), 30.0
 )
+_HIDDEN_MOVE = sigmas(40.0, 4.0, 0.05, 0.05, 0.12)  # A move that is several times as long fits no clock.
 # Smaller changes than these are within what a map's own errors and the weather can mimic.
 _LEAST_STEP_S = 0.004
 _LEAST_MOVE_M = 5.0
@@ -74,6 +75,10 @@ class Diagnosis:
     def slight_change(self, kind: Kind, first: int) -> Change | None:
         """Try a small change, at about this report."""
         return self._weigh(kind, self._held, kind.slight, first)
+
+    def hidden_move(self) -> Change | None:
+        """Try a move along the way to the sounds, whose delay the present clock has taken up."""
+        return self._weigh(MOVE, self._held, _HIDDEN_MOVE, 0)
 
     def found_change(self, kinds: tuple[Kind, ...], found: Fit | Refusal, first: int) -> list[Change]:
         """Try a large change that a search has found, as each kind that could give the same."""

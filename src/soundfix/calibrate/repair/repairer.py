@@ -12,7 +12,7 @@ from soundfix.calibrate.clocks.repair.mass_reboot import has_interior, inherit_d
 from soundfix.calibrate.clocks.repair.receipt_clocks import STILL_IN_PLACE, last_lags_s
 from soundfix.calibrate.clocks.repair.segment_repairs import SegmentRepairs
 from soundfix.calibrate.repair.amend import Amender
-from soundfix.calibrate.repair.audit import audit, review
+from soundfix.calibrate.repair.audit import audit, recheck, review
 from soundfix.calibrate.repair.handling import end_doubt
 from soundfix.calibrate.repair.resector import CARRY_M, PLACEMENT_REPORTS, Resector, Sample
 from soundfix.calibrate.resect.case import Case, Guess
@@ -99,6 +99,9 @@ class Repairer:
             & (arrays["review_reports"] > 0)
             & (arrays["num_reports"] >= arrays["review_reports"])
         )
+        assumed = (
+            timed & (arrays["recheck_reports"] > 0) & (arrays["num_reports"] >= arrays["recheck_reports"])
+        )
         # Rain makes a failed search wait for thousands of reports, but a clock's is cheap.
         self._sought_reports = widened(self._sought_reports, len(arrays))
         renewed = arrays["num_reports"] >= self._sought_reports + _CLOCK_SEARCH_REPORTS // 2
@@ -108,8 +111,8 @@ class Repairer:
         self.behind = False
         # A restart may leave no sounds to go by. Lost clocks then have their district's.
         if not len(self._evidence.landmarks):
-            alarmed[:] = young[:] = False
-        if not len(wanted := np.flatnonzero(alarmed | young | lost)):
+            alarmed[:] = young[:] = assumed[:] = False
+        if not len(wanted := np.flatnonzero(alarmed | young | assumed | lost)):
             return
         depth = int(np.clip(3 * sent[lost].max(initial=0), _DEPTH_REPORTS, 2 * _SEEK_REPORTS))
         resector = Resector(
@@ -125,7 +128,8 @@ class Repairer:
         self._retime_together(retimed, effort)
         stop_s = effort.spent_s + self._options.budget_s + self._options.budget_s_per_array * len(arrays)
         num_placements = len(working_map.placements)
-        overdue = arrays["num_reports"] - arrays["due_reports"]
+        # An array that shows no sign of a change waits for those that do.
+        overdue = np.where(assumed & ~alarmed, -np.inf, arrays["num_reports"] - arrays["due_reports"])
         for array in wanted[np.argsort(-overdue[wanted], kind="stable")].tolist():
             if effort.spent_s > stop_s:
                 self.behind = len(working_map.placements) > num_placements
@@ -133,6 +137,8 @@ class Repairer:
                 continue
             elif alarmed[array]:
                 audit(array, working_map, resector, self._amender, effort)
+            elif assumed[array]:
+                recheck(array, working_map, resector, self._amender, effort)
             elif young[array]:
                 review(array, working_map, resector, self._amender)
             elif arrays["clock"][array] == NO_ROW and due[array]:

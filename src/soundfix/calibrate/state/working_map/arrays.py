@@ -80,6 +80,11 @@ class ArrayRecords(MapView):
     def cancel_review(self, arrays: Rows) -> None:
         self.arrays["review_reports"][arrays] = 0
 
+    def plan_recheck(self, array: int, num_reports: int | None) -> None:
+        """Have an array's place checked after so many more reports, or not at all."""
+        due = 0 if num_reports is None else self.arrays["num_reports"][array] + num_reports
+        self.arrays["recheck_reports"][array] = due
+
     def suspect(self, arrays: Ints, misfit: float, since_ids: Ints) -> None:
         """Give these arrays this much evidence of a change, from these reports on, to have them audited."""
         self.arrays["misfit"][arrays], self.arrays["since_id"][arrays] = misfit, since_ids

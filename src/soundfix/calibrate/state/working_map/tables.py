@@ -63,6 +63,7 @@ WATCHED = extended(
     ("boot_id", "i8"),  # the first report of its present boot
     ("due_reports", "i8"),  # it is not examined again before `num_reports` reaches this
     ("review_reports", "i8"),  # when its young placement is to be reviewed; 0 if that is not planned
+    ("recheck_reports", "i8"),  # when the place that its new clock took on trust is to be checked; or 0
     ("stray_share", "f8"),  # of its reports, those that no sound explains
     ("misfit", "f8"),  # a cumulative sum of the evidence that it has begun to miss its sounds
     ("symptoms", "f8", NUM_SYMPTOMS),  # fading sums of residuals
