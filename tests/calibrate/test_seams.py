@@ -1,6 +1,7 @@
-"""A seam between two crews' ties is found, and kept, on a site that no one patch covers."""
+"""A seam between two crews' ties is found and kept on a site of any size, and nothing else passes for one."""
 
 from tests.calibrate.woods import HOUR_S, Woods
+from tests.open_bugs import open_bug
 
 COLUMNS = 30
 
@@ -24,3 +25,18 @@ def test_a_seam_widens_ellipses_far_from_it_until_its_ties_are_replaced():
     fire(woods, 2, 0)
     error_m, major_m = woods.fire(-3600)[-1]
     assert not woods.last.frames[0].unconfirmed and error_m < major_m < 50
+
+
+def test_a_slower_gateway_is_no_seam():
+    woods = Woods(13)
+    woods.lags_s = woods.lags_s / 5 + [0.1 + 0.3 * (place.real > 0) for place in woods.places.values()]
+    woods.wait(3 * HOUR_S)
+    for _ in range(4):
+        assert len(woods.fire()) and not woods.last.frames[0].unconfirmed
+
+
+@open_bug("journal/bugs/offset-ties-are-confirmed.md")
+def test_ellipses_cover_a_slight_shared_offset_from_the_first_shots():
+    wrong_m = {array: 35j for array, place in Woods(2).places.items() if place.real < 0}
+    errors_m, majors_m = Woods(2, wrong_m=wrong_m).wait(3 * HOUR_S).volley(12).T
+    assert (errors_m > majors_m).sum() <= 1
