@@ -16,9 +16,9 @@ _LEAST_GAIN = (
     9.0  # The sounds must divide that variance by so much, or the equations are too far from linear.
 )
 _BLUNDERS = 3  # So many of the worst ties are let go first, or one could pass for a whole side.
-_SURE_NATS = 8.0  # See journal/bugs/offset-ties-are-confirmed.md for what right ties give.
+_SURE_NATS = 12.0  # See journal/bugs/offset-ties-are-confirmed.md for what right ties give.
 _LEAST_OFFSET_M = 15.0  # Two days' fixes differ by less, which every ellipse allows for.
-_KEEPING_NATS = 4.0  # A seam that has been found stays while a patch that holds it squarely says so much.
+_KEEPING_NATS = 6.0  # A seam that has been found stays while a patch that holds it squarely says so much.
 _MARKED = 6  # So many stations at the middle of a seam remember it.
 _LARGE_SIDE = 20  # A smaller group of ties may be all that the patch shows of it.
 _HELD = 90  # Such a group may shift so many stations round it.
