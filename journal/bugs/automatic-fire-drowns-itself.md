@@ -6,5 +6,27 @@
 - **Wrong guess:** That the rule against mixing a volley's shots withheld the lines. No track ever reached that rule.
 - **Fix:** On a quiet site, a report that is called a shot, comes from near the horizon, and follows one like it within 0.35 s at a gap that another report has just had, is not counted as a stray. Of those bursts, 19 of 22 and all ten are now located, with no miss.
 - **Options that lost:** With no shared gap, thunder that detectors called shots raised two false alerts in seven storms. With no limit on the elevation it raised one. Asking for two shared gaps lost a fifth of the bursts.
-- **Open:** The other three bursts still degrade their region. Clocks that are as vague as the gaps cannot sort the rounds. A burst of ten gives about four events, most with semi-majors near 280 m. That of its first round is usually 50 to 90 m.
 - **Test:** `tests/locate/test_rapid_fire.py`.
+
+## Rounds that were mixed
+
+Three of those bursts still degraded their region, and a burst of ten gave about four events, most with semi-majors near 280 m.
+
+- **Cause:** A volley's shots are told apart by their gaps, but all rounds have the same gap. So tracks mixed rounds, and were rightly widened.
+  The search also took its partners nearest first, so the many rounds of one or two arrays filled the list and no track was born.
+- **Fix:** Where three or more reports follow each other quickly from one direction, each is timed from the first (`note_rounds` in `locate/associate/volleys.py`).
+  That time takes the place of the gap, and the search passes over partners with another.
+- **Result:** These are six new worlds of an independent test's generator, at 400, 600 and 850 rounds a minute, with 3 to 14 rounds a burst.
+
+| | Before | After |
+|---|---|---|
+| Rounds located, of 654 | 456 | 548 |
+| Rounds with two events | 31 | 3 |
+| Ellipses that miss | 8 | 0 |
+| Bursts with only a `delayed` line, of about 80 | 4 | 3 |
+| Median error of each world | 7 to 18 m | 6 to 12 m |
+| Median semi-major of each world | 33 to 271 m | 57 to 176 m |
+
+- **Cost:** The median ellipse grew in three of the six worlds, and shrank in the others. Why it grew was not traced. Fair weather, rifles, retriggers, two guns and thunder score as before.
+- **Options that lost:** The timing alone, without the choice of partners, left more of the fastest bursts unlocated: 13 against 9 in two worlds. With it there were none. Never counting such rounds as strays gained nothing more.
+- **Open:** The later rounds of a long burst can get no event before the arrays have headings. An array that missed the first round is timed one round out. One world was still degraded.

@@ -32,3 +32,5 @@ With no shots, the scan made no line in 24 worlds each of rain, chorus, helicopt
 - **A cost.** In drizzle, loud shots 4 km outside a site got 16 `delayed` lines with an area on the site, in three worlds of an independent test (by a model). They had got 6.
   Asking whether a scanned burst is from afar took one world only from 8 to 7, and was not kept. It is an expected failure.
 - **A changed test.** The test of a shot in rain gave each array one clock for its strays, and another for the shot that was up to 3 s away. Both now use one clock. The shot and the rain are the same. The old input still fails, and is kept as an expected failure.
+- **A second attempt at far shots.** Seven of eight such lines in one world came from the scan. Asked with all the reports of shots of their moment, and not only the scanned ones, three of those were from afar.
+  For the rest, a far and a near source were within one unit of log odds. It was not kept: the lines are of real shots, and a wrong verdict among strays would silence a near one.

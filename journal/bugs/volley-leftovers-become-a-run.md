@@ -5,3 +5,9 @@
 - **Cause:** A second look took some reports from the `delayed` event, and the arbiter had the rest located again. `site/feed/refit.py` was asked for a bang, but returned the largest proposal of any sort.
 - **Fix:** A refit of a bang never returns a run of shots. That world now has all 32 shots located, and no ghost.
 - **Test:** `test_what_a_first_volley_leaves_over_makes_no_run`.
+
+## Open: a second look makes such a run itself
+
+In `dropped-blasts` seed 2, no bang of the same volley is sure enough for four of its seven shots. Hours later a second look finds two `lasting` lines of kind `gunshot` in their reports, which the bench counts as ghosts.
+They were not suppressed, since those shots have no other line of their own. It is an expected failure in `tests/site/test_first_shower.py`.
+Of the misses in seed 3, three are lines of one shot that kept three cracks. The other five have no cracks, and lie about 25 m out. Four new worlds miss 1.3% of their ellipses, and have no ghost.

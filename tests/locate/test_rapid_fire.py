@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.locate.locator import Locator
-from soundfix.model.location import SIGMAS_95
+from soundfix.model.location import SIGMAS_95, Ellipse
 from tests.locate.forest import changed, hear, numbered, play, sigmas2, standing
 from tests.locate.test_coincidences import NEW
 from tests.open_bugs import open_bug
@@ -30,6 +30,15 @@ def test_a_burst_is_located_and_its_ellipses_hold_the_gun(gap_s, num_rounds):
         num_located += bool(lines)
         missed += [sigmas2(line, *spot_m) > SIGMAS_95**2 for line in lines]
     assert num_located >= 0.95 * NUM_BURSTS and np.mean(missed) <= 0.05
+
+
+@pytest.mark.parametrize(("gap_s", "num_rounds"), [(0.15, 10), (0.1, 30)])
+def test_rounds_are_told_apart_by_their_time_from_the_first(gap_s, num_rounds):
+    known, lines = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), []
+    for rng in map(np.random.default_rng, range(NUM_BURSTS)):
+        lines += standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), gap_s, num_rounds)))
+    assert len(lines) == pytest.approx(NUM_BURSTS * num_rounds, rel=0.05)
+    assert np.median([Ellipse.from_covariance(*line.fix.covariance_m2).semi_major_m for line in lines]) < 100
 
 
 @open_bug("journal/bugs/automatic-fire-drowns-itself.md")

@@ -6,6 +6,7 @@ from bench.quiet_conditions.worlds import FIRST_ONSET_S, generate
 from bench.scenarios import SOUNDFIX, call
 from bench.second_world.folder import write_world
 from soundfix.simulator.world import load_world
+from tests.open_bugs import open_bug
 
 
 def lines_located(folder, condition, seed, span_s):
@@ -30,6 +31,11 @@ def test_no_heading_is_learned_from_birds_that_sing_together_by_chance(tmp_path)
 def test_what_a_first_volley_leaves_over_makes_no_run(tmp_path):
     lines = lines_located(tmp_path, "fair", 2, 27_000)
     assert lines and not any("sort" in line for line in lines)
+
+
+@open_bug("journal/bugs/volley-leftovers-become-a-run.md")
+def test_a_second_look_makes_no_run_of_a_volley_of_rifle_shots(tmp_path):
+    assert not any("sort" in line for line in lines_located(tmp_path, "dropped-blasts", 2, 66_000))
 
 
 def test_drops_make_no_line(tmp_path):

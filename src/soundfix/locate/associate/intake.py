@@ -5,7 +5,7 @@ import math
 from soundfix.locate.associate.evidence import ECHO_WINDOW_S, echo_hz, repeat_hz
 from soundfix.locate.associate.radio import note_delay
 from soundfix.locate.associate.tracks import set_aside
-from soundfix.locate.associate.volleys import note_gap
+from soundfix.locate.associate.volleys import note_gap, note_rounds
 from soundfix.locate.beams import lasting_hz
 from soundfix.locate.clutter.clutter_rates import surge_share, weigh_chance
 from soundfix.locate.clutter.detectors import SAME_PULSE_S, learn_dead_time, mark_retriggers, settle_reports
@@ -85,6 +85,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     mark_retriggers(scene, memory, heard)
     note_gap(scene, memory, heard)
     note_heard(listener, time_s, serial)
+    note_rounds(memory, heard)
     listener["clock_sigma_s"] = math.sqrt(heard["clock_var"] + heard["position_var"] / _USUAL_SPEED_MPS**2)
     return NOBODY if heard["retrigger"] else int(serial)
 

@@ -19,6 +19,7 @@ from soundfix.locate.associate.starts import (
     distance_m,
     timing_var_m2,
 )
+from soundfix.locate.associate.volleys import is_other_round
 from soundfix.locate.kernels.ahead import (
     NEWEST_REPORTS,
     PAIRED_LINES,
@@ -139,6 +140,8 @@ def _find_partners(scene: Scene, memory: Memory, new: Record, crowded: bool) -> 
         agrees = _may_agree(new, other, var_m2 + slant_m2, speed_mps)
         wanted = agrees | (candidate["rank"] < close_m) & (other["track"] == NOBODY)
         kept["serial"], kept["rank"], kept["agrees"] = candidate["serial"], candidate["rank"], agrees
+        # The many rounds of the nearest arrays would leave no room for the partners of any one.
+        wanted &= not is_other_round(new, other)
         num_fitting += wanted & can_share_sound(new, other, var_m2, speed_mps)
     for index in range(num_fitting):
         fetch(at(memory.heard, candidates[index]["serial"]), WHOLE_LINES)

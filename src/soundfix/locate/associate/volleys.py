@@ -5,10 +5,13 @@ calibration. So the reports of one shot all follow their predecessors by the sam
 where an array missed a shot. Those of the first shot have no predecessor. Without this, reports of several
 shots fit a place that is hundreds of metres out. An array that heard only one of the shots has no gap, so a
 vague fix that rests mostly on such arrays gets no line.
+
+The rounds of automatic fire all have one gap, so each is timed from its array's first round instead.
 """
 
 import math
 
+from soundfix.locate.clutter.retriggers import FASTEST_FIRE_S
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
@@ -21,10 +24,12 @@ _BUSIEST_HZ_PER_KM2 = 0.02  # Among more sounds than this, a report's predecesso
 _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bullet's crack.
 _LONGEST_GAP_S = 3.0
 _RAPID_GAP_S = 0.35  # Automatic fire has shorter gaps than this, even where an array misses a round.
+_FIRST_GAP_S = 0.22  # A burst's first two reports are nearer than this, which few fingers manage.
 _CADENCE_REPORTS = 8  # Other reports with the same gap are sought among so many of the last.
 _AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
 _ALOFT_SINE = 0.5  # Few arrays are so tilted that a gun seems higher than this, as near thunder does.
 _ROUNDS_DB = 6.0  # A burst's rounds are this alike in level, which claps and the tails of sounds are not.
+_ANY_ROUNDS_DB = 9.0  # Hardly any two of its rounds differ by more.
 _UNLIKE_DB = 20.0  # One array hears the shots of one gun far more alike in level than this.
 _SAME_WAY = 0.9  # Two directions from one source have at least this cosine, which is 26°.
 _GAP_SLACK_S = 0.015  # Beyond the noise of the onsets, a shooter may take a step or two.
@@ -42,7 +47,7 @@ _SHORTER_ODDS = 0.01
 @kernel
 def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
     """Set a new report's gap, which is infinite with no predecessor, and those of any that overtook it."""
-    heard["gap_s"] = _UNJUDGED
+    heard["gap_s"], heard["burst_s"], heard["is_round"] = _UNJUDGED, 0.0, False
     if (
         not scene.regions[heard["region"]]["by_receipts"]
         or scene.laws["sounds_hz_per_km2"] > _BUSIEST_HZ_PER_KM2
@@ -55,6 +60,47 @@ def note_gap(scene: Scene, memory: Memory, heard: Record) -> None:
             gap_s = time_s - other["time_s"]
             later = heard if gap_s > 0 else other
             later["gap_s"] = min(later["gap_s"], abs(gap_s))
+
+
+@kernel
+def note_rounds(memory: Memory, new: Record) -> None:
+    """Time a report that its array now remembers, and any that overtook it, from their burst's beginning."""
+    if new["gap_s"] == _UNJUDGED:
+        return
+    listener = memory.listeners[new["array"]]
+    for place in heard_between(listener, new["time_s"], math.inf):
+        heard = at(memory.heard, listener["heard"][place % RECENT])
+        for before in heard_between(
+            listener, heard["time_s"] - _RAPID_GAP_S, heard["time_s"] - FASTEST_FIRE_S
+        ):
+            other = at(memory.heard, listener["heard"][before % RECENT])
+            gap_s, goes_on = heard["time_s"] - other["time_s"], other["burst_s"] > 0
+            if (goes_on or gap_s < _FIRST_GAP_S) and _may_be_two_rounds(heard, other):
+                heard["burst_s"] = max(heard["burst_s"], other["burst_s"] + gap_s)
+                heard["is_round"] |= goes_on
+                other["is_round"] |= goes_on
+
+
+@kernel
+def _may_be_two_rounds(heard: Record, other: Record) -> bool:
+    is_unlike = abs(heard["cues"][1] - other["cues"][1]) > _ANY_ROUNDS_DB
+    return bool(
+        GUNSHOT_KIND in (heard["kind"], other["kind"]) and _point_alike(heard, other) and not is_unlike
+    )
+
+
+@kernel
+def is_other_round(new: Record, other: Record) -> bool:
+    """Return whether another array's report is a round of automatic fire that a new one is not of."""
+    if new["gap_s"] == _UNJUDGED:
+        return False
+    return bool(other["is_round"] and abs(other["burst_s"] - new["burst_s"]) > FASTEST_FIRE_S)
+
+
+@kernel
+def _telling_gap_s(heard: Record) -> float:
+    """Return the time by which a report is told from its array's reports of the volley's other shots."""
+    return float(heard["burst_s"] if heard["is_round"] else heard["gap_s"])
 
 
 @kernel
@@ -98,8 +144,12 @@ def may_be_two_shots(heard: Record, other: Record) -> bool:
     """Return whether two reports of one array may be of one source, and are not of one shot."""
     if heard["kind"] != other["kind"] and differ_in_level(heard, other):
         return False
-    cosine = heard["east"] * other["east"] + heard["north"] * other["north"]
-    return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and cosine > _SAME_WAY)
+    return bool(abs(heard["time_s"] - other["time_s"]) > _SHORTEST_GAP_S and _point_alike(heard, other))
+
+
+@kernel
+def _point_alike(heard: Record, other: Record) -> bool:
+    return bool(heard["east"] * other["east"] + heard["north"] * other["north"] > _SAME_WAY)
 
 
 @kernel
@@ -120,7 +170,7 @@ def judge_gap(memory: Memory, track: Record) -> None:
     best_gap_s, best = _UNJUDGED, 0.0
     if at(memory.heard, track["members"][0])["gap_s"] != _UNJUDGED:
         for j in range(track["count"]):
-            track["gap_s"], odds = at(memory.heard, track["members"][j])["gap_s"], 1.0
+            track["gap_s"], odds = _telling_gap_s(at(memory.heard, track["members"][j])), 1.0
             for k in range(track["count"]):
                 odds *= gap_odds(track, at(memory.heard, track["members"][k]))
             if odds > best:
@@ -134,7 +184,7 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
     count = 0
     if _UNJUDGED < track["gap_s"] < math.inf:
         for k in range(track["count"]):
-            count += _is_same(track, at(memory.heard, track["members"][k])["gap_s"])
+            count += _is_same(track, _telling_gap_s(at(memory.heard, track["members"][k])))
     return count >= _FEWEST_IN_STEP
 
 
@@ -172,6 +222,14 @@ def allow_for_mixing(
 @kernel
 def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
     """Return the most members that lie at one time from another shot, and how many seem to be of others."""
+    num_rounds = num_same = 0
+    for k in range(track["count"]):
+        heard = at(memory.heard, track["members"][k])
+        num_rounds += heard["is_round"]
+        num_same += _is_same(track, _telling_gap_s(heard))
+    if 2 * num_rounds > track["count"]:
+        # A steady burst fits itself at any shift, so only the time since its first round can tell.
+        return num_same, track["count"] - num_same
     most, most_shots, keenest = 0, 0, track["members"][0]
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
@@ -244,11 +302,11 @@ def _is_same(track: Record, gap_s: float) -> bool:
 @kernel
 def gap_odds(track: Record, heard: Record) -> float:
     """Return the factor that a report's gap gives to the odds that it is of a track's shot."""
-    own_s, gap_s = track["gap_s"], heard["gap_s"]
+    own_s, gap_s = track["gap_s"], _telling_gap_s(heard)
     if own_s == _UNJUDGED or gap_s == _UNJUDGED or min(own_s, gap_s) == math.inf:
         return 1.0
     same = _is_same(track, gap_s)
-    if not same and gap_s < own_s:
+    if not same and (gap_s < own_s or heard["is_round"]):
         return _SHORTER_ODDS
     # Neighbours miss the same shots. With bearings, those reports would make a second track of their own.
     if heard["aimed"]:

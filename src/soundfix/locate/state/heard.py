@@ -67,5 +67,7 @@ HEARD = in_lines(
         ("perched", "f4"),  # the chance that it is from a perch and not from anywhere, at even odds
         ("work", "f4"),  # what its search cost its array: see budget.py
         ("gap_s", "f4"),  # since its array's last report from the same direction: see volleys.py
+        ("burst_s", "f4"),  # since the first of the quick reports that it follows, or 0
+        ("is_round", "?"),  # whether those go on as automatic fire does
     ]
 )
