@@ -59,4 +59,14 @@ With `--slow-links`, seeds 11200 to 11214 were run. One of them is far worse, in
 
 | Seed | How it shows | Cause |
 |---|---|---|
-| 11212 | 548 shots stay doubled, and 545 in the release. Two lines miss their bounds. | In quiet weeks, 26 of 49 links turn 13.8 s slower, which passes for their clocks. Each half then locates its own copy, and the halves do not join again when shots become frequent. No fix has been tried. The search for steps by twins looks only at lags that receipts hide, so it could be extended to this one. It is an expected failure in the same file. |
+| 11212 | 548 shots stay doubled, and 545 in the release. Two lines miss their bounds. | In quiet weeks, 26 of 49 links turn 13.8 s slower, which passes for their clocks. Each half then locates its own copy, and the halves do not join again when shots become frequent. It is mostly mended, as below. |
+
+## Halves on unequal links
+
+- **Cause.** The checker withdraws one half, which then makes a frame of its own, on its own receipts' time. The aligner took two frames' times to agree within a second or so, and never joined them.
+- **Fix.** After a failed alignment, `link_lag_s` seeks a pile among the differences of the two frames' sounds' times, up to 60 s. The aligner tries again with that lag, and must pass its usual tests.
+- **Figures.** Seed 11212 leaves 6 shots doubled, against 547, and 5 misdated, against 528. It now has one lost shot and one invented. Six more worlds have a random half of 49 links turn 6 to 25 s slower in two quiet months.
+  Their doubled shots fell from 1,979 to 80, and the misdated from 2,117 to 212. Two of those worlds scored the same either way.
+- **Cost.** Their lost shots rose from 13 to 26. Twelve of the new ones are in one world, where the slower half kept the larger frame. The joined map is then late until the next check of its time, and meanwhile the fast arrays' reports seem early.
+- **What is left.** Some copies from before the frames join stay. Checking the site's time at once after such a join has not been tried.
+- **Tests.** `tests/site/test_any_order_unmended_worlds.py` has the joining, and an expected failure for the copies that stay.

@@ -17,7 +17,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.merge.aligner import Aligner, Unaligned
-from soundfix.calibrate.merge.overlap import TELLING_SOUNDS, coincide_often, shared_places_m
+from soundfix.calibrate.merge.overlap import TELLING_SOUNDS, coincide_often, link_lag_s, shared_places_m
 from soundfix.calibrate.merge.rigid_fit import RigidFit
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
@@ -139,16 +139,23 @@ class Merger:
         return coincide_often(landmarks["time_s"][own], landmarks["time_s"][~own])
 
     def _try(self, frame: int, effort: Effort) -> bool:
-        working_map = self._working_map
         for host in self._larger(frame)[:_HOSTS]:
-            aligner = Aligner(frame, host, working_map, self._intake, self._evidence.landmarks, effort)
-            own, other = (self._probes(aligner.timed(each)) for each in (frame, host))
-            found = aligner.align(own, other, self._scale(frame, host))
+            found = self._align(frame, host, 0.0, effort)
+            if isinstance(found, Unaligned) and (
+                link_s := link_lag_s(self._sounds(frame), self._sounds(host))
+            ):
+                found = self._align(frame, host, link_s, effort)
             if not isinstance(found, Unaligned):
                 if not self._end_straggler(found):
                     self._absorb(frame, host, found)
                 return True
         return False
+
+    def _align(self, frame: int, host: int, link_s: float, effort: Effort) -> RigidFit | Unaligned:
+        landmarks = self._evidence.landmarks
+        aligner = Aligner(frame, host, self._working_map, self._intake, landmarks, effort, link_s)
+        own, other = (self._probes(aligner.timed(each)) for each in (frame, host))
+        return aligner.align(own, other, self._scale(frame, host))
 
     def _end_straggler(self, found: RigidFit) -> bool:
         """End the placement of an array that alone gives an alignment, and return True, if it has moved.

@@ -4,11 +4,13 @@ import math
 
 import numpy as np
 
+from soundfix.calibrate.resect.search import pile_sizes
 from soundfix.model.arrays import Floats, Ints, Table
 
 # Frames are on the service's clock to within the first. With no times of receipt, it is the second.
 _USUAL_LAG_S = 0.4
 _LONGEST_LAG_S = 3.5
+_LONGEST_LINK_S = 60.0  # a frame whose arrays are all on a slower link is late by up to this
 _SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also too early
 _MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
 # Sounds are compared in squares of about one earshot, and only the guest's newest so many.
@@ -30,7 +32,7 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
 
     It counts near coincidences by the square that each frame puts the sound in.
     """
-    in_guest, in_host = _coincidences(guest := guest[-_MAX_SHARED_SOUNDS:], host)
+    in_guest, in_host = _coincidences(guest := guest[-_MAX_SHARED_SOUNDS:], host, _LONGEST_LAG_S)
     squares = (
         np.column_stack([guest["position_m"][in_guest, :2], host["position_m"][in_host, :2]]) // _SQUARE_M
     )
@@ -48,6 +50,23 @@ def shared_places_m(guest: Table, host: Table) -> Floats:
     return np.asarray(guest["position_m"][rows if len(rows) > _SHARED_SHARE * len(guest) else [], :2])
 
 
+def link_lag_s(guest: Table, host: Table) -> float:
+    """Return how much later the host has the guest's sounds, if that is more than receipts allow; or 0.
+
+    Each frame takes its time from its own receipts, so two whose links differ are that far apart.
+    """
+    in_guest, in_host = _coincidences(guest := guest[-_MAX_SHARED_SOUNDS:], host, _LONGEST_LINK_S)
+    if not len(lags_s := host["time_s"][in_host] - guest["time_s"][in_guest]):
+        return 0.0
+    piled = np.abs(lags_s - lags_s[pile_sizes(lags_s, _SAME_LAG_S).argmax()]) <= _SAME_LAG_S
+    lag_s, num_bursts = np.median(lags_s[piled]), len(np.unique(guest["time_s"][in_guest[piled]] // _BURST_S))
+    # Chance is counted beside the pile, since short or bursty records have more pairs at some lags.
+    beside = ~piled & (np.abs(lags_s - lag_s) < _LONGEST_LAG_S)
+    chance = (beside.sum() + 1) * _SAME_LAG_S / (_LONGEST_LAG_S - _SAME_LAG_S)
+    is_shared = num_bursts >= _MIN_SHARED and _surprise(piled.sum(), chance) > _SHARED_SURPRISE
+    return float(lag_s) if is_shared and abs(lag_s) > _USUAL_LAG_S else 0.0
+
+
 def coincide_often(guest_s: Floats, host_s: Floats) -> bool:
     """Whether two rising series of times meet far more often than they do when one is shifted."""
     lags_s = np.array(
@@ -63,11 +82,9 @@ def _surprise(count: Ints, chance: Floats) -> Floats:
     return np.asarray(count * np.log(count / chance) - count + chance)
 
 
-def _coincidences(guest: Table, host: Table) -> tuple[Ints, Ints]:
+def _coincidences(guest: Table, host: Table, within_s: float) -> tuple[Ints, Ints]:
     """Return the rows of each pair of sounds close in time; if too many, of the guest's outer sounds."""
-    first, stop = np.searchsorted(
-        host["time_s"], [guest["time_s"] - _LONGEST_LAG_S, guest["time_s"] + _LONGEST_LAG_S]
-    )
+    first, stop = np.searchsorted(host["time_s"], [guest["time_s"] - within_s, guest["time_s"] + within_s])
     rows = np.argsort(-guest["sigma_m"] * guest["weight"], kind="stable")
     rows = rows[np.cumsum((stop - first)[rows]) <= _MAX_COINCIDENCES]
     counts = (stop - first)[rows]
