@@ -49,3 +49,6 @@ and so locate fewer. The limit therefore goes by the dead time. The test is `tes
 | `crowds` 8313, which is **not marked** | 2,003, 3.1% | none |
 
 One world each of `camps`, `rifles`, `rain` and `spots` was never marked.
+
+`test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked`, in the same file, is expected to fail. Its 30 arrays lose 3.5% at 5.5 times the peak, and are never marked.
+It is the worst of 20 such worlds at five to eight times the peak, of which the other unmarked ones lost 0.2 to 1.8%. Its losses were not traced one by one.

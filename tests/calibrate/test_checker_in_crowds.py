@@ -10,7 +10,9 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.validate.trials import hold_trials
 from soundfix.simulator.truth import make_world, true_calibration
 from tests.calibrate.driving import Drive, calibrated, grove
+from tests.calibrate.plain import Plain
 from tests.calibrate.test_checker import faults
+from tests.open_bugs import open_bug
 
 
 @functools.cache
@@ -43,3 +45,29 @@ def test_a_report_that_a_wrong_clock_makes_early_does_not_excuse_the_miss_of_its
 
     # Other sounds do come within so long a dead time, and excuse some.
     assert num_misses(1.0) > 0.5 * num_misses(0.0) > 50
+
+
+def without_dead_time(reports, dead_s):
+    """Return the reports that detectors send if each is dead for so long after one."""
+    kept, last_s = np.zeros(len(reports), bool), {}
+    for row in np.argsort(reports["array_time_s"]):
+        array, time_s = reports[["array", "array_time_s"]][row].item()
+        if time_s - last_s.get(array, 0.0) >= dead_s:
+            kept[row], last_s[array] = True, time_s
+    return reports[kept]
+
+
+@open_bug("journal/bugs/dead-time-hides-a-shifted-district.md")
+def test_a_shifted_district_is_noticed_in_two_minutes_among_detectors_that_are_often_dead():
+    plain = Plain(3)
+    plain.put(range(36), plain.grid(6, 6))
+    plain.sounds(0, 200, 1.0)
+    plain.sounds(200, 280, 3.0)
+    west = [array for array, place in plain.places.items() if place.real < 0]
+    places, headings = ([each[array] for array in west] for each in (plain.places, plain.headings))
+    plain.put(west, np.array(places) + 70j, headings, reboot=False)
+    plain.sounds(280, 400, 3.0)
+    drive = Drive(plain, without_dead_time(plain.reports, 1.0)).until(280)
+    if len(calibrated(drive.last)) < 36:
+        raise RuntimeError("the site had no whole map before the shift")
+    assert plain.map_errors_m(drive.until(400).last, range(36)).max(initial=0) < 25

@@ -10,6 +10,7 @@ from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.site.health.crowding import Crowding
+from tests.open_bugs import open_bug
 from tests.simulator.trial import replay_and_score
 
 
@@ -28,6 +29,18 @@ def test_a_region_is_unconfirmed_for_as_long_as_its_sounds_come_eighteen_times_a
     assert (began["state"], began["reason"]) == ("unconfirmed", "crowded")
     assert 110 < began["published"] - trial.world.header.start < 130  # It counts over 20 s.
     assert 135 < ended["published"] - trial.world.header.start < 160
+
+
+@open_bug("journal/bugs/r39-crowd.md")
+def test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked(tmp_path):
+    usual = SCENARIOS["fernmoor"]
+    thick = replace(usual, num_arrays=30, duration_s=200, events_per_array_s=5.5 * usual.events_per_array_s)
+    stage = draw_stage(thick, 6)
+    kept = (np.random.default_rng(0).random(len(stage.sounds)) < 1 / 5.5) | (stage.sounds["time_s"] > 110)
+    write_world(replace(stage, sounds=stage.sounds[kept]), tmp_path)
+    trial = replay_and_score(tmp_path)
+    is_marked = any(line.get("reason") == "crowded" for line in trial.lines("regions"))
+    assert is_marked or trial.figures["recall.three"] > 0.98
 
 
 def test_a_new_leader_keeps_the_last_one_s_verdict_until_it_has_counted_for_itself():
