@@ -12,3 +12,8 @@
 - **Test.** The last one in `tests/calibrate/test_tied_mending.py`.
 - **Second fix.** The misses came when a round was counted as under half the site, so its shared shift was not covered. Arrays that sounds had drawn off their ties,
   and those not yet heard, now count. Two replayed worlds went from 12 misses of 48 to none. [Matching](../matching-arrays-with-ties.md) removed the cost above.
+- **Open at 75 m.** An independent test (by a model) rehung 21 of 66 arrays by 60 m on each axis. Eleven were set aside and the region stayed degraded, where e31821f5 became `healthy`.
+  That is no regression: matching rightly sets them aside, and e31821f5 kept them up to 146 m out. But with 14 more shots there, both versions do badly. In three worlds of 56 shots,
+  12 got no position and 19 missed, against 13 and 12 on e31821f5. Arrays that stay in use keep too narrow a doubt, and those that are set aside wait for sounds that too few others hear.
+- **What lost.** Allowing 60 m in place of 20 m took one world from 10 shots with no position and 1 miss to none and 6, and another from 2 and 8 to 3 and none. It is no clear gain.
+  `tests/calibrate/test_rehung_side.py` is the expected failure.
