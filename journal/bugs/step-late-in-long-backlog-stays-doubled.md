@@ -17,7 +17,11 @@
      arrays of 30 instead. It now uses only prompt reports, each with its own array's step.
 - **What was not enough.** Fixes 2 and 3 without the first left 1 and 6 doubles, and two arrays out of use for over a minute.
 - **What is left.** The calibrator keeps about 1,000 reports an array. A step that is older than those has no sounds to
-  be dated by. One that came 110 s into an outage of 1,100 s left 466 of 4,417 shots doubled. No fix was tried.
+  be dated by. One that came 110 s into an outage of 1,100 s left 466 of 4,417 shots doubled.
+- **Tried for that.** The reservoir's landmarks reach further back than the reports, so those from before the oldest report were
+  added to the ones that score the cuts. In the expected failure's world, the share of rightly dated reports rose from 72 to 94%
+  in the outage's first 250 s, and from 77 to 93% after that. The rest was not traced. No other world was run, so it is not in
+  the product. The landmarks hold only about 3,000 sounds more than ten an array, so a longer outage would outlast them too.
 - **Other worlds.** On a slow radio, a step of 2 s leaves 3 doubled and 5 misdated of 1,993, against 85 and 149. Where all
   arrays are cut off and each steps by its own amount, misses rose from 0 to 4 of 247, and from 0 to 1 of 255. In the first,
   fix 5 chooses a common offset that differs by 16 ms. Recall and ellipses are the same there. An outage alone is unchanged.
