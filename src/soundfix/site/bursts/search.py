@@ -13,7 +13,7 @@ import numpy as np
 from scipy.special import bdtrc, betaln, pdtrc
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.report import GUNSHOT_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 from soundfix.site.bursts.background import Background
 
 WINDOW_S = 3.5
@@ -54,6 +54,7 @@ _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that gue
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
 _AFTERMATH_CHANCE = 1e-3  # One noise may have more shots among its first labels with this chance.
 _IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
+_SAW_REPORTS = 2  # An array that has called so many others from one direction a saw is hearing one there.
 
 DETECTION = np.dtype(
     [
@@ -107,7 +108,24 @@ class Search:
         is_judged = (
             now_s <= heard["waits_until_s"][first] or abs(heard["made_s"][first] - self._aloft_s) < VOLLEY_S
         )
-        return found if found or is_judged else _shot_in_noise(heard, first, places_m, since_s)
+        if found or is_judged or heard["claimed"][first] or heard["kind"][first] != GUNSHOT_KIND:
+            return found
+        return _shot_in_noise(heard, first, places_m, since_s) or self._shot_beside_saw(
+            heard, first, places_m, since_s, now_s
+        )
+
+    def _shot_beside_saw(
+        self, heard: Table, first: int, places_m: Floats, since_s: float, now_s: float
+    ) -> Burst | None:
+        """Look again without what comes from a saw. That goes whatever its label, so the rest are fair."""
+        if len(rows := np.flatnonzero(_count_saws(heard) < _SAW_REPORTS)) == len(heard) or first not in rows:
+            return None
+        rest = heard[rows]
+        found = self._lone_burst(rest, int(rows.searchsorted(first)), places_m, since_s, now_s)
+        if found and found.kind != GUNSHOT_KIND:
+            return None
+        heard[rows] = rest
+        return found._replace(has_strays=True) if found else None
 
     def _lone_burst(
         self, heard: Table, first: int, places_m: Floats, since_s: float, now_s: float
@@ -177,8 +195,6 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
 
     Shots must have grown both in number and as a share of the noise. A gust brings more of every label.
     """
-    if heard["claimed"][first] or heard["kind"][first] != GUNSHOT_KIND:
-        return None
     made_s, neighbours = heard["made_s"][first], are_near(places_m, places_m[heard["array"][first]])
     after_s, near, is_shot = (
         heard["made_s"] - made_s,
@@ -193,13 +209,13 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     count, num_shots = len(firsts), len(firsts) + np.count_nonzero(before & is_shot)
     span_s = max(firsts["made_s"][-1] - made_s, _LEAST_SPAN_S)
     share = span_s / (span_s + max(made_s - since_s, 0.0))
-    others_before, others_during = (np.count_nonzero(each & ~is_shot) for each in (before, during))
     as_many = bdtrc(count - 1, num_shots, share)
-    if as_many > _IN_NOISE_CHANCE or others_before < LEAST_NOISE:
+    if as_many > _IN_NOISE_CHANCE or np.count_nonzero(before & ~is_shot) < LEAST_NOISE:
         return None
     # Where arrays have no places, only the number of its hearers gives thunder away.
     as_close = _closeness(firsts["array"], places_m, neighbours)[0]
-    more_others = others_during - others_before * share / (1 - share)
+    is_other = ~is_shot & (_count_saws(heard) < _SAW_REPORTS)
+    more_others = (during & is_other).sum() - (before & is_other).sum() * share / (1 - share)
     late_share = float((so_far["made_s"] > firsts["made_s"][LEAST_HEARERS - 1] + _SPREADING_S).mean())
     if (
         count < _KNOWN_SHARE * (count + more_others)
@@ -210,6 +226,16 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     return _claim(heard, firsts, following, near & is_shot, GUNSHOT_KIND)
 
 
+def _count_saws(heard: Table) -> Ints:
+    """Return how many others each detection's array has called a saw, from what may be the same direction."""
+    is_saw = heard["kind"] == CHAINSAW_KIND
+    saws = heard[is_saw]
+    rows, others = np.nonzero(heard["array"][:, None] == saws["array"])
+    ways = heard["doa"][rows]
+    is_alike = (np.vecdot(ways, saws["doa"][others]) > _SAME_WAY) | ~ways.any(axis=1)
+    return np.asarray(np.bincount(rows[is_alike], minlength=len(heard)) - is_saw)
+
+
 def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) -> Burst | None:
     """Make a burst of the `following` detections of its moment, unless few of them bear its label."""
     # The first may be a stray, which leaves part of the sound outside the window.
@@ -218,6 +244,8 @@ def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) 
     members, earlier = following & timely, near & heard["claimed"] & timely
     if (heard["kind"][members] == kind).mean() < _LEAST_ALIKE_SHARE:
         return None
+    if kind == CHAINSAW_KIND:
+        members &= (heard["kind"] != GUNSHOT_KIND) | (_count_saws(heard) > 0)
     heard["claimed"] |= members
     report_ids, earlier_ids = sorted(heard["id"][members].tolist()), heard["id"][earlier].tolist()
     return Burst(report_ids, earlier_ids, firsts["array"], kind, heard_s)

@@ -1,0 +1,41 @@
+"""A shot that is fired while a saw runs gets a line, and the saw's mislabelled reports get none."""
+
+import numpy as np
+import pytest
+
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
+from tests.locate.forest import hear
+from tests.site.stage import GROVE
+from tests.site.test_unplaced import stage_of
+
+SAW_M, SAW_S = (-150.0, 50.0), 60.0
+
+
+def saw(seed, shot_share=0.0):
+    """Twelve arrays report it for a minute, each by its own timer, and call some of that shots."""
+    rng = np.random.default_rng(seed)
+    reports = np.concatenate([hear(GROVE, *SAW_M, SAW_S + 2 * each, 12) for each in range(30)])
+    reports["kind"] = np.where(rng.random(len(reports)) < shot_share, GUNSHOT_KIND, CHAINSAW_KIND)
+    phases_s = rng.uniform(0, 2, 49)[reports["array"]]
+    for column in ("array_time_s", "received_s"):
+        reports[column] += phases_s
+    return reports
+
+
+def told(*reports):
+    stage = stage_of(*reports)
+    stage.until(150)
+    return sorted(line.kind for line in stage.standing("delayed"))
+
+
+@pytest.mark.parametrize("after_s", [9.0, 13.0, 40.0])
+@pytest.mark.parametrize("shot_share", [0.0, 0.1])
+def test_a_shot_gets_a_line_while_a_saw_runs(after_s, shot_share):
+    kinds = told(saw(1, shot_share), hear(GROVE, 300.0, -250.0, SAW_S + after_s, 8))
+    assert kinds.count("gunshot") == 1
+    assert "chainsaw" in kinds
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_saw_that_is_often_called_a_shot_gets_no_line_as_one(seed):
+    assert set(told(saw(seed, 0.2))) == {"chainsaw"}
