@@ -9,7 +9,7 @@ from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, OTHER_KIND
-from tests.locate.forest import hear, numbered, play, standing
+from tests.locate.forest import hear, numbered, play, sigmas2, standing
 from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 from tests.site.test_unplaced import thunder
 
@@ -139,3 +139,15 @@ def test_a_bang_that_is_no_shot_is_located_among_its_echoes():
 
 def test_a_shot_is_located_in_light_noise_that_detectors_call_shots():
     assert located(NEW, drips(GUNSHOT_KIND, 4, 80, 3), hear(GROVE, *SPOTS_M[0], 60.0, 20)) == (1, 1)
+
+
+def test_a_saw_whose_timers_fit_a_bang_has_the_ellipse_of_its_bearings():
+    """The directions are the saw's, and the timers happen to fit a place 70 m from it."""
+    young = replace(NEW, placements=NEW.placements.copy())
+    young.placements["heading_sigma_rad"] = 0.2
+    x_m, y_m = SPOTS_M[0]
+    toward, timed = (np.sort(hear(GROVE, x_m + each, y_m, 60.0, 49), order="array") for each in (0, 70))
+    timed["kind"], timed["doa"] = CHAINSAW_KIND, toward["doa"]
+    reports = numbered(timed[np.argsort(toward["received_s"])[:10]])
+    (line,) = standing(play(Locator(young), reports))
+    assert sigmas2(line, x_m, y_m) < 5.99

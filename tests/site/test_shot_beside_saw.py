@@ -5,7 +5,9 @@ import pytest
 
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 from tests.locate.forest import hear
-from tests.site.stage import GROVE
+from tests.locate.test_coincidences import NEW
+from tests.open_bugs import open_bug, open_case
+from tests.site.stage import GROVE, Stage, heartbeats
 from tests.site.test_unplaced import stage_of
 
 SAW_M, SAW_S = (-150.0, 50.0), 60.0
@@ -39,3 +41,19 @@ def test_a_shot_gets_a_line_while_a_saw_runs(after_s, shot_share):
 @pytest.mark.parametrize("seed", range(6))
 def test_a_saw_that_is_often_called_a_shot_gets_no_line_as_one(seed):
     assert set(told(saw(seed, 0.2))) == {"chainsaw"}
+
+
+@pytest.mark.parametrize(
+    "has_saw", [False, open_case(True, reason="With no headings, a saw's reports hide a shot's times.")]
+)
+def test_a_shot_that_seven_arrays_hear_is_located_on_a_new_map(has_saw):
+    saws = [saw(1)] if has_saw else []
+    shot = hear(GROVE, 150.0, 50.0, SAW_S + 20, 7)
+    stage = Stage(heartbeats([0.0, 30.0, 60.0, 90.0]), shot, *saws, calibration=NEW)
+    stage.until(150)
+    assert [line.kind for line in stage.standing()] == ["gunshot"]
+
+
+@open_bug("A shot from the saw's own direction is not told from the saw's mislabelled reports.")
+def test_a_faint_shot_at_the_saw_itself_gets_a_line():
+    assert "gunshot" in told(saw(1), hear(GROVE, *SAW_M, SAW_S + 40, 4))

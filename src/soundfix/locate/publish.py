@@ -6,7 +6,7 @@ report comes before the line that takes it.
 
 import math
 
-from soundfix.locate.associate.coincidences import may_be_coincidence, may_be_front, proof_s
+from soundfix.locate.associate.coincidences import allow_for_timers, may_be_coincidence, may_be_front, proof_s
 from soundfix.locate.associate.crowds import are_doubled, crowding, may_be_mixture
 from soundfix.locate.associate.events import (
     count_listed,
@@ -333,7 +333,8 @@ def _propose(scene: Scene, memory: Memory, line: Record, number: int) -> None:
 @kernel
 def published_covariance(scene: Scene, memory: Memory, line: Record) -> tuple[float, float, float]:
     """Return a fitted line's xx, xy and yy with every allowance, for the stream and for a batch alike."""
-    return allow_for_mixing(memory, line, _unmixed_covariance(scene, memory, line))
+    covariance = allow_for_mixing(memory, line, _unmixed_covariance(scene, memory, line))
+    return allow_for_timers(memory, line, covariance)
 
 
 @kernel

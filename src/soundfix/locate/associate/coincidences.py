@@ -52,6 +52,7 @@ _BEGUN_S = 1.0  # A noise that made a track had begun at least this long before 
 _ODDS_IN_NOISE = 7.0  # A spell of noise offers hundreds of tracks, and seldom has a shot in it.
 _MISLABELLED_SHARE = 0.25  # A noise with fewer reports like a shot seldom makes a whole track of them.
 _TAIL_S = 1.0  # A bullet's crack, or a detector that fires again, may give a second report within this.
+_SAW_SPREAD = 0.5  # A saw is about so many half ranges from its hearers, and from their middle.
 
 
 @kernel
@@ -95,6 +96,28 @@ def proof_s(memory: Memory, track: Record) -> float:
     if is_on_quiet_site(track) and track["kind"] != GUNSHOT_KIND and _rests_on_vague_times(memory, track):
         return float(track["source"][3] + _AROUND_S)
     return -math.inf
+
+
+@kernel
+def allow_for_timers(
+    memory: Memory, line: Record, covariance: tuple[float, float, float]
+) -> tuple[float, float, float]:
+    """Return a line's covariance, widened by all that its bearings leave open if its times may be timers'.
+
+    Those may have drawn the fix up to an array, whose bearing is none the sharper for that.
+    """
+    if line["kind"] != CHAINSAW_KIND or not is_on_quiet_site(line):
+        return covariance
+    spread_m = _SAW_SPREAD * line["half_range_m"]
+    xx, xy, yy = spread_m**-2, 0.0, spread_m**-2
+    for k in range(line["count"]):
+        heard = at(memory.heard, line["members"][k])
+        if heard["aimed"]:
+            weight = 1 / (heard["bearing_var"] * max(arrival(line, heard)[0], spread_m) ** 2)
+            east, north = heard["east"], heard["north"]
+            xx, xy, yy = xx + weight * north**2, xy - weight * east * north, yy + weight * east**2
+    scale = 1 / (xx * yy - xy * xy)
+    return covariance[0] + scale * yy, covariance[1] - scale * xy, covariance[2] + scale * xx
 
 
 @kernel
