@@ -1,4 +1,4 @@
-"""Replays the first five hours of a tied site from an independent generator, with four saws and four shots."""
+"""Replays a tied site's first five hours, with four saws and four shots, from an independent generator."""
 
 import json
 import tarfile
