@@ -104,6 +104,33 @@ def test_a_part_that_has_ceased_to_read_some_arrays_does_not_take_their_silence_
     assert not find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(len(reports))))
 
 
+@pytest.mark.parametrize(("is_backlog", "num_events"), [(True, 2), (False, 1)])
+def test_a_shot_is_no_copy_of_one_that_is_fired_just_as_its_backlog_comes(is_backlog, num_events):
+    early, late = (hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 28))
+    early, late = np.delete(early, np.s_[::3]), late[::3]
+    beats = heartbeats([14, 18, 24], early["array"])
+    beats["array_time_s"] += GROVE.clocks["offset_s"][beats["array"]]
+    slow = numbered(early, beats)
+    # Either a gateway held those reports up, or all were live and their clocks are 8 s behind.
+    slow["received_s"] = START_S + 29 if is_backlog else slow["received_s"] + 8
+    stage = Stage(slow, late)
+    stage.until(60)
+    first, second = sorted(
+        {each.location.event: each for each in stage.feed if each.report_ids}.values(),
+        key=lambda each: each.location.time,
+    )
+    bounded = [
+        Revision(
+            msgspec.structs.replace(each.location, time_earliest=START_S + since_s, time_latest=START_S + 28),
+            each.report_ids,
+        )
+        for each, since_s in ((first, 10), (second, 27))
+    ]
+    stage.history.events_between = lambda *_: bounded
+    found = find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(first.report_ids))
+    assert 2 - len(found) == num_events
+
+
 @open_bug("In a backlog, one shot and a step of a third of the clocks give the same reports")
 def test_two_shots_in_a_backlog_stay_two_although_no_counter_shows_the_lost_reports():
     stage = Stage(held_until(one_report_each(), 100))

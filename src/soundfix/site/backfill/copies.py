@@ -29,7 +29,13 @@ from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.second_look import Opener
-from soundfix.site.backfill.unreported import were_deaf, were_lost, were_received_apart, were_timed_apart
+from soundfix.site.backfill.unreported import (
+    were_deaf,
+    were_lost,
+    were_queued,
+    were_received_apart,
+    were_timed_apart,
+)
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.dealer import Bookmark
@@ -258,13 +264,14 @@ def _is_worse(one: Revision, other: Revision) -> bool:
 def _is_late_copy(parts: list[_Part], history: History) -> bool:
     """Return whether the first event's reports are live ones of the second, read across a step of any size.
 
-    They then all seem late by the time between the two, which the reports of a backlog do not.
+    They then all seem late by the time between the two. So do those of a backlog that came just then.
     """
     (line, own, epoch), (kept, _, _) = parts
     late_s = own["received_s"] - epoch.clock_index.read(own)[1] - ((kept.time or 0.0) - (line.time or 0.0))
     return bool(
         np.mean(np.abs(late_s) < _APART_S) >= _LIVE_SHARE
         and _are_of_one_sound(parts)
+        and not were_queued(own, history)
         and _share_heard_twice(parts, history, is_across_step=True) < _BOTH_SHARE
     )
 

@@ -41,6 +41,8 @@ _LEAST_GAP_S = 0.3
 _ALIKE_LINKS_S = 0.2
 # Reports that all took longer than this to come were queued, so their receipts show nothing.
 _BACKLOG_S = 15.0
+# An array's live reports that come within this of each other have also taken as long, to within this.
+_BURST_S = 4.0
 # Three sigmas of a median are about so many median deviations, over the root of the count.
 _MEDIAN_SCATTERS = 5.0
 _FEWEST_HEARERS = 2  # One may have heard only an echo.
@@ -109,6 +111,19 @@ def were_received_apart(first: Table, second: Table, apart_s: float, epoch: Epoc
         variance += clock_sigma_s(calibration.clocks[rows], reports["array_time_s"]).max() ** 2
     step_s = delays_s[0].mean() - delays_s[1].mean()
     return bool(abs(step_s) < _STEP_SHARE * apart_s and apart_s - step_s > _STEP_SIGMAS * math.sqrt(variance))
+
+
+def were_queued(reports: Table, history: History) -> bool:
+    """Return whether most of some reports came in a burst, with others that their arrays made far apart.
+
+    Their receipts then say nothing of when they were made. This needs no clock but the array's own.
+    """
+    middle_s, own = float(np.median(reports["received_s"])), reports[:, None]
+    others = history.reports_around(middle_s - _BURST_S, middle_s + _BURST_S)
+    others = others[np.isin(others["array"], reports["array"])]
+    slower_s = (others["received_s"] - own["received_s"]) - (others["array_time_s"] - own["array_time_s"])
+    alike = (others["array"] == own["array"]) & (others["boot"] == own["boot"])
+    return bool((alike & (np.abs(slower_s) > _BURST_S)).any(axis=1).mean() > 0.5)
 
 
 def were_timed_apart(first: Table, second: Table, apart_s: float, epochs: tuple[Epoch, Epoch]) -> bool:
