@@ -131,6 +131,22 @@ def test_a_shot_is_no_copy_of_one_that_is_fired_just_as_its_backlog_comes(is_bac
     assert 2 - len(found) == num_events
 
 
+@pytest.mark.parametrize(("mended_s", "num_kept"), [(0.0, 9), (1.2, 5)])
+def test_a_weaker_event_of_a_newer_epoch_is_kept_only_if_that_epoch_has_other_clocks(mended_s, num_kept):
+    stage = Stage(one_report_each())
+    stage.until(50)
+    events = sorted(stage.history.events_between(START_S, START_S + 50), key=lambda each: each.location.time)
+    events = [
+        Revision(msgspec.structs.replace(each.location, solved_epoch=number), each.report_ids)
+        for number, each in enumerate(events, 1)
+    ]
+    epochs = {1: GROVE, 2: changed(GROVE, "clocks", offset_s=GROVE.clocks["offset_s"] - mended_s)}
+    stage.history.events_between = lambda *_: events
+    stage.history.calibrations = lambda first, _: iter([(first, epochs[first])])
+    ((_, kept),) = find_copies(lambda: stage.history, GROVE, START_S, START_S + 50, set(range(14)))
+    assert len(kept.report_ids) == num_kept
+
+
 @open_bug("In a backlog, one shot and a step of a third of the clocks give the same reports")
 def test_two_shots_in_a_backlog_stay_two_although_no_counter_shows_the_lost_reports():
     stage = Stage(held_until(one_report_each(), 100))

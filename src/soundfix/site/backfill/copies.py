@@ -313,9 +313,16 @@ def _find_copy(
             return int(widths_s[0] < widths_s[1])
     elif are_apart and _show_two_sounds(parts, apart_s, history):
         return None
-    mistimed = apart_s > _MISTIMED_S
+    mistimed = apart_s > _MISTIMED_S and not _are_read_alike(parts, apart_s)
     ranks = [(mistimed * (line.solved_epoch or 0), len(own)) for line, own, _ in parts]
     return int(ranks[0] >= ranks[1])
+
+
+def _are_read_alike(parts: list[_Part], apart_s: float) -> bool:
+    """Return whether two events' epochs agree on all their reports, so that the newer knows no better."""
+    reports = joined(parts[0][1], parts[1][1])
+    ones_s, others_s = (epoch.clock_index.read(reports)[1] for _, _, epoch in parts)
+    return bool(np.all(np.abs(ones_s - others_s) < apart_s / 4))
 
 
 def _show_two_sounds(parts: list[_Part], apart_s: float, history: History) -> bool:
