@@ -23,10 +23,10 @@ def tiles(calibration, columns, rows):
     return (column * columns).astype(int) * rows + (row * rows).astype(int)
 
 
-def plan_of(calibration, homes, coming=None):
+def plan_of(calibration, homes, coming=None, half_ranges=2):
     """Each part also reads the arrays that are `coming` to it."""
     xy_m, margins = places_m(calibration), {}
-    coming, margin_m = homes if coming is None else coming, 2 * calibration.noise.half_range_m.max()
+    coming, margin_m = homes if coming is None else coming, half_ranges * calibration.noise.half_range_m.max()
     for part in sorted({0, *homes.tolist(), *coming.tolist()} - {NO_DISTRICT}):
         apart_m = KDTree(xy_m[(homes == part) | (coming == part)]).query(xy_m)[0]
         margins[part] = np.flatnonzero((apart_m < margin_m) & (homes != part))
@@ -48,9 +48,9 @@ class Parted(Run):
         for site in self._cores():
             site.adopt(*self.epoch)
 
-    def follow(self, homes, coming=None, untold=()):
+    def follow(self, homes, coming=None, untold=(), half_ranges=2):
         """Put a new plan in force. The parts that are `untold` never hear of it."""
-        self.plan, self.number = plan_of(self.calibration, homes, coming), self.number + 1
+        self.plan, self.number = plan_of(self.calibration, homes, coming, half_ranges), self.number + 1
         self.history.note_plan(self.number, self.plan.districts)
         for cores in (self.leaders, self.standbys):
             for part in cores.keys() - self.plan.margins.keys():

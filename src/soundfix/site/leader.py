@@ -185,7 +185,9 @@ class Leader:
             self._moving_until_s = self._chores_s + _MOVING_S
         if not (self._covered and covered.continues(self._covered) and ground.continues(self._ground)):
             self._checkpoint_s = -math.inf
+        newly_read = covered.reads(arrays) & ~(self._covered or covered).reads(arrays)
         self._ground, self._covered, self._own, self._invalidations.share = ground, covered, own, ground.share
+        self._invalidations.widen(own & was_own, newly_read, next_report_id)
         self._progress = self._progress or deque([(-math.inf, next_report_id)])
         if ground.continues(covered) or np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan

@@ -50,8 +50,7 @@ def spoiled_since(
     spoiled = _after_changes(new, stop_id)
     if earlier is epoch:
         return spoiled
-    num_recent = max(_LOOK_BACK_REPORTS * len(epoch.placed), _LEAST_LOOK_BACK_REPORTS)
-    recent_id = max(0, stop_id - round(num_recent / share))
+    recent_id = first_recent_id(epoch, stop_id, share)
     if len(arrays := np.union1d(joined_seams(earlier, epoch), mended_seams(earlier, epoch))):
         spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
     if len(arrays := _straightened(earlier, epoch)):
@@ -68,6 +67,12 @@ def spoiled_since(
         first_id = history.first_id_since(head.published_s - _SHIFT_LOOK_BACK_S, stop_id)
         spoiled.append(Invalidated(arrays.tolist(), first_id, stop_id, np.inf))
     return spoiled + _unchecked(earlier, epoch, recent_id, stop_id) + _taken_over(earlier, epoch, history)
+
+
+def first_recent_id(epoch: Epoch, stop_id: int, share: float) -> int:
+    """Return how far back a seam is looked at again, by an epoch that covers this share of the site."""
+    num_recent = max(_LOOK_BACK_REPORTS * len(epoch.placed), _LEAST_LOOK_BACK_REPORTS)
+    return max(0, stop_id - round(num_recent / share))
 
 
 def _straightened(earlier: Epoch, epoch: Epoch) -> Ints:

@@ -10,8 +10,9 @@ import numpy as np
 from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import Calibration
 from soundfix.site.backfill.backfill import Backfill
-from soundfix.site.backfill.invalidated import Invalidated, spoiled_since
+from soundfix.site.backfill.invalidated import Invalidated, first_recent_id, spoiled_since
 from soundfix.site.backfill.misreadings import Misreadings
+from soundfix.site.backfill.seams import widened_seams
 from soundfix.site.backfill.second_look import Opener
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.jobs import Jobs, Steps
@@ -78,6 +79,13 @@ class Invalidations:
         self._now_s, jobs = now_s, self._jobs
         spoiled = spoiled_since(earlier, jobs.epoch, _last_change(earlier), jobs.history, self.share)
         self._owe(spoiled, self._owns, earlier.number)
+
+    def widen(self, own: Mask, newly_read: Mask, stop_id: int) -> None:
+        """Owe the past of the `own` arrays whose margin was too thin until the present epoch."""
+        if newly_read.any():
+            epoch = self._jobs.epoch
+            first_id = first_recent_id(epoch, stop_id, self.share)
+            self._backfill.owe(widened_seams(epoch, own, newly_read), first_id, stop_id)
 
     def inherit(self, arrays: Ints, epoch: int, last_change: int) -> None:
         """Go on for some arrays from their former owner's `progress`."""

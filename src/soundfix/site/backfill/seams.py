@@ -1,7 +1,8 @@
 """Finds the seams that an epoch has closed. A seam is a line across which a map's arrays did not agree.
 
-They were in two frames, or one side lay aside from the other. Each side may then have published its own view
-of the sounds between them. Only the arrays beside a seam are named, since a second look costs much.
+They were in two frames, one side lay aside from the other, or a part did not read the other side. Each side
+may then have published its own view of the sounds between them. Only the arrays beside a seam are named,
+since a second look costs much.
 """
 
 import numpy as np
@@ -11,6 +12,8 @@ from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.site.epochs.epoch import Epoch
 
 _REACH_HALF_RANGES = 2.0  # A sound that both sides locate has an array on each within this of the other side.
+# Any full margin is wider than this, so a border that moves across sound ground closes no seam.
+_THIN_MARGIN_HALF_RANGES = 1.5
 _NUM_NEIGHBOURS = 16  # About so many arrays hear one sound.
 _STRAIN_M = 10.0  # Paths that are out by less hardly ever double a sound.
 _FEWEST_ARRAYS = 3  # Fewer on one side could locate no sound of their own.
@@ -48,6 +51,15 @@ def mended_seams(earlier: Epoch, epoch: Epoch) -> Ints:
     ends = np.unique(np.sort([np.repeat(moved, strained.sum(axis=1)), near[strained]], axis=0), axis=1)
     beside = arrays[np.bincount(ends.ravel(), minlength=len(arrays)) >= _FEWEST_ARRAYS]
     return np.asarray(beside if len(beside) >= _FEWEST_ARRAYS else beside[:0])
+
+
+def widened_seams(epoch: Epoch, own: Mask, newly_read: Mask) -> Ints:
+    """Return the own arrays of a part that have several near neighbours which it has only begun to read."""
+    placed, xy_m = epoch.placed, epoch.placed_ground_m
+    reach_m = _THIN_MARGIN_HALF_RANGES * epoch.calibration.noise.half_range_m.max()
+    others = KDTree(xy_m[newly_read[placed]])
+    apart_m, _ = others.query(xy_m[own[placed]], [_FEWEST_ARRAYS], distance_upper_bound=reach_m)
+    return np.asarray(placed[own[placed]][apart_m[:, 0] < np.inf])
 
 
 def _places(epoch: Epoch, arrays: Ints) -> tuple[np.ndarray, Floats]:

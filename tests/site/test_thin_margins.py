@@ -1,0 +1,55 @@
+"""Parts that read too little of each other double the sounds between them, until their margins widen."""
+
+from collections import Counter
+
+import pytest
+
+from soundfix.simulator.truth import make_world
+from tests.open_bugs import open_case
+from tests.site.feed_rules import check_order
+from tests.site.parted import Parted, begun, tiles
+
+WIDENED_S, END_S = 40, 130
+
+
+@pytest.fixture(scope="module")
+def world():
+    return make_world("fernmoor", 21, num_arrays=300, duration_s=60)
+
+
+@pytest.fixture(scope="module")
+def whole(world):
+    run = begun(world)
+    run.until(END_S)
+    return run
+
+
+def events_by_sound(run):
+    found = Counter()
+    for line in check_order(run.feed).values():
+        if line.location.status == "located":
+            (sound, count), *_ = Counter(run.true_events[line.report_ids].tolist()).most_common()
+            if sound >= 0 and 2 * count > len(line.report_ids):
+                found[sound] += 1
+    return found
+
+
+def count_twins(run):
+    return sum(count > 1 for count in events_by_sound(run).values())
+
+
+@pytest.mark.parametrize(
+    "are_replaced", [False, open_case(True, reason="A new core does not know what the former one read")]
+)
+def test_the_twins_of_a_thin_margin_are_merged_once_it_widens(world, whole, are_replaced):
+    run = Parted(world)
+    run.adopt(run.calibration)
+    run.follow(homes := tiles(run.calibration, 2, 1), half_ranges=0.1)
+    run.until(WIDENED_S)
+    assert count_twins(run) >= 10
+    if are_replaced:
+        run.leaders.clear()
+    run.follow(homes)
+    run.until(END_S)
+    assert count_twins(run) <= count_twins(whole)
+    assert events_by_sound(whole).keys() <= events_by_sound(run).keys()
