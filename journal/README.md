@@ -193,12 +193,14 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A stopped replica's log was taken for damaged just after a restart](bugs/announcement-spoils-stopped-log.md)
 - [Bursts of automatic fire got no position on a new site](bugs/automatic-fire-drowns-itself.md)
 - [The backfill met a damaged block and told no one](bugs/backfill-keeps-damage-to-itself.md)
+- [Each job of the backfill left a connection to the archive open](bugs/backfill-leaves-connections-open.md)
 - [The backfill published a line in a frame that had been merged away](bugs/backfill-publishes-dead-frame.md)
 - [The backfill read a whole year again after every epoch](bugs/backfill-rereads-the-year.md)
 - [Shots that rebooted arrays delivered late kept the time of their delivery](bugs/backlog-after-reboot-gets-wrong-times.md)
 - [A backlog of several arrays was sent again for ever, also as uplinks](bugs/backlog-never-drains.md)
 - [The backlog of a boot inside an outage was never located](bugs/backlog-of-past-boot-lost.md)
 - [A backlog from clocks that start at 1970 was never located](bugs/backlog-of-unset-clocks-lost.md)
+- [A shot in a backlog was merged into a later sound](bugs/backlog-passes-for-a-late-copy.md)
 - [Resending a backlog after 429 kept its arrays over their limit](bugs/backlog-resends-never-end.md)
 - [While the log was slow, a backlog got live batches refused](bugs/backlog-shuts-out-live.md)
 - [After a reboot, a backlog waited for some other sound](bugs/backlog-waits-after-reboot.md)
@@ -236,6 +238,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One report each of three shots makes a line (partly open)](bugs/chance-triples.md)
 - [During an upgrade a change could be left without its author or receipt](bugs/change-half-made-in-upgrade.md)
 - [Moves got no second look once the numbers of changes had begun again](bugs/change-numbers-begin-again.md)
+- [A thin chorus taught a new map false headings](bugs/chorus-teaches-headings.md)
 - [A reader of a growing chunk got some lines twice](bugs/chunk-gives-lines-twice.md)
 - [A node claimed a seat from a stale reading](bugs/claims-from-a-stale-reading.md)
 - [Cleared ties left wrong positions in the tools](bugs/cleared-ties-stay-in-tools.md)
@@ -248,6 +251,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A congested uplink misdated nearly every shot](bugs/congested-link-misdates-shots.md)
 - [A core died of SIGSEGV, and so did its standby](bugs/core-segfault.md)
 - [A server clock that was put forward left shots dated early for days](bugs/corrected-server-clock-not-followed.md)
+- [A file with wrong signs replaced too many ties, or its correction too few](bugs/corrected-signs-replace-the-wrong-ties.md)
 - [A map stayed where wrong ties had put it](bugs/corrected-ties-do-not-move-the-map.md)
 - [A shot whose time was corrected kept the wrong one in rangers' tools](bugs/corrected-time-not-sent.md)
 - [A correction made again the events that rangers had deleted, and replaced their titles](bugs/correction-undoes-rangers-work.md)
@@ -256,7 +260,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The evidence page, `verify` and GPX left out a position's warning](bugs/court-file-omits-unconfirmed.md)
 - [On vague clocks a rifle's cracks pulled its fix aside, or made a second event](bugs/cracks-on-vague-clocks.md)
 - [A crag's echoes were published as a running saw](bugs/crag-published-as-a-saw.md)
+- [A crew's route passed for a slip by two rows, and its swap was not mended](bugs/crews-route-passes-for-two-row-slip.md)
 - [In a dense crowd, the checker withdrew a right map again and again](bugs/crowd-withdraws-a-right-map.md)
+- [A crowded region was told of as one that hears nothing](bugs/crowded-passes-for-quiet.md)
+- [The new column of a CSV export was not at the end](bugs/csv-column-is-not-at-the-end.md)
 - [A cut export passed for whole by HTTP/1.0](bugs/cut-download-passes-for-whole.md)
 - [The daily check stopped nodes for good](bugs/daily-check-stops-nodes.md)
 - [One flipped bit in the archive's first page kept a replica out for good](bugs/damage-not-recognised.md)
@@ -268,6 +275,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
 - [With a dead microphone, wrong directions had a high reliability](bugs/dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](bugs/dead-name-server-stops-other-tools.md)
+- [Among detectors that are often dead, a shifted district can go unnoticed (open)](bugs/dead-time-hides-a-shifted-district.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A second look merged the shots of a volley, on a quiet site with slow detectors](bugs/deaf-volley-is-merged.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
@@ -313,8 +321,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One tie at 0,0 crashed a surveyed site's calibrator for good](bugs/far-tie-crashes-survey.md)
 - [A withdrawal until the year 9999 crashed `withdraw` for good](bugs/far-until-breaks-withdraw.md)
 - [A backup from a machine with a fast clock could not be restored](bugs/fast-clock-backup-never-restores.md)
+- [Clocks that all run 0.5% fast locate almost nothing on a quiet site](bugs/fast-sample-clock-loses-shots.md)
 - [A faulty hint, or firmware's way of printing, lost the whole report unseen](bugs/faulty-hint-loses-report.md)
 - [Corrected ties that moved four arrays or fewer were not sent to rangers' tools](bugs/few-corrected-ties-not-sent.md)
+- [Four arrays that moved together widened every ellipse of a site](bugs/few-moved-arrays-blur-the-site.md)
 - [Two or three new ties that shared a blunder outvoted eight right ones](bugs/few-new-ties-outvote-many.md)
 - [A filtered feed missed the retraction of a line that it was sent](bugs/filter-hides-retraction.md)
 - [A filtered feed could hold up its node for 3 s](bugs/filtered-feed-waits-for-a-segment.md)
@@ -389,6 +399,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A later clock moved good events to after their reports' receipt](bugs/later-clock-postdates-reports.md)
 - [A move that was still to come kept the map from sounds out](bugs/later-move-keeps-survey-in-force.md)
 - [The leader's wrong clock stopped all alerts](bugs/leaders-wrong-clock-stops-alerts.md)
+- [A first shot among swapped arrays got a narrow ellipse once the map had learned from it](bugs/lesson-hides-its-own-misfit.md)
 - [Light noise hid true shots on a new site](bugs/light-noise-hides-shots.md)
 - [Arrays along a road put shots on the wrong side](bugs/line-of-arrays-guesses-the-side.md)
 - [Lines of four or five reports that mix two shots (partly open)](bugs/lines-of-two-shots.md)
@@ -415,6 +426,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Merging copies made a sparse backlog several times slower](bugs/merging-copies-slows-backlog.md)
 - [A search for missed shots took the reports of misdated events](bugs/missed-shot-takes-misdated-reports.md)
 - [Archives diverge in a rolling upgrade from the unreleased commit 40e3c2e](bugs/mixed-40e3c2e-ledgers-diverge.md)
+- [A well located shot was retracted when a third of its labels were wrong](bugs/mixed-labels-retract-a-located-shot.md)
 - [A test read a stand-in while its thread wrote to it](bugs/mock-read-while-written.md)
 - [The brokers of tests, and the sites of two test files, could lose their ports](bugs/more-tests-that-could-lose-a-port.md)
 - [One array that had been carried to another map's ground joined the two maps](bugs/moved-array-merges-two-maps.md)
@@ -422,6 +434,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A replica that moved back to an earlier address was refused](bugs/moved-back-replica-refused.md)
 - [A moved district seemed never to be dropped (no bug)](bugs/moved-district-seemed-never-dropped.md)
 - [`status` called a sound node at a new address not ready](bugs/moved-node-is-called-unready.md)
+- [A corner array that was carried outward got a new clock, and kept its old place](bugs/moved-rim-array-passes-for-a-step.md)
 - [A table lost its waiting alerts if its new or old address was also another table's](bugs/moved-table-loses-waiting-alerts.md)
 - [A map from ties followed a moved array, and told nobody](bugs/moves-unlisted-on-a-map-from-ties.md)
 - [Two devices with one name went unnoticed while their counters kept pace](bugs/namesakes-in-step-go-unnoticed.md)
@@ -483,6 +496,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Exports differed from what the page was set to](bugs/page-export-differs.md)
 - [The page hid warnings, and cut off or replaced what was typed](bugs/page-hides-and-cuts.md)
 - [The page did not say that the site had no majority](bugs/page-hides-no-majority.md)
+- [After a restore, an open page gave up its own reload](bugs/page-is-slow-to-return-after-restore.md)
 - [A live page showed retracted shots for over a minute](bugs/page-keeps-retracted-shots.md)
 - [The page kept a replaced revision, and counted one shot as two](bugs/page-keeps-superseded-revision.md)
 - [The operator's list lacked new arrays, and kept retired ones](bugs/page-lists-wrong-arrays.md)
@@ -495,6 +509,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The tie form misreported, doubled and wiped ties](bugs/page-tie-form.md)
 - [A pasted token lost the feed, and an old link wiped a good token](bugs/page-token-slips.md)
 - [The page's verdict differed from the service's](bugs/page-verdict-differs.md)
+- [A part retracted a right shot as a copy of the next one](bugs/part-retracts-right-shots.md)
 - [A paused calibrator kept its seat](bugs/paused-calibrator-not-replaced.md)
 - [A paused search process hung every search, and the alerts behind one](bugs/paused-historian-hangs-searches.md)
 - [A leader that woke from a pause changed an EarthRanger event's state](bugs/paused-leader-changes-event-state.md)
@@ -504,6 +519,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A phone never heard that its position had become doubtful](bugs/phones-miss-a-wider-ellipse.md)
 - [With a fix for every array, the phones' shared bias made ellipses miss (fixed)](bugs/phones-share-a-bias.md)
 - [A refused alert ignored sections, and a phone got no retraction after a day](bugs/phones-told-too-much-or-too-little.md)
+- [The check missed a planted loss of the map, if only one epoch had a map](bugs/planted-loss-of-the-map-is-missed.md)
 - [A report that was posted with no Content-Length got 200 and was dropped](bugs/post-without-length.md)
 - [On Python 3.13, a broker's usual private authority was refused](bugs/private-ca-on-new-python.md)
 - [A link that turned slow during a probe was taken for half as slow](bugs/probe-sees-half-a-delay.md)
@@ -674,15 +690,18 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A node that was cut off stored a revoked token's uplinks when it was back](bugs/revoked-token-uplinks-stored.md)
 - [After a power cut a rifle shot can stand twice (mostly fixed)](bugs/rifle-after-power-cut-stands-twice.md)
 - [Sounds that the locator refused counted against a right map](bugs/right-map-is-degraded.md)
+- [Right arrays were set aside with a slipped run, and a corrected file did not bring them back](bugs/right-neighbours-set-aside.md)
 - [An array on the rim was left behind when a bend was straightened](bugs/rim-array-left-behind-by-a-solve.md)
 - [A rock face's echo was published as a second gunshot](bugs/rock-face-invents-gunshots.md)
 - [Rounding decides some of the checker's verdicts (partly fixed)](bugs/rounding-decides-near-limits.md)
+- [A shot that was fired while a saw ran got no line](bugs/running-saw-hides-a-shot.md)
 - [Empty replicas founded a new site beside a running worker](bugs/running-worker-joins-empty-site.md)
 - [After a salvage, a report that was sent again counted twice](bugs/salvaged-report-counts-twice.md)
 - [Two backups or exports to one name shared a draft](bugs/same-name-backups-spoil-file.md)
 - [A running saw made a surveyed site throw its true headings away](bugs/saw-discredits-survey-headings.md)
 - [A saw on a hill was taken for an aircraft, and never reported](bugs/saw-on-a-hill-never-reported.md)
 - [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
+- [On a young map, a saw was published as bangs outside their ellipses](bugs/saw-timers-pass-for-bangs.md)
 - [After a withdrawal that reached back to the installation, saws were not located](bugs/saw-unseen-after-withdrawal.md)
 - [Saws in a quiet forest took good arrays off the map](bugs/saws-in-a-quiet-forest-unplace-arrays.md)
 - [One table's saws used up another table's limit](bugs/saws-use-up-the-gunshots-limit.md)
@@ -710,6 +729,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Show older brought back a shot that was retracted while it loaded](bugs/show-older-revives-shot.md)
 - [Ties without their minus signs put a quiet forest in the wrong hemisphere, and nothing said so (now refused)](bugs/signless-ties-mirror-a-quiet-forest.md)
 - [Connections that sent nothing could use up a node's files](bugs/silent-connections-use-up-files.md)
+- [A site that is laid out again elsewhere, alike, has its shots put at the old place](bugs/site-laid-out-alike-elsewhere.md)
 - [A link that changed by under 0.3 s bent its arrays' clocks](bugs/slight-change-of-a-link.md)
 - [A link that changed slightly doubled shots for days](bugs/slight-link-change-doubles-shots.md)
 - [The reports just after a slight step kept the wrong clock](bugs/slight-steps-are-dated-late.md)
@@ -754,6 +774,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After months of rare shots, a step passed for drift and moved the past](bugs/step-passes-for-drift-after-silence.md)
 - [A step that came with a move was listed only if the move was found slowly](bugs/step-with-a-move-goes-unlisted.md)
 - [Clock steps in a quiet forest misdated shots](bugs/steps-in-a-quiet-forest.md)
+- [A step and its reversal inside one backlog go unseen (open)](bugs/steps-that-cancel-in-a-backlog.md)
 - [A flipped bit in `marks.stop_id` made replicas differ](bugs/stop-id-bit-splits-replicas.md)
 - [A test that stopped its site lost the port to another test](bugs/stopped-test-site-loses-its-port.md)
 - [Names that reported once kept a quiet site from ever having a map](bugs/strangers-keep-a-site-from-its-tied-map.md)
@@ -778,6 +799,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [While copies flowed, each takeover swept every spared report again](bugs/takeover-owes-every-spared-report.md)
 - [A tap opened another row than the one that was read](bugs/tap-opens-another-row.md)
 - [An untied map believed dead thermometers](bugs/thermometers-stuck-at-zero.md)
+- [Parts left the sounds on a thin margin doubled](bugs/thin-margins-leave-twins.md)
 - [After a repeated restore, one elsewhere put the counters back](bugs/third-restore-goes-back.md)
 - [A replica that had served alone kept a history of its own](bugs/three-to-one-and-back-diverges.md)
 - [Thunder that stood out from a drizzle passed for shots](bugs/thunder-in-drizzle.md)
@@ -794,6 +816,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [An undo after a restore went a step too far](bugs/ties-undo-after-restore.md)
 - [A version of the ties could be given twice](bugs/ties-version-given-twice.md)
 - [Many ties put the ends of a wide site 14 m out](bugs/tilt-shortened-a-wide-site.md)
+- [A radio with time slots lost, doubled and misdated shots](bugs/time-slots-lock-the-lags.md)
 - [A tie with `accuracy_m` 1e-300 crashed the calibrator](bugs/tiny-accuracy-crashes-calibrator.md)
 - [Reports had no token for a day after an old node was removed](bugs/tokens-unrecorded-after-upgrade.md)
 - [After a takeover, a tool missed a saw's sounds of another kind](bugs/tool-misses-other-kinds.md)
@@ -832,7 +855,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [On a site upgraded from 0.4.0 before its first ties, TAK missed incidents over a day old](bugs/upgraded-untied-site-tak-gets-nothing.md)
 - [A site whose arrays hung upside down lost its latitudes, and was told the wrong causes](bugs/upside-down-arrays-were-not-named.md)
 - [A body of reports in UTF-16 was refused, though `replay` took the same file](bugs/utf-16-body-refused.md)
+- [A vague event replaced a sharp one, only because its epoch was newer](bugs/vague-event-of-a-newer-epoch-replaces-a-sharp-one.md)
 - [A volley after a quiet day was taken for a running source](bugs/volley-after-quiet-day-loses-shots.md)
+- [What a volley left over became a lasting source, and cost a shot its event](bugs/volley-leftovers-become-a-run.md)
 - [A volley's shots were mixed while clocks were vague (fixed for vague fixes)](bugs/volleys-mixed-on-vague-clocks.md)
 - [Nodes that waited for a missing replica took no uplinks](bugs/waiting-nodes-take-no-uplinks.md)
 - [Updates that were not due held up corrections](bugs/waiting-updates-block-corrections.md)
