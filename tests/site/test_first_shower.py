@@ -25,8 +25,8 @@ def test_a_second_look_makes_no_run_of_a_dawn_chorus(tmp_path):
 
 
 @open_bug("journal/bugs/birds-make-a-vague-run.md")
-def test_a_second_look_makes_no_saw_of_birds_that_detectors_call_saws(tmp_path):
-    assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 7007, 51_000)} == {"gunshot"}
+def test_a_second_look_makes_no_run_of_birds_whose_rays_cross_sharply(tmp_path):
+    assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 8013, 43_100)} == {"gunshot"}
 
 
 def test_no_heading_is_learned_from_birds_that_sing_together_by_chance(tmp_path):
