@@ -633,7 +633,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A restart with the same boot number lost or misdated shots](bugs/restart-with-same-boot-misdates.md)
 - [`/v1/restated` vouched for an epoch that a restore had lost](bugs/restated-wrong-after-restore.md)
 - [Restating hid a line's marks of doubt](bugs/restating-hid-a-lines-doubts.md)
-- [A resting saw can get a second incident (open)](bugs/resting-saw-gets-a-second-incident.md)
+- [A resting saw could get a second incident](bugs/resting-saw-gets-a-second-incident.md)
 - [A saw's next cut opened a second incident](bugs/resting-saw-gets-second-incident.md)
 - [After new keys, a restore brought back removed tools](bugs/restore-after-new-keys-revives-tools.md)
 - [A restore by root left files that the node could not read](bugs/restore-as-another-user.md)
