@@ -10,7 +10,7 @@
 | Case | Twins before | Twins after |
 |---|---|---|
 | Two parts, 300 arrays, margins of 0, 0.1, 0.3 and 0.6 half ranges for 40 s | 96, 68, 12, 6 | 0, 0, 0, 2 (as in one part) |
-| The check's cold start on a real node, seeds 505 and 506 | 50, 44 | 5 and 25, 12 |
+| The check's cold start on a real node, seeds 505 and 506 | 50 and 44, in one run each | 5, 25, 6 and 12, 10, 0, in three runs each |
 
 The scripted worlds lost no sound that one part found. Their CPU time rose from 12.7 to 18.7 s in all, which is the one sweep along the border.
 The real runs differ much from one to the next, since the cut does.
