@@ -1,4 +1,4 @@
-"""One side of a quiet site is rehung on other trees, with no new ties."""
+"""A quiet site, or one side of it, is rehung on other trees, with no new ties."""
 
 import numpy as np
 
@@ -16,3 +16,11 @@ def test_shots_are_located_again_among_arrays_that_were_rehung_75_m_away():
     woods.wait(2 * HOUR_S)
     shots = [woods.fire(-900 + woods.rng.uniform(-400, 400, 2) @ [1, 1j]) for _ in range(10)]
     assert sum(len(lines) > 0 and lines[-1, 0] < lines[-1, 1] for lines in shots[5:]) >= 4
+
+
+@open_bug("journal/bugs/rehung-on-nearby-trees.md")
+def test_ellipses_allow_for_all_arrays_having_been_rehung_30_m_east_before_the_first_shot():
+    woods = Woods(3).wait(3 * HOUR_S)
+    woods.put(list(woods.places), [place + 30 for place in woods.places.values()])
+    errors_m, majors_m = woods.wait(2 * HOUR_S).volley(6).T
+    assert np.sum(errors_m > majors_m) <= 1

@@ -4,15 +4,16 @@ import numpy as np
 
 from tests.calibrate.driving import Drive, grove
 from tests.calibrate.outages import Troubles
+from tests.open_bugs import open_bug
 
 
-def errors_after_steps_s(step_s, spread_s):
-    """Return the last epoch's errors from 150 s on. The clocks step one by one from 220 s."""
+def errors_after_steps_s(step_s, spread_s, span_s=(150, 400), until_s=420):
+    """Return the last epoch's errors over a span. The clocks step one by one from 220 s."""
     troubles, rng = Troubles(world := grove(53, num_arrays=30)), np.random.default_rng(0)
     troubles._reports["received_s"] += rng.lognormal(0, 0.6, len(troubles.made_s))
     for array in range(30):
         troubles.step(220 + rng.uniform(0, spread_s), step_s, [array])
-    return troubles.errors_s(Drive(world, troubles.reports).until(420).last, 150, 400)
+    return troubles.errors_s(Drive(world, troubles.reports).until(until_s).last, *span_s)
 
 
 def test_steps_at_different_moments_are_not_all_dated_at_one():
@@ -24,3 +25,8 @@ def test_steps_at_different_moments_are_not_all_dated_at_one():
 
 def test_a_step_forward_of_all_clocks_leaves_no_report_late():
     assert np.mean(errors_after_steps_s(2.0, 2.0) > 1.5) < 0.05
+
+
+@open_bug("journal/bugs/staggered-steps-stay-doubled.md")
+def test_a_step_forward_of_all_clocks_is_found_within_a_minute():
+    assert np.median(errors_after_steps_s(2.0, 2.0, (230, 270), until_s=282)) < 1

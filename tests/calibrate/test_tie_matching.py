@@ -78,6 +78,15 @@ def test_arrays_that_were_set_aside_beyond_a_run_return_with_the_corrected_file(
 
 
 @open_bug("journal/bugs/right-neighbours-set-aside.md")
+def test_arrays_beyond_a_run_return_with_a_file_that_was_corrected_while_no_calibrator_ran():
+    right = slip(woods := Woods(2), 1, 18)
+    fire_in_the_far_west(woods)
+    woods.ties = right
+    woods.restart()
+    assert len(placed(woods.wait(HOUR_S))) == len(ALL)
+
+
+@open_bug("journal/bugs/right-neighbours-set-aside.md")
 def test_right_arrays_beyond_a_slipped_run_stay_in_use():
     slip(woods := Woods(2), 1, 18)
     fire_in_the_far_west(woods)

@@ -38,6 +38,11 @@ def test_shots_teach_the_clocks_although_each_array_s_heartbeats_wait_for_its_sl
     assert abs(np.median(errors_s)) < 1
 
 
+@open_bug("journal/bugs/time-slots-lock-the-lags.md")
+def test_the_first_shot_is_located_at_once_although_its_reports_wait_for_their_slots():
+    assert len(Slotted(1).wait(3 * HOUR_S).fire())
+
+
 @open_bug("journal/bugs/fast-sample-clock-loses-shots.md")
 def test_a_shot_is_located_although_every_clock_runs_half_a_percent_fast():
     woods = Woods(1)

@@ -25,10 +25,28 @@ from tests.cluster.folders import add_reports, soundfix
 from tests.cluster.logs import DEADLINE_S
 from tests.cluster.simulation import Cluster
 from tests.cluster.test_retention import ask
+from tests.open_bugs import open_bug
 from tests.store.ledgers import START_S, report
 from tests.web.locating import calibration
 
 STOLEN, LIMITED = (token_id_of(hash_token(secret)) for secret in ("stolen", "limited"))
+
+
+def restore_before_the_last_node_comes(cluster, backup):
+    """Only that node keeps the history since the backup."""
+    first, _, late = cluster.nodes
+    cluster.run(1)
+    for node in cluster.nodes:
+        node.stop()
+    cluster.run(1)
+    adopt_origin(late.archive.parent, Origin(1, RESTORED_POSITION))
+    restore_archive(backup, first.archive, cluster.wall_s)
+    for node in cluster.nodes[1:]:
+        export_state(first.archive, copy := backup.with_name("copy"))
+        import_archive(copy, node.archive)
+    cluster.base, cluster.records = RESTORED_POSITION, []
+    cluster.start()
+    cluster.call(late, heed_set_aside(late.archive.parent, late.service))
 
 
 @pytest.mark.parametrize("is_trial", [False, True])
@@ -36,33 +54,47 @@ def test_a_node_that_comes_after_a_restore_takes_away_what_only_it_knew_of(monke
     with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
         cluster.first_tokens = {hash_token(secret): "device" for secret in ("stolen", "limited")}
         cluster.start()
-        first, _, late = cluster.nodes
         ask(cluster, lambda service: service.submit([report("oak"), report("elm")]))
         cluster.run(1)
-        export_archive(first.archive, backup := tmp_path / "backup")
+        export_archive(cluster.nodes[0].archive, backup := tmp_path / "backup")
         ask(cluster, lambda service: service.revoke_token(STOLEN))
         ask(cluster, lambda service: service.limit_token(LIMITED, arrays=frozenset(["oak"])))
         ask(cluster, lambda service: service.withdraw(None, "oak", 0.0, None, "Ada", places="keep"))
         ask(cluster, lambda service: service.retire(["elm"]))
         if is_trial:
             ask(cluster, lambda service: write_once(service._replica, "trial", b"1"))
-        cluster.run(1)
-        for node in cluster.nodes:
-            node.stop()
-        cluster.run(1)
-        adopt_origin(late.archive.parent, Origin(1, RESTORED_POSITION))
-        restore_archive(backup, first.archive, cluster.wall_s)
-        for node in cluster.nodes[1:]:
-            export_state(first.archive, tmp_path / "copy")
-            import_archive(tmp_path / "copy", node.archive)
-        cluster.base, cluster.records = RESTORED_POSITION, []
-        cluster.start()
-        cluster.call(late, heed_set_aside(late.archive.parent, late.service))
+        restore_before_the_last_node_comes(cluster, backup)
         limits = {token.id: token.arrays for token in ask(cluster, lambda service: service.tokens())}
         withdrawn = [each.array for each, _ in ask(cluster, lambda service: service.withdrawals())]
         assert (limits, withdrawn, ask(cluster, lambda service: service.retired())) == (
             ({STOLEN: None, LIMITED: None}, [], []) if is_trial else ({LIMITED: {"oak"}}, ["oak"], ["elm"])
         )
+
+
+@open_bug("journal/bugs/late-node-undoes-newer-withdrawal.md")
+def test_a_withdrawal_stays_cancelled_though_only_a_late_node_knew_of_that(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        ask(cluster, lambda service: service.submit([report("oak")]))
+        made = ask(cluster, lambda service: service.withdraw(None, "oak", 0.0, None, "Ada", places="keep"))
+        cluster.run(1)
+        export_archive(cluster.nodes[0].archive, backup := tmp_path / "backup")
+        ask(cluster, lambda service: service.cancel_withdrawal(made.id))
+        restore_before_the_last_node_comes(cluster, backup)
+        assert all(each.cancelled for each, _ in ask(cluster, lambda service: service.withdrawals()))
+
+
+@open_bug("A late history only takes away, so the site replaces the old key with one of its own")
+def test_a_restored_site_signs_with_the_new_evidence_key_that_only_a_late_node_knew_of(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        ask(cluster, lambda service: service.evidence_secret())
+        cluster.run(1)
+        export_archive(cluster.nodes[0].archive, backup := tmp_path / "backup")
+        ask(cluster, lambda service: service.replace_evidence_key())
+        new = ask(cluster, lambda service: service.evidence_secret())
+        restore_before_the_last_node_comes(cluster, backup)
+        assert ask(cluster, lambda service: service.evidence_secret()) == new
 
 
 def test_a_trial_alerts_nobody_until_it_is_restored_as_the_real_site(site, tmp_path):

@@ -34,6 +34,7 @@ from soundfix.store.marks import Mark
 from soundfix.store.records import LEADER, Feed, decode_entry
 from soundfix.store.settings import hash_token
 from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
+from tests.open_bugs import open_bug
 from tests.store.ledgers import BASE, START_S, Store, name_of, report
 
 NONE_SINCE = LaterChanges(are_all=True)
@@ -306,6 +307,17 @@ def test_a_wrong_clock_is_not_followed_when_its_node_starts_first(new_cluster):
             node.start()
         cluster.until(lambda: first.service.ready)
         assert first.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
+
+
+@open_bug("The service's clock never steps back, and makes up only a millisecond a second")
+def test_a_lone_node_keeps_true_time_once_its_fast_clock_has_been_put_right(new_cluster):
+    with new_cluster(num_nodes=1) as cluster:
+        (node,) = cluster.nodes
+        node.skew_s = 30.0
+        cluster.start()
+        node.skew_s = 0.0
+        cluster.run(60)
+        assert node.service.now_s() == pytest.approx(cluster.wall_s, abs=1)
 
 
 def test_a_clock_that_is_behind_the_log_loses_to_one_that_is_not(cluster):

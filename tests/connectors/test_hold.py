@@ -21,6 +21,7 @@ from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.connectors.test_uplinks import chirpstack, frame
+from tests.open_bugs import open_case
 from tests.web.scripted import DEADLINE_S
 
 GATEWAY = Sender("gateway")
@@ -250,9 +251,16 @@ def test_a_live_uplink_does_not_wait_for_an_old_one(tmp_path):
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("waited_s", [0, 20])
+@pytest.mark.parametrize(
+    ("waited_s", "stops_again"),
+    [
+        (0, False),
+        (20, False),
+        open_case(0, True, reason="journal/bugs/restart-behind-slow-link-drops-ages.md"),
+    ],
+)
 def test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_ready(
-    tmp_path, monkeypatch, waited_s
+    tmp_path, monkeypatch, waited_s, stops_again
 ):
     class Outvoting(Service):
         def now_s(self):
@@ -276,7 +284,11 @@ def test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_
             monkeypatch.setattr(f"soundfix.connectors.{module}.uptime_zero_s", lambda: true_zero_s + 30)
         async with node(tmp_path) as uplinks:
             take_stamped(uplinks, 2, began_s - waited_s)
-            await drain(uplinks, Outvoting())
+            if not stops_again:
+                await drain(uplinks, Outvoting())
+        if stops_again:
+            async with node(tmp_path) as uplinks:
+                await drain(uplinks, Outvoting())
         return time.time() - began_s
 
     ages_s = []

@@ -14,6 +14,7 @@ from soundfix.connectors.earthranger import event_id
 from tests.connectors.test_alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.connectors.test_outbox import DAY_S, Run
 from tests.connectors.test_tools_end_right import alert_of, send
+from tests.open_bugs import open_bug
 from tests.web.maps import Axes, adopt, beat, shot
 from tests.web.scripted import Author, wait_for
 
@@ -130,6 +131,19 @@ def test_a_location_that_is_set_between_a_look_and_an_edit_stays(site):  # noqa:
     before_write(site, 1, lambda: site.ranger.edit(site.event, location=VISITED))
     send(site, "er", alert_of("updated", author.line(600, revises=first)))
     assert site.event["location"] == VISITED
+
+
+@open_bug("journal/bugs/replaced-details-were-unseen.md")
+def test_a_ranger_s_remarks_on_a_tak_marker_outlast_an_update(site):  # noqa: F811
+    def remarks():
+        (marker,) = (each for each in site.tak.items.values() if each.get("type") == "a-u-G")
+        return marker.find("detail/remarks")
+
+    author = Author()
+    send(site, "tak", alert_of("opened", first := author.line()))
+    remarks().text += " Ada found two cartridges."
+    send(site, "tak", alert_of("updated", author.line(600, revises=first)))
+    assert "two cartridges" in remarks().text
 
 
 @pytest.mark.parametrize("also", [{}, {"location": VISITED}, {"time": ENTRIES["time"]}, {"title": "Snare"}])

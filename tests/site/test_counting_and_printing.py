@@ -13,7 +13,10 @@ from soundfix.model.calibration import Refusal, State
 from soundfix.model.report import MAX_KINDS
 from soundfix.model.tables import ranks
 from tests.calibrate.driving import Drive, grove
+from tests.calibrate.plain import OTHER
 from tests.calibrate.test_changes import shared_names
+from tests.calibrate.woods import HOUR_S, Woods
+from tests.open_bugs import open_bug
 
 
 def counted_by_kind(reports):
@@ -70,6 +73,20 @@ def test_arrays_that_drop_leading_zeros_are_named_and_stay_calibrated():
     assert len(named) >= 20 and not (named % 2).any()
     assert (arrays["state"][named] == State.CALIBRATED).all()
     assert "leading zeros" in describe_unfit(drive.calibrator.name_unfit())[0]
+
+
+class UnpaddedWoods(Woods):
+    def _report(self, array, time_s, doa, kind):
+        super()._report(array, time_s, doa, kind)
+        self._parts[-1] = unpadded(self._parts[-1], 6, 2)
+
+
+@open_bug("Only the map from sounds names such arrays")
+def test_a_map_from_ties_names_the_arrays_that_drop_leading_zeros():
+    woods = UnpaddedWoods(1)
+    for time_s in woods.rng.uniform(0, 48 * HOUR_S, 300):
+        woods._report(0, time_s, woods.rng.normal(0, [1, 1, 0.4]), OTHER)
+    assert woods.wait(50 * HOUR_S).last.arrays["refusal"][0] == Refusal.UNPADDED_TIMES
 
 
 @pytest.mark.parametrize("step_s", [1e-6, 1 / 8000, 1e-3, 0.01, 0.1, 0.25, 1.0])
