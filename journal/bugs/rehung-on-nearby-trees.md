@@ -23,3 +23,5 @@
   A new name for the frame would have restated old events into the wrong axes. A site that is cut into districts is not covered. Seed 2 is in `old-ties-hold-rehung-site-too-tightly.md`.
 - **Tests.** `tests/calibrate/test_map_evidence.py`: `test_the_map_of_arrays_that_were_rehung_on_nearby_trees_does_not_swing`.
   `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` moves a tied site by 30 m.
+- **Open.** A quiet site that is rehung 30 m one way before its first shot is not widened. In one world 28 of 30 ellipses missed, and they shrank to 9 m.
+  `tests/calibrate/test_rehung_side.py` has the expected failure.

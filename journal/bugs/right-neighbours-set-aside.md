@@ -8,4 +8,4 @@
   When new ties confirm most of the exchanges within 2.5 km of an array that is set aside, it is put back at its tie, unless another stands there.
 - **Open.** After a slip of names, right arrays beyond the run are still set aside until a burst is heard among them, or the file is corrected. Their first shot is `delayed`.
   Until then the reports are the same as if the whole file had slipped. A file that is replaced while no calibrator runs brings none back.
-- **Tests.** In `tests/calibrate/test_tie_matching.py`, those with `beyond` and `no_crew` in their names. One is an expected failure.
+- **Tests.** In `tests/calibrate/test_tie_matching.py`, those with `beyond` and `no_crew` in their names. Two are expected failures.
