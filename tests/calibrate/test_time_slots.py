@@ -15,22 +15,34 @@ SLOT_S = 5.0
 class Slotted(Woods):
     """Each array sends only in its own slot, and its heartbeats' gap is a multiple of the slots'."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, detections_wait=True):
+        self.detections_wait = detections_wait
         self.phases_s, self.made_s = np.random.default_rng(seed).uniform(0, SLOT_S, NUM_ARRAYS), {}
         super().__init__(seed)
 
     def _report(self, array, time_s, doa, kind):
         super()._report(array, time_s, doa, kind)
-        self._parts[-1]["received_s"] += (self.phases_s[array] - time_s) % SLOT_S
+        if kind == HEARTBEAT_KIND or self.detections_wait:
+            self._parts[-1]["received_s"] += (self.phases_s[array] - time_s) % SLOT_S
         self.made_s[array, self._parts[-1]["received_s"].item()] = START_S + time_s
+
+
+def after_ten_shots(woods):
+    woods.wait(3 * HOUR_S)
+    for _ in range(10):
+        woods.sound(woods.now_s + 1 + woods.rng.uniform(0, SLOT_S), woods.rng.uniform(-500, 500, 2) @ [1, 1j])
+        woods.wait(30, 5).wait(HOUR_S)
+    return woods
+
+
+def test_no_wait_is_allowed_for_in_detections_that_go_at_once():
+    woods = after_ten_shots(Slotted(1, detections_wait=False))
+    assert woods.last.radio_delays_s[0] < 1
 
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_shots_teach_the_clocks_although_each_array_s_heartbeats_wait_for_its_slot(seed):
-    woods = Slotted(seed).wait(3 * HOUR_S)
-    for _ in range(10):
-        woods.sound(woods.now_s + 1 + woods.rng.uniform(0, SLOT_S), woods.rng.uniform(-500, 500, 2) @ [1, 1j])
-        woods.wait(30, 5).wait(HOUR_S)
+    woods = after_ten_shots(Slotted(seed))
     beats = (last := woods.log[-1])[last["kind"] == HEARTBEAT_KIND]
     made_s = [woods.made_s[key] for key in beats[["array", "received_s"]].tolist()]
     errors_s = ClockIndex(woods.last.clocks).read(beats)[1] - made_s

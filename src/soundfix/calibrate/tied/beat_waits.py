@@ -4,6 +4,9 @@ That happens where arrays send in time slots, and the heartbeats' gap is a multi
 then look steady, but each array's are late by its own amount. Only detections that overtake them show it.
 """
 
+import math
+from typing import NamedTuple
+
 import numpy as np
 
 from soundfix.model.arrays import Table
@@ -14,10 +17,22 @@ _SOONER_S = 0.5  # A detection may be sent this much sooner than a heartbeat on 
 _OVERTAKING_SHARE = 0.15
 # Two waits that are even within a slot differ by this many of their own sigmas, from the median to 90%.
 _SIGMAS_TO_TOP = 1.9
+# An array's detections go at once if their delays differ by under this share of that sigma, in a few pairs.
+_EVEN_SHARE, _FEWEST_PAIRS = 0.3, 3
+_SAME_SOUND_S = 60.0  # Reports that are nearer than this may have waited for one slot.
 
 
-def wait_sigma_s(receipts: Table, runs: Table, spread_s: float) -> float | None:
-    """Return how much the arrays' heartbeats differ in their waits, or None if these receipts cannot tell."""
+class Waits(NamedTuple):
+    """What the radio's slots do to reports."""
+
+    sigma_s: float = 0.0
+    """How much the arrays' heartbeats differ in their waits."""
+    mean_s: float = 0.0
+    """How long detections wait. Where those go at once, they have set the clocks right."""
+
+
+def find_waits(receipts: Table, runs: Table, spread_s: float) -> Waits | None:
+    """Return them, or None if these receipts cannot tell."""
     receipts = receipts[(receipts["pooled"] == 0) & ~receipts["coarse"]]
     array, boot = runs["array"][receipts["run"]], runs["boot"][receipts["run"]]
     order = np.lexsort((receipts["received_s"], boot, array))
@@ -40,5 +55,9 @@ def wait_sigma_s(receipts: Table, runs: Table, spread_s: float) -> float | None:
         overtaking.mean() < _OVERTAKING_SHARE
         or len(np.unique(array[heard][steady][overtaking])) < _LEAST_ARRAYS
     ):
-        return None if overtaking.any() else 0.0
-    return float(np.ptp(np.quantile(sooner_s, [0.5, 0.9]))) / _SIGMAS_TO_TOP
+        return None if overtaking.any() else Waits()
+    received_s, hearer = receipts["received_s"][order][heard][steady], array[heard][steady]
+    differences_s = np.abs(np.diff(sooner_s))[(np.diff(hearer) == 0) & (np.diff(received_s) > _SAME_SOUND_S)]
+    sigma_s = float(np.ptp(np.quantile(sooner_s, [0.5, 0.9]))) / _SIGMAS_TO_TOP
+    go_at_once = len(differences_s) >= _FEWEST_PAIRS and np.median(differences_s) < _EVEN_SHARE * sigma_s
+    return Waits(sigma_s, 0.0 if go_at_once else math.sqrt(3) * sigma_s)

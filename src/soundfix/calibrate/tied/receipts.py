@@ -13,7 +13,7 @@ import numpy as np
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S, QUANTILES
 from soundfix.calibrate.state.working_map import CLOCK_MEMORY_S
 from soundfix.calibrate.tied.backlogs import QUEUED_S, are_queued, rest_on_queues
-from soundfix.calibrate.tied.beat_waits import wait_sigma_s
+from soundfix.calibrate.tied.beat_waits import Waits, find_waits
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
@@ -92,15 +92,13 @@ class Receipts:
         self.log_scatters = np.zeros(0)
         """By array: the logarithm of how much more than the site's law its delays are spread."""
         self._swing_s = self._fitted_s = -np.inf
-        self.wait_sigma_s = 0.0
-        """How much the waits of arrays' heartbeats differ, if detections have shown that they wait."""
+        self.waits = Waits()
         self._law_learned, self._num_fitted, self._num_daily = False, 0, 0
 
     @property
     def usual_delay_s(self) -> float:
         """What to add to a lead to have the clock's offset from site time."""
-        mean_wait_s = math.sqrt(3) * self.wait_sigma_s  # of waits that are even from 0 on
-        return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.fastest_s + mean_wait_s
+        return 0.0 if self.true_clocks else _FASTEST_DELAY_S - self.law.fastest_s + self.waits.mean_s
 
     @property
     def known_delays_s(self) -> tuple[float, ...]:
@@ -111,7 +109,7 @@ class Receipts:
     @property
     def first_lag_sigma_s(self) -> float:
         """How much the arrays' steady delays are taken to differ, until sounds show it."""
-        sigma_s = math.hypot(_LAG_SIGMA_S, _LAG_SPREADS * self.law.spread_s, self.wait_sigma_s)
+        sigma_s = math.hypot(_LAG_SIGMA_S, _LAG_SPREADS * self.law.spread_s, self.waits.sigma_s)
         return 0.0 if self.true_clocks else sigma_s
 
     @property
@@ -171,8 +169,7 @@ class Receipts:
             newest = np.array([self._newest[key] for key in self.runs[["array", "boot"]].tolist()])
             arrivals["run"] = newest[arrivals["run"]]
         self._take(arrivals, now_s)
-        if (sigma_s := wait_sigma_s(self._receipts, self.runs, self.law.spread_s)) is not None:
-            self.wait_sigma_s = sigma_s
+        self.waits = find_waits(self._receipts, self.runs, self.law.spread_s) or self.waits
         self._forget(now_s)
         self._fitted_s, self._num_fitted = now_s, len(self.runs)
         self._num_daily = int(

@@ -248,7 +248,7 @@ class TiedMap:
         self._unread, self._is_told = [], False
         habits.count(now_s, 0, 0)
         evidence.noise, evidence.told_sigma_mps = habits.with_rates(evidence.noise), habits.told_speed()[1]
-        if self._receipts.wait_sigma_s:
+        if self._receipts.waits.sigma_s:
             evidence.spreads.lag_sigma_s = max(evidence.spreads.lag_sigma_s, self._receipts.first_lag_sigma_s)
         if is_unfitted or not len(evidence.sounds):
             evidence.spreads.lag_sigma_s = self._receipts.first_lag_sigma_s
