@@ -67,7 +67,14 @@ def test_the_step_is_not_put_down_to_the_arrays_that_stayed_live():
     assert troubles.share_right(Drive(world, troubles.reports).until(1000).last, 600, 900, 0.2) > 0.99
 
 
-@open_bug("the calibrator no longer holds the other arrays' reports of that time")
+def test_a_step_that_is_older_than_the_reports_held_is_dated_by_landmarks():
+    world = grove(73, duration_s=1450.0, num_arrays=36, events_per_array_s=4 / 36)
+    arrays = central(world, 12)
+    troubles = Troubles(world).step(220, 3.0, arrays).cut_off(150, 1300, per_s=30, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(1450).last, 150, 1300) > 0.99
+
+
+@open_bug("some arrays' stretches begin after their backlogs")
 def test_a_step_early_in_an_outage_of_twenty_minutes_is_dated():
     troubles, _ = western_outage(200, 1350, 150.0)
     last = Drive(troubles.world, troubles.reports).until(1500).last

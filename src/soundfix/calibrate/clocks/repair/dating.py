@@ -23,9 +23,11 @@ from soundfix.calibrate.resect.fit import EARSHOT
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap, array_time_s
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.tables import joined
 
 # Steps are dated after such a lull in new steps and backlogs, or this often while they keep coming.
 _LULL_S = 3.0
@@ -55,8 +57,8 @@ _TICK_S = 1e-5
 class StepDater:
     """Moves the borders between a boot's clocks, whenever a new step or a backlog says more of them."""
 
-    def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
-        self._working_map, self._intake = working_map, intake
+    def __init__(self, working_map: WorkingMap, intake: Intake, evidence: SoundReservoir) -> None:
+        self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._next_clock_id, self._next_id = 0, 0
         self._found_s: dict[int, float] = dict(list_steps(working_map)[["id", "found_s"]].tolist())
         """By the id of a step."""
@@ -150,7 +152,7 @@ class StepDater:
         # With no witnesses, and a step that receipts hide, any cuts would only bear themselves out.
         if self._is_hidden(group) and len(witnesses) <= _LEAST_WITNESSES:
             return 0
-        found, num_heard = list[tuple[int, float]](), 0
+        found, num_heard, remembered = list[tuple[int, float]](), 0, self._remembered(group)
         draft, most = working_map, _MOST_HEARD * len({*witnesses, *(each.step["array"] for each in group)})
         # The first pass over a sample finds only between which of its spans to listen.
         witnessed_passes = 1 + (len(reports) > most)
@@ -163,7 +165,7 @@ class StepDater:
             landmarks, sounds = association.landmarks(draft), association.matches["sound"]
             counts = np.bincount(sounds, np.isin(association.reports["array"], witnesses), len(landmarks))
             landmarks["weight"][counts < _LEAST_WITNESSES] = _UNWITNESSED_WEIGHT
-            earlier, found = found, self._best_cuts(group, landmarks)
+            earlier, found = found, self._best_cuts(group, joined(remembered, landmarks))
             effort.spend(Task.FIT_REPORT, len(group) * _SCORING_WORK)
             if number >= witnessed_passes and [cut for cut, _ in found] == [cut for cut, _ in earlier]:
                 break
@@ -176,6 +178,13 @@ class StepDater:
                 self._found_s |= dict.fromkeys(working_map.clocks["id"][stretch.old_rows].tolist(), found_s)
                 working_map.changes.add(array, Reason.CLOCK_STEPPED, moment_s, ids.min(), size_s, again=True)
         return num_heard
+
+    def _remembered(self, group: list[Stretch]) -> Table:
+        """Return the landmarks from the part of a backlog that is older than all the reports still held."""
+        landmarks, held_from_s = self._evidence.landmarks, self._intake.reports["received_s"][0]
+        first_s = min(each.times_s(self._working_map).min(initial=np.inf) for each in group)
+        times_s = landmarks["time_s"]
+        return landmarks.compress((times_s > first_s - _SOUND_SPAN_S) & (times_s < held_from_s))
 
     def _best_cuts(self, group: list[Stretch], landmarks: Table) -> list[tuple[int, float]]:
         working_map, tree, cuts = self._working_map, KDTree(landmarks["position_m"][:, :2]), []

@@ -27,7 +27,8 @@ class SegmentRepairs:
         self._working_map, self._intake, self._next_clock_id = working_map, intake, working_map.next_id
         self.by_receipts = StepFinder(working_map, intake, evidence)
         self.by_twins = TwinSteps(working_map, intake, evidence)
-        self._review, self._dater = StepReview(working_map, intake, evidence), StepDater(working_map, intake)
+        self._review = StepReview(working_map, intake, evidence)
+        self._dater = StepDater(working_map, intake, evidence)
         self._past_runs, self._lone_sounds = PastRuns(working_map, intake), LoneSounds(working_map, intake)
 
     def complete(self, now_s: float, effort: Effort) -> None:

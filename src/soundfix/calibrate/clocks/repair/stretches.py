@@ -16,8 +16,8 @@ import numpy as np
 from soundfix.calibrate.clocks.receipts.boots import ended_clocks
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.repair.resector import guess_of
-from soundfix.calibrate.resect.case import Case
-from soundfix.calibrate.resect.search import pair_lags
+from soundfix.calibrate.resect.case import Case, Guess
+from soundfix.calibrate.resect.search import LAG_REACH_S, pair_lags
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WorkingMap, array_time_s, site_time_s
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -44,6 +44,7 @@ _UNCHANGED = 0.001  # In nats: a report keeps its clock if the other fits no bet
 _SLACK_S = 1.0  # Reports are sent a little out of order.
 _OTHER_STEP_SHARE = 0.1  # Of a step back. A report that is early by less is likelier of a further step.
 _FIT_SIGMA_S = 0.02  # Onsets, gusts and paths put a report so far from the time of a well located sound.
+_PAIRED_REPORTS = 200  # So many at a time are paired with the sounds of their span, which bounds the work.
 
 STEP = np.dtype(
     [
@@ -196,13 +197,26 @@ class Stretch:
         radio, sigma_s = working_map.radio, clock_sigma_s(clock, self.reports["array_time_s"])
         reach_s, late_s = radio.tolerance_s + 3 * sigma_s, lateness_s(self.reports, clock, working_map)
         guess = guess_of(working_map.placements[clock["placement"]], clock)
-        lag_s, agree, _ = pair_lags(Case(self.reports, landmarks, 0.0), guess)
-        variance_s2 = (landmarks["sigma_m"] / landmarks["speed_mps"]) ** 2 + sigma_s[:, None] ** 2
-        fit = np.exp(-(lag_s**2) / (2 * (variance_s2 + _FIT_SIGMA_S**2)))
-        fit = (agree * fit * landmarks["weight"]).max(axis=1, initial=0)
+        fit = _best_fits(self.reports, sigma_s, landmarks, guess)
         overtaken = site_time_s(clock, self.reports["array_time_s"]) < self.after_s - LATE_S
         against = _EARLY * (late_s < -reach_s - radio.usual_s) + _OVERTAKEN * overtaken
         return np.asarray(np.round(_FITTING * fit) + _PROMPT * (np.abs(late_s) < reach_s) - against)
+
+
+def _best_fits(reports: Table, sigma_s: Floats, landmarks: Table, guess: Guess) -> Floats:
+    """Return how well each report fits its best landmark, from 0 to 1."""
+    fits, made_s = np.zeros(len(reports)), guess.site_time_s(reports["array_time_s"])
+    if not len(reports):
+        return fits
+    heard_s = made_s[0] - pair_lags(Case(reports[:1], landmarks, 0.0), guess)[0][0]
+    for rows in np.array_split(np.argsort(made_s), len(reports) // _PAIRED_REPORTS + 1):
+        first_s, last_s = made_s[rows[[0, -1]]]
+        near = landmarks.compress((heard_s >= first_s - LAG_REACH_S) & (heard_s <= last_s + LAG_REACH_S))
+        lag_s, agree, _ = pair_lags(Case(reports[rows], near, 0.0), guess)
+        variance_s2 = (near["sigma_m"] / near["speed_mps"]) ** 2 + sigma_s[rows, None] ** 2
+        fit = np.exp(-(lag_s**2) / (2 * (variance_s2 + _FIT_SIGMA_S**2)))
+        fits[rows] = (agree * fit * near["weight"]).max(axis=1, initial=0)
+    return fits
 
 
 def _are_draining(reports: Table, late_s: Floats) -> Mask:
