@@ -16,13 +16,36 @@
   5. `resync.py` chose the side that had stepped by the median delay of all reports, a backlog's too. It stepped the 20 live
      arrays of 30 instead. It now uses only prompt reports, each with its own array's step.
 - **What was not enough.** Fixes 2 and 3 without the first left 1 and 6 doubles, and two arrays out of use for over a minute.
-- **What is left.** The calibrator keeps about 1,000 reports an array. A step that is older than those has no sounds to
-  be dated by. One that came 110 s into an outage of 1,100 s left 466 of 4,417 shots doubled.
-- **Tried for that.** The reservoir's landmarks reach further back than the reports, so those from before the oldest report were
-  added to the ones that score the cuts. In the expected failure's world, the share of rightly dated reports rose from 72 to 94%
-  in the outage's first 250 s, and from 77 to 93% after that. The rest was not traced. No other world was run, so it is not in
-  the product. The landmarks hold only about 3,000 sounds more than ten an array, so a longer outage would outlast them too.
+- **A step older than the reports held.** The calibrator keeps about 1,000 reports an array, so an older step had no sounds to
+  be dated by. One that came 110 s into an outage of 1,100 s left 466 of 4,417 shots doubled. The reservoir's landmarks reach
+  further back, so those from before the oldest report now score the cuts too. That alone took up to four times the CPU time
+  of the recovery, because every report was paired with every sound. They are now paired in blocks, with the same results.
+  The table counts the outage's reports that end misdated by over 0.2 s, with 12 of 36 arrays cut off from 150 s.
+  Only the calibrator was run, so doubled shots were not counted again. CPU time is for the 150 s after the outage, on a loaded machine.
+
+  | Seed | Step | Outage ends | Reports | Misdated before | After | CPU seconds before, after |
+  |---|---|---|---|---|---|---|
+  | 1 | 0.45 s at 200 s | 1,350 s | 60,564 | 14,220 | 4,231 | 9, 10 |
+  | 71 | 0.45 s at 260 s | 1,350 s | 58,691 | 7,984 | 1,020 | 10, 8 |
+  | 72 | -0.8 s at 300 s | 1,400 s | 71,498 | 19,058 | 28 | 13, 14 |
+  | 73 | 3 s at 220 s | 1,300 s | 65,754 | 12,210 | 0 | 8, 7 |
+  | 74 | 0.45 s at 1,200 s | 1,350 s | 73,872 | 741 | 741 | 8, 9 |
+  | 78 | -2 s at 600 s | 1,350 s | 84,836 | 1 | 3 | 17, 23 |
+  | 79 | 1 s at 250 s | 2,200 s | 119,333 | 42,500 | 19,793 | 25, 20 |
+
+  In the last world, 9 of those reports now have no clock, against none. Four worlds with no step, or a step just before
+  or after the outage, have no misdated report either way.
+- **What is left.**
+  1. The stretch of a step of under a second reaches back over 60 prompt reports. If fewer are held, it begins at the first,
+     which comes after the backlog. That array's backlog then stays on the old clock, as in seeds 1, 71 and 74.
+  2. With seed 1, a step of 3 s and an outage until 1,100 s, one array's step is left at 1,034 s, and its stretch no longer
+     reaches back. That misdates 1,471 of 50,229 reports, with the landmarks or without. The cause was not traced.
+  3. The landmarks hold only about 3,000 sounds more than ten an array, so a longer outage can outlast them too.
+- **Tried for the first.** In `Stretch.of`, `[::-1][_SLIGHT_REPORTS - 1 :][:1]` in place of `[-_SLIGHT_REPORTS:][:1]` keeps the
+  backlog in the stretch. Seeds 1, 71 and 74 then have 17, 6 and 4 misdated reports, and the expected failure passes. With a
+  step of 0.15 s, reports that are out by over half of it fall from 17,543 to 6,386. It also changes the stretches of quiet
+  sites, and the worlds of `test_any_order_*.py` were not run to the end with it, so it is not in the product.
 - **Other worlds.** On a slow radio, a step of 2 s leaves 3 doubled and 5 misdated of 1,993, against 85 and 149. Where all
   arrays are cut off and each steps by its own amount, misses rose from 0 to 4 of 247, and from 0 to 1 of 255. In the first,
   fix 5 chooses a common offset that differs by 16 ms. Recall and ellipses are the same there. An outage alone is unchanged.
-- **Test.** `tests/calibrate/test_steps_in_long_backlogs.py` has one for each cause, and an expected failure for what is left.
+- **Test.** `tests/calibrate/test_steps_in_long_backlogs.py` has one for each cause, and expected failures for the first two that are left.

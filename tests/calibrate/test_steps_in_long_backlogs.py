@@ -79,3 +79,10 @@ def test_a_step_early_in_an_outage_of_twenty_minutes_is_dated():
     troubles, _ = western_outage(200, 1350, 150.0)
     last = Drive(troubles.world, troubles.reports).until(1500).last
     assert troubles.share_right(last, 150, 400, 0.2) > 0.99
+
+
+@open_bug("one array's step is left late in the backlog, and its stretch no longer reaches back")
+def test_every_array_s_step_is_dated_though_they_are_found_at_different_times():
+    arrays = central(world := busy_grove(duration_s=1250.0), 12)
+    troubles = Troubles(world).step(200, 3.0, arrays).cut_off(150, 1100, per_s=30, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(1250).last, 150, 1100) > 0.99
