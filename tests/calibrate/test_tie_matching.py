@@ -134,6 +134,15 @@ def test_one_shot_that_fits_slipped_names_better_leaves_its_hearers_in_doubt():
     assert 150 < error_m < SIGMAS_95 * np.sqrt(heard["bending_covariance_m2"][:, 0, 0].min())
 
 
+def test_right_ties_on_an_even_grid_are_not_doubted_for_a_layout_that_is_only_shifted():
+    class Even(Woods):
+        def grid(self, columns, rows):
+            cells = (np.arange(columns)[:, None] + 1j * np.arange(rows)).ravel()
+            return 275.0 * (cells - cells.mean()) + self.rng.normal(0, 4, (len(cells), 2)) @ [1, 1j]
+
+    assert Even(6).wait(3 * HOUR_S).volley(4)[:, 1].max() < 100
+
+
 def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_each_reboot():
     woods = Woods(2).wait(3 * HOUR_S)
     route, places = by_lines(woods)[:18], dict(woods.places)

@@ -60,3 +60,12 @@ def test_a_shot_is_located_although_every_clock_runs_half_a_percent_fast():
     woods = Woods(1)
     woods.drifts += 5e-3
     assert len(woods.wait(12 * HOUR_S).fire())
+
+
+@open_bug("journal/bugs/time-slots-lock-the-lags.md")
+def test_the_slots_wait_is_allowed_for_although_shots_come_from_one_spot_on_the_hour():
+    woods = Slotted(1).wait(3 * HOUR_S)
+    for _ in range(4):
+        woods.sound(woods.now_s + 1, 0j)
+        woods.wait(30, 5).wait(HOUR_S - 30)
+    assert woods.last.radio_delays_s[len(woods.last.radio_delays_s) // 2] > SLOT_S / 4

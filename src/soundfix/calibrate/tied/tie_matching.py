@@ -31,6 +31,7 @@ _LEAST_WIDTH_M = 40.0  # Ties with a smaller sigma across their main axis stand 
 _VOUCHING_SPOTS = 4
 _FEWEST_UNPLACED = 3  # A burst with so many hearers that are set aside calls for a trial,
 _TRYING_NATS = 2.0  # and so does one that another layout fits this much better.
+_CONTESTING_NATS = 6.0  # On an even grid, a layout that is only shifted gains up to about 5 by chance.
 _SURE_NATS = (
     15.0  # This proves a run, if bursts from two spots each gain the next. Otherwise twice this does.
 )
@@ -85,8 +86,10 @@ class TieMatcher:
         runs = TieRuns(trial.onsets, trial.standing, effort)
         if trial.is_in_line():
             return []
-        self.contested = joined(self.contested, rival := trial.rival(runs))[-_MOST_BURSTS:]
-        if len(self.bursts) < 2 or not (len(rival) or trial.has_unplaced_hearers()):
+        rival, gain = trial.rival(runs)
+        if gain > _CONTESTING_NATS:
+            self.contested = joined(self.contested, rival)[-_MOST_BURSTS:]
+        if len(self.bursts) < 2 or not (gain > _TRYING_NATS or trial.has_unplaced_hearers()):
             return []
         if matches := [match for match in trial.verdicts(runs) if self._is_new(match, site)]:
             self.contested = self.contested[:0]
@@ -150,12 +153,13 @@ class _Trial:
         newest = self.onsets[self.onsets["burst"] == self.onsets["burst"].max()]
         return bool((~self._stations["placed"][newest["station"]]).sum() >= _FEWEST_UNPLACED)
 
-    def rival(self, runs: TieRuns) -> Table:
-        """Return the newest burst's best fix with a whole order one step along, if that beats the map's."""
+    def rival(self, runs: TieRuns) -> tuple[Table, float]:
+        """Return the newest burst's best fix with a whole order one step along, and its gain on the map's."""
         standing, newest = self.standing, int(self.onsets["burst"].max())
         layouts = (standing.stepped(order, step) for order in self._orders for step in range(1, len(STEPS)))
         fixes = np.sort(joined(*(runs.fix(newest, layout) for layout in layouts)), order="nats")[-1:]
-        return np.asarray(fixes[fixes["nats"] > runs.fix(newest, standing.layout)["nats"] + _TRYING_NATS])
+        gains = fixes["nats"] - runs.fix(newest, standing.layout)["nats"]
+        return fixes, float(gains.max(initial=-np.inf))
 
     def verdicts(self, runs: TieRuns) -> list[Match]:
         """Return a match for each station that is surely at another tie, or can no longer keep its own."""
