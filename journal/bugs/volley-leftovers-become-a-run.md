@@ -11,3 +11,5 @@
 In `dropped-blasts` seed 2, no bang of the same volley is sure enough for four of its seven shots. Hours later a second look finds two `lasting` lines of kind `gunshot` in their reports, which the bench counts as ghosts.
 They were not suppressed, since those shots have no other line of their own. It is an expected failure in `tests/site/test_first_shower.py`.
 Of the misses in seed 3, three are lines of one shot that kept three cracks. The other five have no cracks, and lie about 25 m out. Four new worlds miss 1.3% of their ellipses, and have no ghost.
+
+The [rule that was tried against birds](birds-make-a-vague-run.md) would not help here. Both runs have the usual loudness, and no far array is reporting, just as with a real engine. No other fix was tried.
