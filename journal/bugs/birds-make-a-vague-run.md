@@ -31,7 +31,7 @@ It applies only where clocks rest on receipts. Its code and test are in [a patch
 The limits were chosen on these same seeds, and the gain was not measured on fresh ones. The rule on first lines does less, since a run that slips through once keeps all its later lines.
 
 The rule on every line was also run on 32 worlds with real saws or engines, 24 of them fresh, some with an outage, drizzle or a chorus. In 28 the feed was the same byte for byte.
-In the other four, real sources lost 8 lines between them, and gained 2 of kind `chainsaw`. The 32 worlds had 126 lines of kind `other` before. No source lost all its lines.
+In the other four, real sources lost 8 lines between them, and gained 2 of kind `chainsaw`. The 32 worlds had 126 lines of kind `other` before. In seed 9103, one real source lost both of its located lines.
 The four are `motorbikes+outage` seeds 9103 and 9211 and `motorbikes+saws+outage` seed 9233, each after one calm day, and `motorbikes+saws` seed 9221 with none. Each ran for one day.
 The rule on first lines changed none of the 8 worlds that are not fresh, and was not run on the 24.
 
