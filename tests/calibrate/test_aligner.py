@@ -65,6 +65,21 @@ def test_an_alignment_gives_the_motion_and_the_lag():
     assert np.nanquantile(np.abs(error_s - np.nanmedian(error_s)), 0.9) < 0.03
 
 
+def test_a_lag_that_both_sounds_and_receipts_show_is_counted_once():
+    calibrator, right = unjoined()[1], aligned(lambda landmarks, _: landmarks).alignment
+    working_map, landmarks = (
+        copy.deepcopy(calibrator._working_map),
+        calibrator._merger._evidence.landmarks.copy(),
+    )
+    (host, guest), strayed_s = working_map.frames()[:2], 1.3
+    working_map.shift_time(guest, strayed_s)
+    landmarks["time_s"][landmarks["frame"] == guest] += strayed_s
+    landmarks, lag_s = landmarks[np.argsort(landmarks["time_s"])], right.shift_s - strayed_s
+    aligner = Aligner(guest, host, working_map, calibrator._intake, landmarks, Effort(), lag_s)
+    found = aligner.align(aligner.timed(guest), aligner.timed(host))
+    assert not isinstance(found, Unaligned) and abs(found.alignment.shift_s - lag_s) < 0.05
+
+
 @pytest.mark.parametrize("later_s", [7.0, 11.0, 19.0, 29.0, 43.0, 61.0, -7.0, -13.0, -23.0, -37.0])
 def test_frames_that_share_no_sound_are_not_aligned(later_s):
     def of_other_times(landmarks, _):

@@ -74,7 +74,7 @@ class Aligner:
         effort: Effort,
         link_s: float = 0.0,
     ) -> None:
-        """`link_s` is how much slower the host's link is than the guest's, beyond what receipts show."""
+        """`link_s` is the whole lag between the frames, if their sounds show one that receipts do not."""
         self._working_map = working_map
         self._intake = intake
         self._landmarks = landmarks
@@ -83,7 +83,7 @@ class Aligner:
         resector = self._resector(np.zeros(0, np.int64))
         own, other = resector.receipt_error(guest), resector.receipt_error(host)
         # Sounds heard in one direction only cannot tell a lag from a longer gap. The radio can.
-        self._lag = RoughClock(own.offset_s - other.offset_s + link_s, math.hypot(own.sigma_s, other.sigma_s))
+        self._lag = RoughClock(link_s or own.offset_s - other.offset_s, math.hypot(own.sigma_s, other.sigma_s))
         self._prior = sigmas(*_ANYWHERE, self._lag.sigma_s, _DRIFT_SIGMA)
 
     def timed(self, frame: int) -> Ints:

@@ -91,8 +91,7 @@ class Merger:
     def on_probation(self, now_s: float) -> Mask:
         """Return the placements whose frames are not to be published yet."""
         working_map, frames = self._working_map, self._working_map.frames()
-        linkable = np.count_nonzero(working_map.arrays["num_reports"] >= MIN_REPORTS)
-        leads = bool(frames) and len(working_map.members(frames[0])) >= _SEED_SHARE * linkable
+        leads = bool(frames) and len(working_map.members(frames[0])) >= _SEED_SHARE * self._num_linkable()
         waiting = [
             frame
             for frame in frames[int(leads) :]
@@ -141,15 +140,26 @@ class Merger:
     def _try(self, frame: int, effort: Effort) -> bool:
         for host in self._larger(frame)[:_HOSTS]:
             found = self._align(frame, host, 0.0, effort)
-            if isinstance(found, Unaligned) and (
-                link_s := link_lag_s(self._sounds(frame), self._sounds(host))
-            ):
+            if isinstance(found, Unaligned) and (link_s := self._link_s(frame, host)):
                 found = self._align(frame, host, link_s, effort)
             if not isinstance(found, Unaligned):
                 if not self._end_straggler(found):
                     self._absorb(frame, host, found)
                 return True
         return False
+
+    def _link_s(self, frame: int, host: int) -> float:
+        """Return the lag of a frame on a slower link than the host's, if it is safe to join them; or 0.
+
+        The joined frame keeps the time of its median array. Were that a slow one, the fast arrays' reports
+        would come before their sounds, and be lost.
+        """
+        if 2 * len(self._working_map.members(host)) <= self._num_linkable():
+            return 0.0
+        return min(link_lag_s(self._sounds(frame), self._sounds(host)), 0.0)
+
+    def _num_linkable(self) -> int:
+        return int(np.count_nonzero(self._working_map.arrays["num_reports"] >= MIN_REPORTS))
 
     def _align(self, frame: int, host: int, link_s: float, effort: Effort) -> RigidFit | Unaligned:
         landmarks = self._evidence.landmarks

@@ -10,7 +10,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 # Frames are on the service's clock to within the first. With no times of receipt, it is the second.
 _USUAL_LAG_S = 0.4
 _LONGEST_LAG_S = 3.5
-_LONGEST_LINK_S = 60.0  # a frame whose arrays are all on a slower link is late by up to this
+_LONGEST_LINK_S = 20.0  # one map does not stay whole with many arrays on a link that is slower by more
 _SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also too early
 _MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
 # Sounds are compared in squares of about one earshot, and only the guest's newest so many.
