@@ -59,14 +59,24 @@ With `--slow-links`, seeds 11200 to 11214 were run. One of them is far worse, in
 
 | Seed | How it shows | Cause |
 |---|---|---|
-| 11212 | 548 shots stay doubled, and 545 in the release. Two lines miss their bounds. | In quiet weeks, 26 of 49 links turn 13.8 s slower, which passes for their clocks. Each half then locates its own copy, and the halves do not join again when shots become frequent. It is mostly mended, as below. |
+| 11212 | 548 shots stay doubled, and 545 in the release. Two lines miss their bounds. | In quiet weeks, 26 of 49 links turn 13.8 s slower, which passes for their clocks. Each half then locates its own copy, and the halves do not join again when shots become frequent. It is mostly mended in this world, as below. |
 
 ## Halves on unequal links
 
 - **Cause.** The checker withdraws one half, which then makes a frame of its own, on its own receipts' time. The aligner took two frames' times to agree within a second or so, and never joined them.
-- **Fix.** After a failed alignment, `link_lag_s` seeks a pile among the differences of the two frames' sounds' times, up to 60 s. The aligner tries again with that lag, and must pass its usual tests.
+- **First fix.** After a failed alignment, `link_lag_s` seeks a pile among the differences of the two frames' sounds' times, up to 60 s. The aligner tries again with that lag, and must pass its usual tests.
 - **Figures.** Seed 11212 leaves 6 shots doubled, against 547, and 5 misdated, against 528. It now has one lost shot and one invented. Six more worlds have a random half of 49 links turn 6 to 25 s slower in two quiet months.
   Their doubled shots fell from 1,979 to 80, and the misdated from 2,117 to 212. Two of those worlds scored the same either way.
 - **Cost.** Their lost shots rose from 13 to 26. Twelve of the new ones are in one world, where the slower half kept the larger frame. The joined map is then late until the next check of its time, and meanwhile the fast arrays' reports seem early.
-- **What is left.** Some copies from before the frames join stay. Checking the site's time at once after such a join has not been tried.
-- **Tests.** `tests/site/test_any_order_unmended_worlds.py` has the joining, and an expected failure for the copies that stay.
+
+An independent test of that fix (by a model) found two regressions in cold starts of 45 arrays, of which 25 were 15 to 50 s slower.
+
+- **Lost shots.** The fast half was put on the slow half's time, so its reports came before their sounds. It was detached and joined over and over, and up to 10% of shots were lost.
+  A fast half of 25 arrays beside 20 that were 50 s slower also fell apart, and lost 35 of 1,466 shots. That cause was not traced. Two equal halves lost 3 of 873.
+- **A join 230 m out.** The aligner added the receipts' error to a lag that already held it, and 84 ellipses missed.
+- **Second fix.** The lag is counted once. The retry is made only if the host is the faster frame, has over half of the linkable arrays, and leads by 20 s at most. That bound is measured: seven worlds of 10 to 19 s lost one shot in all, which 472cb4e9 loses too.
+- **Figures.** Eight of the test's worlds with a slower larger half lose no shot, where the first fix lost 318 and 472cb4e9 none. They double about 30% of shots, as 472cb4e9 does. The world that was joined 230 m out has 2 misses.
+  Three of its worlds with a slower smaller half still join, and double 1 shot against 678. Seed 11212 leaves 9 shots doubled, 9 misdated and one lost. The six quiet worlds were not run again.
+- **Tried in vain.** Shifting a slower host onto its guest's time still lost 2 or 3 shots in two worlds of three, and most lines of those two were dated late.
+- **What is left.** Some copies from before the frames join stay. Halves stay apart if the slower is not the smaller, or is over 20 s slower.
+- **Tests.** `tests/site/test_any_order_unmended_worlds.py` and `tests/calibrate/test_unequal_links.py` have the joining, and expected failures for what is left. `tests/calibrate/test_aligner.py` has the lag that is counted once.
