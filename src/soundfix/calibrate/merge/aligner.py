@@ -83,7 +83,8 @@ class Aligner:
         resector = self._resector(np.zeros(0, np.int64))
         own, other = resector.receipt_error(guest), resector.receipt_error(host)
         # Sounds heard in one direction only cannot tell a lag from a longer gap. The radio can.
-        self._lag = RoughClock(link_s or own.offset_s - other.offset_s, math.hypot(own.sigma_s, other.sigma_s))
+        lag_s = link_s or own.offset_s - other.offset_s
+        self._lag = RoughClock(lag_s, math.hypot(own.sigma_s, other.sigma_s))
         self._prior = sigmas(*_ANYWHERE, self._lag.sigma_s, _DRIFT_SIGMA)
 
     def timed(self, frame: int) -> Ints:
