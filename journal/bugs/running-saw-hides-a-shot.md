@@ -18,3 +18,9 @@
 - **Open:** Release 0.6.0 located the two cases on a map, and they now get only `delayed` lines. The change that lost them was not sought.
   A shot with few hearers, or from the saw's own direction, can still get no line. About one saw in 40 gets no burst either, and the shot 14 s into one such saw had no line.
 - **Tests:** `tests/site/test_shot_beside_saw.py`, with two expected failures.
+
+## What the fix costs
+
+An independent test of it (by a model) played saws to a site with no map, whose detectors call 30% of them shots and whose directions err by 15°. Of 71 saws, 7 got a false
+`delayed` gunshot, where 3 did before. In the tests' own such world it is 13 of 40, where it was 5. Mislabelled reports that stray from the saw's direction lose their background.
+The fix stays, since a shot with no line is worse than a false one with no position. No cure was tried, and `test_nor_does_one_whose_directions_are_noisy_too` is expected to fail.

@@ -43,6 +43,14 @@ def test_a_saw_that_is_often_called_a_shot_gets_no_line_as_one(seed):
     assert set(told(saw(seed, 0.2))) == {"chainsaw"}
 
 
+@open_bug("Mislabelled reports whose directions stray pass for a shot beside the saw.")
+def test_nor_does_one_whose_directions_are_noisy_too():
+    reports = saw(2, 0.3)
+    ways = reports["doa"] + np.random.default_rng(2).normal(0, 0.26, reports["doa"].shape)
+    reports["doa"] = ways / np.linalg.norm(ways, axis=1, keepdims=True)
+    assert "gunshot" not in told(reports)
+
+
 @pytest.mark.parametrize(
     "has_saw", [False, open_case(True, reason="With no headings, a saw's reports hide a shot's times.")]
 )
