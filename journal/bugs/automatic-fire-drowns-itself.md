@@ -30,3 +30,4 @@ Three of those bursts still degraded their region, and a burst of ten gave about
 - **Cost:** The median ellipse grew in three of the six worlds, and shrank in the others. Why it grew was not traced. Fair weather, rifles, retriggers, two guns and thunder score as before.
 - **Options that lost:** The timing alone, without the choice of partners, left more of the fastest bursts unlocated: 13 against 9 in two worlds. With it there were none. Never counting such rounds as strays gained nothing more.
 - **Open:** The later rounds of a long burst can get no event before the arrays have headings. An array that missed the first round is timed one round out. One world was still degraded.
+- **A regression:** This fix [doubled quick fire](quick-fire-is-doubled.md) until it allowed for arrays that miss rounds.

@@ -10,12 +10,16 @@ from tests.locate.test_coincidences import NEW
 from tests.open_bugs import open_bug
 from tests.site.stage import GROVE
 
-CLOCK_SIGMA_S, NUM_BURSTS = 0.05, 40
+CLOCK_SIGMA_S, NUM_BURSTS, NUM_VOLLEYS = 0.05, 40, 20
+
+
+def with_true_clocks(rng):
+    offsets_s = GROVE.clocks["offset_s"] + rng.normal(0, CLOCK_SIGMA_S, len(GROVE.clocks))
+    return changed(GROVE, "clocks", offset_s=offsets_s)
 
 
 def burst(rng, spot_m, gap_s, num_rounds):
-    offsets_s = GROVE.clocks["offset_s"] + rng.normal(0, CLOCK_SIGMA_S, len(GROVE.clocks))
-    true, chances = changed(GROVE, "clocks", offset_s=offsets_s), 0.95 / (1 + np.exp(np.arange(20) / 2 - 7))
+    true, chances = with_true_clocks(rng), 0.95 / (1 + np.exp(np.arange(20) / 2 - 7))
     rounds = (hear(true, *spot_m, 60 + k * gap_s + rng.normal(0, 0.001), 20) for k in range(num_rounds))
     return numbered(*(each[rng.random(20) < chances] for each in rounds))
 
@@ -39,6 +43,20 @@ def test_rounds_are_told_apart_by_their_time_from_the_first(gap_s, num_rounds):
         lines += standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), gap_s, num_rounds)))
     assert len(lines) == pytest.approx(NUM_BURSTS * num_rounds, rel=0.05)
     assert np.median([Ellipse.from_covariance(*line.fix.covariance_m2).semi_major_m for line in lines]) < 100
+
+
+@pytest.mark.parametrize("gap_s", [0.16, 0.19, 0.22, 0.3])
+@pytest.mark.parametrize("unsteadiness", [0.0, 0.12], ids=["machine", "hand"])
+def test_arrays_that_miss_some_quick_shots_make_no_second_events(gap_s, unsteadiness):
+    known, num_wrong, num_shots = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), 0, 5
+    chances = 0.95 / (1 + (np.arange(24) / 15) ** 3)
+    for rng in map(np.random.default_rng, range(NUM_VOLLEYS)):
+        spot_m, true = rng.uniform(-500, 500, 2), with_true_clocks(rng)
+        times_s = 60 + np.cumsum(gap_s * (1 + unsteadiness * rng.uniform(-1, 1, num_shots)))
+        reports = numbered(*(hear(true, *spot_m, time_s, 24)[rng.random(24) < chances] for time_s in times_s))
+        reports["array_time_s"] += rng.normal(0, 0.004, len(reports))
+        num_wrong += abs(len(standing(play(Locator(known), reports))) - num_shots)
+    assert num_wrong <= 0.02 * NUM_VOLLEYS * num_shots
 
 
 @open_bug("journal/bugs/automatic-fire-drowns-itself.md")

@@ -6,7 +6,9 @@ where an array missed a shot. Those of the first shot have no predecessor. Witho
 shots fit a place that is hundreds of metres out. An array that heard only one of the shots has no gap, so a
 vague fix that rests mostly on such arrays gets no line.
 
-The rounds of automatic fire all have one gap, so each is timed from its array's first round instead.
+The rounds of automatic fire all have one gap, so each is timed from its array's first round instead. An
+array that missed the first rounds has too short a time, which counts against it only where clocks could
+mistake one such round for the other.
 """
 
 import math
@@ -24,7 +26,9 @@ _BUSIEST_HZ_PER_KM2 = 0.02  # Among more sounds than this, a report's predecesso
 _SHORTEST_GAP_S = 0.1  # A report that comes sooner is an echo, or follows a bullet's crack.
 _LONGEST_GAP_S = 3.0
 _RAPID_GAP_S = 0.35  # Automatic fire has shorter gaps than this, even where an array misses a round.
-_FIRST_GAP_S = 0.22  # A burst's first two reports are nearer than this, which few fingers manage.
+_ROUND_GAP_S = 0.22  # A burst has reports that are nearer than this, which few fingers manage.
+_BURST_PAUSE_S = 1.0  # An array keeps its count through missed rounds for this long.
+_CONFUSED_S = 0.17  # Even vague clocks tell rounds apart that are further from each other than this.
 _CADENCE_REPORTS = 8  # Other reports with the same gap are sought among so many of the last.
 _AMONG = 0.6  # A sound among the arrays has a hearer within this many half ranges.
 _ALOFT_SINE = 0.5  # Few arrays are so tilted that a gun seems higher than this, as near thunder does.
@@ -71,14 +75,14 @@ def note_rounds(memory: Memory, new: Record) -> None:
     for place in heard_between(listener, new["time_s"], math.inf):
         heard = at(memory.heard, listener["heard"][place % RECENT])
         for before in heard_between(
-            listener, heard["time_s"] - _RAPID_GAP_S, heard["time_s"] - FASTEST_FIRE_S
+            listener, heard["time_s"] - _BURST_PAUSE_S, heard["time_s"] - FASTEST_FIRE_S
         ):
             other = at(memory.heard, listener["heard"][before % RECENT])
-            gap_s, goes_on = heard["time_s"] - other["time_s"], other["burst_s"] > 0
-            if (goes_on or gap_s < _FIRST_GAP_S) and _may_be_two_rounds(heard, other):
+            if _may_be_two_rounds(heard, other):
+                gap_s = heard["time_s"] - other["time_s"]
                 heard["burst_s"] = max(heard["burst_s"], other["burst_s"] + gap_s)
-                heard["is_round"] |= goes_on
-                other["is_round"] |= goes_on
+                other["is_round"] |= other["burst_s"] > 0 and gap_s < _ROUND_GAP_S
+                heard["is_round"] |= other["is_round"]
 
 
 @kernel
@@ -98,9 +102,15 @@ def is_other_round(new: Record, other: Record) -> bool:
 
 
 @kernel
-def _telling_gap_s(heard: Record) -> float:
+def _telling_gap_s(track: Record, heard: Record) -> float:
     """Return the time by which a report is told from its array's reports of the volley's other shots."""
-    return float(heard["burst_s"] if heard["is_round"] else heard["gap_s"])
+    return float(heard["burst_s"] if track["of_rounds"] and heard["burst_s"] > 0 else heard["gap_s"])
+
+
+@kernel
+def _began_late(track: Record, gap_s: float) -> bool:
+    """Return whether a report is timed so far short of a track's round that its array missed the first."""
+    return bool(track["of_rounds"] and track["gap_s"] - gap_s > _CONFUSED_S)
 
 
 @kernel
@@ -168,9 +178,14 @@ def is_on_quiet_site(track: Record) -> bool:
 def judge_gap(memory: Memory, track: Record) -> None:
     """Give a track the gap of one of its members that best explains those of all."""
     best_gap_s, best = _UNJUDGED, 0.0
+    track["of_rounds"] = False
     if at(memory.heard, track["members"][0])["gap_s"] != _UNJUDGED:
+        num_rounds = 0
+        for k in range(track["count"]):
+            num_rounds += at(memory.heard, track["members"][k])["is_round"]
+        track["of_rounds"] = 2 * num_rounds > track["count"]
         for j in range(track["count"]):
-            track["gap_s"], odds = _telling_gap_s(at(memory.heard, track["members"][j])), 1.0
+            track["gap_s"], odds = _telling_gap_s(track, at(memory.heard, track["members"][j])), 1.0
             for k in range(track["count"]):
                 odds *= gap_odds(track, at(memory.heard, track["members"][k]))
             if odds > best:
@@ -184,7 +199,7 @@ def is_next_shot(memory: Memory, track: Record) -> bool:
     count = 0
     if _UNJUDGED < track["gap_s"] < math.inf:
         for k in range(track["count"]):
-            count += _is_same(track, _telling_gap_s(at(memory.heard, track["members"][k])))
+            count += _is_same(track, _telling_gap_s(track, at(memory.heard, track["members"][k])))
     return count >= _FEWEST_IN_STEP
 
 
@@ -222,14 +237,14 @@ def allow_for_mixing(
 @kernel
 def _count_by_gaps(memory: Memory, track: Record) -> tuple[int, int]:
     """Return the most members that lie at one time from another shot, and how many seem to be of others."""
-    num_rounds = num_same = 0
-    for k in range(track["count"]):
-        heard = at(memory.heard, track["members"][k])
-        num_rounds += heard["is_round"]
-        num_same += _is_same(track, _telling_gap_s(heard))
-    if 2 * num_rounds > track["count"]:
+    if track["of_rounds"]:
         # A steady burst fits itself at any shift, so only the time since its first round can tell.
-        return num_same, track["count"] - num_same
+        num_same = num_late = 0
+        for k in range(track["count"]):
+            gap_s = _telling_gap_s(track, at(memory.heard, track["members"][k]))
+            num_same += _is_same(track, gap_s)
+            num_late += _began_late(track, gap_s)
+        return num_same, max(track["count"] - num_same - num_late, 0)
     most, most_shots, keenest = 0, 0, track["members"][0]
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
@@ -302,11 +317,13 @@ def _is_same(track: Record, gap_s: float) -> bool:
 @kernel
 def gap_odds(track: Record, heard: Record) -> float:
     """Return the factor that a report's gap gives to the odds that it is of a track's shot."""
-    own_s, gap_s = track["gap_s"], _telling_gap_s(heard)
+    own_s, gap_s = track["gap_s"], _telling_gap_s(track, heard)
     if own_s == _UNJUDGED or gap_s == _UNJUDGED or min(own_s, gap_s) == math.inf:
         return 1.0
     same = _is_same(track, gap_s)
-    if not same and (gap_s < own_s or heard["is_round"]):
+    if not same and _began_late(track, gap_s):
+        return 1.0
+    if not same and (gap_s < own_s or (track["of_rounds"] and heard["is_round"])):
         return _SHORTER_ODDS
     # Neighbours miss the same shots. With bearings, those reports would make a second track of their own.
     if heard["aimed"]:

@@ -71,6 +71,7 @@ TRACK = in_lines(
         ("speed_var", "f8"),
         ("wind_var", "f8"),
         ("gap_s", "f8"),  # since the shot before it in a volley: see volleys.py
+        ("of_rounds", "?"),  # whether it is of automatic fire, whose gap counts from the first round
         ("covariance", "f8", (4, 4)),
         ("odds", "f8"),  # log odds against both of the explanations in `support` and `originality`
         ("born_s", "f8"),
