@@ -14,3 +14,5 @@
 - **Open:** One world with gaps near 0.15 s by hand doubled 3 of 79 shots and left 12 unlocated. Before rounds were timed it had 4 and 10.
   In the finder's generator, with 110 bursts a day, a machine's rounds are often unlocated: 99 of 148 at 0.1 s in each version, and 80 of 148 at 0.22 s, against 97 before this fix and 60 before rounds were timed. That was not traced.
 - **Test:** `test_arrays_that_miss_some_quick_shots_make_no_second_events` in `tests/locate/test_rapid_fire.py`.
+
+On the locator alone, with vague clocks, a burst of 30 rounds now takes 6.5 to 7 s of CPU time, against 2.8 to 3.7 s before either fix. One of 10 rounds takes under 1 s, as before.
