@@ -533,6 +533,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A shot that waited in a gateway's queue was dated by its receipt](bugs/queued-shot-dated-by-its-receipt.md)
 - [A queue that drained gave a map from ties clocks that were hours out](bugs/queues-set-tied-clocks.md)
 - [A withdrawal that was cancelled within a second left shots retracted](bugs/quick-cancel-loses-copied-shots.md)
+- [Quick fire is doubled](bugs/quick-fire-is-doubled.md)
 - [In a degraded region, two reports that agreed often got no `delayed` line](bugs/quiet-outage-hides-pairs.md)
 - [A quiet site that had wholly moved stayed calibrated](bugs/quiet-site-moved-stays-calibrated.md)
 - [A slight step back on a quiet site left hours of shots early](bugs/quiet-step-back-stays-early.md)
@@ -721,6 +722,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A map from ties believed a second survey that shifted it](bugs/shifted-resurvey-is-believed.md)
 - [A short move of a young placement passed for a correction](bugs/short-move-takes-its-tie-along.md)
 - [After one long slow spell, each short one passed for a step](bugs/short-spells-followed-after-one-long.md)
+- [On a new site, a shot just after a long burst can get no line](bugs/shot-after-a-burst-gets-no-line.md)
 - [One shot soon after a step of the clocks moved arrays by hundreds of metres](bugs/shot-after-a-step-moves-arrays.md)
 - [A shot between a reboot and a long step stood twice](bugs/shot-doubled-across-a-long-step.md)
 - [A shot whose reports came round a restart was never located](bugs/shot-during-restart-lost.md)

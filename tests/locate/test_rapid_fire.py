@@ -1,14 +1,16 @@
 """Automatic fire on a new site, whose clocks are as vague as the rounds are far apart."""
 
+import functools
+
 import numpy as np
 import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95, Ellipse
-from tests.locate.forest import changed, hear, numbered, play, sigmas2, standing
+from tests.locate.forest import START_S, changed, hear, numbered, play, sigmas2, standing
 from tests.locate.test_coincidences import NEW
 from tests.open_bugs import open_bug
-from tests.site.stage import GROVE
+from tests.site.stage import GROVE, Stage, heartbeats
 
 CLOCK_SIGMA_S, NUM_BURSTS, NUM_VOLLEYS = 0.05, 40, 20
 
@@ -24,13 +26,20 @@ def burst(rng, spot_m, gap_s, num_rounds):
     return numbered(*(each[rng.random(20) < chances] for each in rounds))
 
 
+@functools.cache
+def played_bursts(gap_s, num_rounds):
+    """Return each burst's spot, and its lines."""
+    known, played = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), []
+    for rng in map(np.random.default_rng, range(NUM_BURSTS)):
+        spot_m = rng.uniform(-500, 500, 2)
+        played.append((spot_m, standing(play(Locator(known), burst(rng, spot_m, gap_s, num_rounds)))))
+    return played
+
+
 @pytest.mark.parametrize(("gap_s", "num_rounds"), [(0.1, 3), (0.1, 10), (0.07, 6), (0.15, 10), (0.1, 30)])
 def test_a_burst_is_located_and_its_ellipses_hold_the_gun(gap_s, num_rounds):
-    known, num_located, missed = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), 0, []
-    for seed in range(NUM_BURSTS):
-        rng = np.random.default_rng(seed)
-        spot_m = rng.uniform(-500, 500, 2)
-        lines = standing(play(Locator(known), burst(rng, spot_m, gap_s, num_rounds)))
+    num_located, missed = 0, []
+    for spot_m, lines in played_bursts(gap_s, num_rounds):
         num_located += bool(lines)
         missed += [sigmas2(line, *spot_m) > SIGMAS_95**2 for line in lines]
     assert num_located >= 0.95 * NUM_BURSTS and np.mean(missed) <= 0.05
@@ -38,9 +47,7 @@ def test_a_burst_is_located_and_its_ellipses_hold_the_gun(gap_s, num_rounds):
 
 @pytest.mark.parametrize(("gap_s", "num_rounds"), [(0.15, 10), (0.1, 30)])
 def test_rounds_are_told_apart_by_their_time_from_the_first(gap_s, num_rounds):
-    known, lines = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), []
-    for rng in map(np.random.default_rng, range(NUM_BURSTS)):
-        lines += standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), gap_s, num_rounds)))
+    lines = [line for _, own in played_bursts(gap_s, num_rounds) for line in own]
     assert len(lines) == pytest.approx(NUM_BURSTS * num_rounds, rel=0.05)
     assert np.median([Ellipse.from_covariance(*line.fix.covariance_m2).semi_major_m for line in lines]) < 100
 
@@ -65,3 +72,12 @@ def test_each_round_of_a_burst_has_its_event():
     for rng in map(np.random.default_rng, range(NUM_BURSTS)):
         counts.append(len(standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), 0.1, 10)))))
     assert set(counts) == {10}
+
+
+@open_bug("journal/bugs/shot-after-a-burst-gets-no-line.md")
+def test_another_gun_s_shot_just_after_a_long_burst_gets_a_line():
+    rounds = [hear(GROVE, 0.0, 0.0, 60 + 0.1 * each, 14) for each in range(30)]
+    shot = hear(GROVE, -400.0, 400.0, 64.5, 9)
+    stage = Stage(heartbeats([0.0, 30.0, 60.0, 90.0]), *rounds, shot, calibration=NEW)
+    stage.until(150)
+    assert any(line.time > START_S + 63.3 for line in stage.standing() + stage.standing("delayed"))
