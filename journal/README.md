@@ -348,6 +348,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [After its disk had been full, a replica looked well but had no vote](bugs/full-disk-silent-loss-of-vote.md)
 - [A restore took a replica with a full disk for one with no history](bugs/full-replica-not-heeded.md)
 - [Ellipses of a quiet site missed throughout a gale](bugs/gale-over-a-quiet-site.md)
+- [Drizzle and several saws make ghosts on a new quiet site](bugs/ghosts-in-drizzle-and-among-saws.md)
 - [One world of islands has too many ghosts (open)](bugs/ghosts-on-islands.md)
 - [GPX was refused once a tied site's arrays were retired](bugs/gpx-refused-after-retirement.md)
 - [Gateways that fell ever further behind cost their arrays their clocks](bugs/growing-backlog-passes-for-steps.md)

@@ -3,7 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
-from tests.open_bugs import open_case
+from tests.open_bugs import open_bug, open_case
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
 
@@ -32,6 +32,12 @@ def test_the_sample_as_a_whole_keeps_every_limit(tallies):
 )
 def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed, days):
     assert run_trial(tmp_path, name, seed, 0, days).failures == []
+
+
+@open_bug("journal/bugs/ghosts-in-drizzle-and-among-saws.md")
+@pytest.mark.parametrize(("name", "seed", "days"), [("drizzle", 8013, 0.3), ("saws", 8012, 1)])
+def test_a_new_site_s_first_noise_makes_no_ghosts(tmp_path, name, seed, days):
+    assert run_trial(tmp_path, name, seed, 0, days).counts["ghosts"] == 0
 
 
 def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):

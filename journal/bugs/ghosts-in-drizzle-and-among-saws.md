@@ -1,0 +1,7 @@
+# Drizzle and several saws make ghosts on a new quiet site
+
+- **Found by:** `bench.quiet_conditions`, with no calm days, on seeds 8000 to 8019.
+- **How it showed:** In drizzle, 7 of 656 events were ghosts, and 4 incidents were false alerts. Among saws, 16 of 2,016 were, 11 of them in seed 8012. Commit 472cb4e9 does about the same in the three worst worlds.
+- **Cause:** Not traced. [Chance meetings on vague clocks](chance-bangs-on-vague-clocks.md) are the likeliest.
+- **Fix:** None has been tried.
+- **Test:** `test_a_new_site_s_first_noise_makes_no_ghosts` is expected to fail.
