@@ -87,7 +87,8 @@ class TieMatcher:
         if trial.is_in_line():
             return []
         rival, gain = trial.rival(runs)
-        if gain > _CONTESTING_NATS:
+        is_sharp = (runs.fix(len(self.bursts) - 1, trial.standing.layout)["scatter_s"] < _SHARP_S).all()
+        if gain > (_CONTESTING_NATS if is_sharp else _TRYING_NATS):
             self.contested = joined(self.contested, rival)[-_MOST_BURSTS:]
         if len(self.bursts) < 2 or not (gain > _TRYING_NATS or trial.has_unplaced_hearers()):
             return []
