@@ -1,6 +1,19 @@
 # What the fixes of 0.7.0 cost
 
-Release 0.6.0 and commit 501eb3c6 ran in turn on an otherwise idle machine, three times each, with three of the replays of
+Release 0.6.0 and commit 6694725a ran in turn on an otherwise idle machine, three times each, with all compiled code cached.
+Three of the replays of the method below ran side by side, each with its ties and one worker. Every new run is slower than every old one.
+
+| Replay, CPU seconds | 0.6.0 | 6694725a | Change of the median |
+|---|---|---|---|
+| Busy | 61.2, 59.3, 62.2 | 84.0, 84.2, 83.9 | +37% |
+| Quiet, in fair weather | 11.0, 10.6, 10.0 | 16.7, 15.7, 16.8 | +58% |
+| Quiet, with 3 minutes of rain | 40.3, 40.0, 42.0 | 51.3, 50.8, 53.1 | +27% |
+
+The busy replay's cost is not traced. Profiles of it at e31821f5 and 472cb4e9 have about the same calls and time, so it arose before those.
+
+## Commit 501eb3c6
+
+Release 0.6.0 and that commit ran in turn on an otherwise idle machine, three times each, with three of the replays of
 the method below. Every new run is slower than every old one, and no cost was traced to one fix.
 
 | Replay, CPU seconds | 0.6.0 | 501eb3c6 | Change of the median |
