@@ -666,6 +666,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Just after an upgrade, retention deleted days that it should have kept](bugs/retention-ignores-unconverted-days.md)
 - [Retention refused live reports](bugs/retention-refuses-live-reports.md)
 - [Retention could delete a short-lived state of a large map](bugs/retention-skips-epochs.md)
+- [Retention deletes nothing while the leader keeps changing](bugs/retention-waits-for-a-steady-leader.md)
 - [Retired arrays kept `SoundfixArraysOutOfUse` firing](bugs/retired-arrays-hold-alert.md)
 - [A retraction moved an incident back to the section of its old ties](bugs/retraction-after-new-ties-swaps-sections.md)
 - [A retraction named a time that its alert never had](bugs/retraction-names-another-time.md)
