@@ -19,9 +19,9 @@ from soundfix.cluster.roles.messages import Decided
 from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.site.storage.history import Batch, Revision
 from soundfix.store.feed.steps import encode_steps
-from tests.connectors.test_alerts import Site, count, until_placed
-from tests.connectors.test_waking_the_right_ranger import geojson, ring
-from tests.web.scripted import Node
+from tests.support.connectors.alerts import Site, count, until_placed
+from tests.support.connectors.waking_the_right_ranger import geojson, ring
+from tests.support.web.scripted import Node
 
 SQUARES, SIDE_M, STEP_S, SECONDS = (13, 10), 12_000, 0.05, 12
 

@@ -15,9 +15,9 @@ from functools import partial
 
 import numpy as np
 
-from tests.locate.forest import START_S
-from tests.site import troubles
-from tests.site.test_any_order import NEAR_S, Played, widths_s
+from tests.support.locate.forest import START_S
+from tests.support.site import troubles
+from tests.support.site.any_order import NEAR_S, Played, widths_s
 
 QUANTILES = (0.5, 0.9, 0.99)
 WIDE_S = (2.0, 10.0, 60.0)

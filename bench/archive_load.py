@@ -29,7 +29,7 @@ from soundfix.store.queries import Query
 from soundfix.store.records import LEADER, Beat, Claim, Feed
 from soundfix.store.segments.ground import cells_of
 from soundfix.store.state import Changes
-from tests.districts.sites import bisected, with_margins
+from tests.support.districts.sites import bisected, with_margins
 
 BASE, START_S = 2**48, 1.8e9
 REPORTS_HZ, LINES_HZ = 0.75, 0.081  # of one array

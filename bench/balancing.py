@@ -11,7 +11,7 @@ import time
 import numpy as np
 
 from soundfix.site.balancing import grouping
-from tests.site.ground import PEAK_HZ, Ground
+from tests.support.site.ground import PEAK_HZ, Ground
 
 
 def changes(ground):

@@ -22,7 +22,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.simulator.truth import World, make_world
-from tests.simulator.trial import replay_and_score
+from tests.support.simulator.trial import replay_and_score
 
 FIGURES = ("misses.all", "twins.ever", "twins.left", "recall.four", "wait.within_2s_of_third")
 

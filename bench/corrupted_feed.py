@@ -23,7 +23,7 @@ from bench.corruptions import CORRUPTIONS, corrupted
 from soundfix.calibrate.calibrator import Round
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.simulator.truth import make_world
-from tests.simulator.trial import replay_and_score
+from tests.support.simulator.trial import replay_and_score
 
 ALLOWED_SHARE, FIRST_S = 0.05, 15.0
 

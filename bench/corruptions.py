@@ -16,7 +16,7 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model.calibration import ClockIndex, Reason
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, calibrated, present, true_xy
+from tests.support.calibrate.driving import Drive, calibrated, present, true_xy
 
 RIGHT_WITHIN_M, RIGHT_WITHIN_S = 25.0, 0.06
 

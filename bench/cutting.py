@@ -12,7 +12,7 @@ from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.search import find_edges
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import WHOLE_SITE
-from tests.districts.large_sites import judged, uneven_park
+from tests.support.districts.large_sites import judged, uneven_park
 
 
 def measure(park, duration_s, hints):

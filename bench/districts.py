@@ -33,7 +33,7 @@ from soundfix.simulator.world import load_world
 from soundfix.site.replay import Inline, replay
 from soundfix.site.replaying.calibration_run import CalibrationRun, Hosting
 from soundfix.site.storage.history import Batch
-from tests.districts.sites import Script, by_ground, cut, phone_fixes, recording_of
+from tests.support.districts.sites import Script, by_ground, cut, phone_fixes, recording_of
 
 OWN_ARRAYS = 2000
 MARGIN_M = 1400.0

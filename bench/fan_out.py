@@ -24,7 +24,7 @@ import uvloop
 from aiohttp import web
 
 from bench.alternatives.queue_per_client import Queues
-from tests.web.scripted import Node
+from tests.support.web.scripted import Node
 
 REVISIONS = 3
 REPORTS = [(f"a{number:04d}", 3, 10_000 + number) for number in range(12)]

@@ -21,7 +21,7 @@ import uvloop
 
 from bench.scripted_lines import Script
 from soundfix.cluster.roles.messages import Decided
-from tests.web.scripted import Node
+from tests.support.web.scripted import Node
 
 NUM_ARRAYS, NUM_AREAS, AREA_SIDE_M = 260_000, 2000, 5000
 STEP_S = 0.025

@@ -24,9 +24,9 @@ from soundfix.model.location import RegionState
 from soundfix.store.archive import Archive
 from soundfix.store.archive_files import read_state
 from soundfix.store.segments.directory import Series
-from tests.districts.drawn import ORIGIN, DrawnSite
-from tests.store.cut_sites import CutStore, with_no_plans_made
-from tests.web.scripted import Node
+from tests.support.districts.drawn import ORIGIN, DrawnSite
+from tests.support.store.cut_sites import CutStore, with_no_plans_made
+from tests.support.web.scripted import Node
 
 NUM_EPOCHS = 40
 BOX = f"bbox={ORIGIN[1] - 0.03},{ORIGIN[0] - 0.03},{ORIGIN[1] + 0.03},{ORIGIN[0] + 0.03}"

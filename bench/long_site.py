@@ -27,7 +27,7 @@ from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.world import load_world
 from soundfix.site.replay import Inline, replay
 from soundfix.site.storage.history import Batch
-from tests.districts.sites import Script, cut, phone_fixes, recording_of
+from tests.support.districts.sites import Script, cut, phone_fixes, recording_of
 
 HALF_M = np.array([175e3, 800.0])
 CELL_M = 200.0

@@ -13,7 +13,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.site.racing import trial
+from tests.support.site.racing import trial
 
 COMPARED = ("lines", "sounds", "missed", "twins", "ghosts", "incidents", "runs")
 

@@ -26,8 +26,8 @@ from bench.park import calibrated
 from bench.scenarios import SOUNDFIX
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.simulator.scenario import SCENARIOS
-from tests.connectors.tools import Phone
-from tests.web.test_map_page import CHROMIUM, PHONE
+from tests.support.connectors.tools import Phone
+from tests.support.web.map_page import CHROMIUM, PHONE
 
 SEED = 1
 PLAYED_S = 100

@@ -17,7 +17,7 @@ from scipy.spatial import KDTree
 from soundfix.model.calibration import Calibration, ClockIndex
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.simulator.world import World
-from tests.calibrate.driving import Drive, after, true_xy
+from tests.support.calibrate.driving import Drive, after, true_xy
 
 FIRST_S = 80.0  # The cost of these first seconds is given apart.
 RIGHT_S = 0.03

@@ -44,7 +44,7 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.packing import round_measurements
 from soundfix.store.senders import Sender
-from tests.web.scripted import Node
+from tests.support.web.scripted import Node
 
 REPORTS_HZ, LINES_HZ = 0.75, 21_000 / 260_000  # of one array
 ARRAYS_PER_GATEWAY, SPACING_M = 80, 274.0

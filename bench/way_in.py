@@ -38,8 +38,8 @@ from soundfix.model.report import Report
 from soundfix.store.settings import hash_token
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.web.app import create_app
-from tests.connectors.tools import loopback_identity
-from tests.web.scripted import Node
+from tests.support.connectors.tools import loopback_identity
+from tests.support.web.scripted import Node
 
 ARRAYS_PER_GATEWAY = 80
 ENTRY_GAP_S = 0.012

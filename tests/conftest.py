@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 TESTS = Path(__file__).parent
+pytest.register_assert_rewrite("tests.support")
 
 
 @pytest.hookimpl(trylast=True)

@@ -1,6 +1,7 @@
 """Imports point only downward, and the core does no I/O."""
 
 import ast
+import re
 from pathlib import Path
 
 import pytest
@@ -99,5 +100,17 @@ def test_imports_within_a_layer_point_downward(layer):
 def test_the_core_has_no_sockets_disks_or_clocks(layer):
     wrong = [
         (path.name, name) for path, name in imports(layer) if name[0] not in PURE and name not in INTERFACES
+    ]
+    assert wrong == []
+
+
+def test_no_test_file_is_imported():
+    """What several test files need belongs in `tests/support`."""
+    tests = Path(__file__).parent
+    wrong = [
+        (path.name, node.module)
+        for path in [*tests.rglob("*.py"), *tests.with_name("bench").rglob("*.py")]
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.ImportFrom) and re.match(r"(tests\..*\b)?test_", node.module or "")
     ]
     assert wrong == []

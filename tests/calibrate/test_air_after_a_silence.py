@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.calibrate import plain
+from tests.support.calibrate import plain
 
 
 @pytest.mark.parametrize("change_mps", [-12.0, 12.0])

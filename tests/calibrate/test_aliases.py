@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from tests.calibrate.driving import Drive, calibrated
-from tests.calibrate.plain import START_S, Plain
+from tests.support.calibrate.driving import Drive, calibrated
+from tests.support.calibrate.plain import START_S, Plain
 
 DEVICE, ALIAS = 12, 25
 

@@ -12,7 +12,7 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.model.calibration import ClockIndex, State
 from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, after, calibrated, errors_m, grove, present, true_xy
+from tests.support.calibrate.driving import Drive, after, calibrated, errors_m, grove, present, true_xy
 
 
 def two_parts(half_gap_m):

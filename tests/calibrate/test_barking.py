@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.calibrate.plain import GUNSHOT, OTHER, Plain
-from tests.calibrate.test_handedness import started
-from tests.calibrate.test_survey_contest import survey
+from tests.support.calibrate.handedness import started
+from tests.support.calibrate.plain import GUNSHOT, OTHER, Plain
+from tests.support.calibrate.survey_contest import survey
 
 
 @pytest.mark.parametrize("half_range_m", [430.0, 1500.0])

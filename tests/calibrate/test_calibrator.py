@@ -8,14 +8,14 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
-from soundfix.model import earth
 from soundfix.model.acoustics import speed_of_sound
 from soundfix.model.calibration import Calibration, ClockIndex, State, position_covariance_m2
 from soundfix.model.errors import InputError
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.report import Roster
 from soundfix.simulator.truth import true_calibration
-from tests.calibrate.driving import Drive, calibrated, errors_m, grove, present
+from tests.support.calibrate.calibrator import tied_errors_m
+from tests.support.calibrate.driving import Drive, calibrated, errors_m, grove, present
 
 
 @functools.cache
@@ -143,15 +143,6 @@ def retied(ties):
     drive = copy.deepcopy(settled())
     drive.calibrator.set_ties(ties)
     return drive.until(drive.now_s + 1)
-
-
-def tied_errors_m(calibration):
-    world, arrays = grove(), calibrated(calibration)
-    true_m = world.placements[np.argsort(world.placements["array"])][arrays]["position_m"]
-    origin = world.header.origin
-    lon, lat = earth.projection((origin.lat, origin.lon))(true_m[:, 0], true_m[:, 1], inverse=True)
-    expected_m = np.column_stack(earth.projection(calibration.frames[0].origin_lat_lon)(lon, lat))
-    return np.linalg.norm(present(calibration, arrays)["position_m"][:, :2] - expected_m, axis=1)
 
 
 def test_ties_rename_the_frame_once_and_that_survives_a_restart():

@@ -10,8 +10,8 @@ from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
-from tests.calibrate.driving import calibrated, present
-from tests.calibrate.plain import Plain
+from tests.support.calibrate.driving import calibrated, present
+from tests.support.calibrate.plain import Plain
 
 NUM_ARRAYS, NUM_TIES, REHUNG_S, GAP_S = 30, 8, 1.8e9, 600.0
 

@@ -5,16 +5,15 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from soundfix.calibrate.state.changes import ChangeLog
-from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.driving import Drive, after, calibrated, central, grove, present, true_xy
-from tests.calibrate.plain import Plain
-from tests.calibrate.test_clock_steps import in_order_of_receipt
-from tests.calibrate.test_mend import CHANGE_S, spoiled
+from tests.support.calibrate.changes import shared_names
+from tests.support.calibrate.clock_steps import in_order_of_receipt
+from tests.support.calibrate.driving import Drive, after, calibrated, central, grove, present, true_xy
+from tests.support.calibrate.mend import CHANGE_S, spoiled
+from tests.support.calibrate.plain import Plain
 
 
 def test_reboots_never_push_out_a_move_and_the_record_stays_bounded():
@@ -75,14 +74,6 @@ def test_a_name_that_two_devices_share_is_named_and_has_no_place(same_boot, from
             assert found.arrays[["state", "reason", "placement"]][name].item() == expected
     assert (restarted.last.arrays["state"] == State.CALIBRATED).sum() >= 56
     assert (restarted.last.changes["what"] == Reason.SHARED_NAME).sum() == 1
-
-
-def shared_names(reports):
-    working_map = WorkingMap()
-    intake = Intake(working_map)
-    intake.observe(reports)
-    intake.bar_shared_names(0.0)
-    return np.flatnonzero(working_map.arrays["reason"] == Reason.SHARED_NAME).tolist()
 
 
 @pytest.mark.parametrize("pace", [0.5, 1.3, 10.0])

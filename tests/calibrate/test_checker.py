@@ -1,4 +1,3 @@
-import functools
 from dataclasses import replace
 
 import numpy as np
@@ -6,28 +5,14 @@ import pytest
 
 from bench.corruptions import RIGHT_WITHIN_S, corrupted, judge, resume
 from soundfix.calibrate.repair.repairer import Repairer
-from soundfix.model.calibration import MAP_FAULTS, ClockIndex, Reason
+from soundfix.model.calibration import MAP_FAULTS, ClockIndex
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present, true_xy
+from tests.support.calibrate.checker import START_S, calibrated_site, faults, fewest_in_use
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, present, true_xy
 
-START_S = 130.0
 TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few sounds have shown the fault")
-
-
-@functools.cache
-def calibrated_site():
-    world = grove(2, 480.0, num_arrays=160)
-    return world, Drive(world).until(START_S).last
-
-
-def faults(drive):
-    return {Reason(fault) for _, found in drive.epochs for fault in found.regions["fault"] if fault}
-
-
-def fewest_in_use(drive):
-    return min(len(calibrated(found)) for _, found in drive.epochs)
 
 
 def shares_on_time(drive, arrays, within_s):

@@ -9,10 +9,10 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.validate.trials import hold_trials
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.calibrate.driving import Drive, calibrated, grove
-from tests.calibrate.plain import Plain
-from tests.calibrate.test_checker import faults
-from tests.open_bugs import open_bug
+from tests.support.calibrate.checker import faults
+from tests.support.calibrate.driving import Drive, calibrated, grove
+from tests.support.calibrate.plain import Plain
+from tests.support.open_bugs import open_bug
 
 
 @functools.cache

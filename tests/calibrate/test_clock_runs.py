@@ -10,10 +10,10 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.calibration import Reason, State
 from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, central, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import HALF, in_order_of_receipt, steps_of
-from tests.calibrate.test_mend import spoiled
+from tests.support.calibrate.clock_steps import HALF, in_order_of_receipt, steps_of
+from tests.support.calibrate.driving import Drive, central, grove
+from tests.support.calibrate.mend import spoiled
+from tests.support.calibrate.outages import Troubles
 
 
 def num_reboots(changes):

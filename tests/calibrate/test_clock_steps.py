@@ -5,43 +5,20 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from soundfix.calibrate.calibrator import CalibratorOptions
-from soundfix.calibrate.workers import InProcess
-from soundfix.model.calibration import CLOCK, ClockIndex, Reason, State
+from soundfix.model.calibration import CLOCK, ClockIndex, State
 from soundfix.model.report import REPORT
-from soundfix.site.recording import Recording
-from soundfix.site.replay import Inline, calibrate, replay
-from soundfix.site.storage.history import Batch
-from tests.calibrate.driving import Drive, after, central, grove
-from tests.calibrate.test_mend import CHANGE_S, clock_errors_s, spoiled
-from tests.site.feed_rules import check_order
+from tests.support.calibrate.clock_steps import ALL, HALF, QUARTER, feed_of, in_order_of_receipt, steps_of
+from tests.support.calibrate.driving import Drive, after, central, grove
+from tests.support.calibrate.mend import CHANGE_S, clock_errors_s, spoiled
+from tests.support.site.feed_rules import check_order
 
 YEAR_S = 365 * 86_400.0
-HALF, QUARTER, ALL = np.arange(0, 60, 2), np.arange(0, 60, 4), np.arange(60)
 
 
 def stepped(arrays, step_s, at_s=CHANGE_S):
     reports = grove().reports.copy()
     reports["array_time_s"][after(grove(), reports, arrays, at_s)] += step_s
     return reports
-
-
-def in_order_of_receipt(reports):
-    reports = reports[np.argsort(reports["received_s"], kind="stable")]
-    reports["id"] = np.arange(len(reports))
-    return reports
-
-
-def steps_of(calibration, least_s=0.1):
-    changes = calibration.changes
-    return changes[(changes["what"] == Reason.CLOCK_STEPPED) & (np.abs(changes["step_s"]) > least_s)]
-
-
-def feed_of(reports):
-    recording = Recording(reports, grove().roster, [], 0)
-    rounds = calibrate(recording, (), CalibratorOptions(), InProcess())
-    batches = (each for each in replay(recording, rounds, Inline(), InProcess()) if isinstance(each, Batch))
-    return [revision for batch in batches for revision in batch.revisions]
 
 
 def test_a_time_that_a_clock_shows_twice_is_read_by_its_receipt():

@@ -4,8 +4,8 @@ import numpy as np
 
 from soundfix.calibrate.clocks.repair import dating
 from soundfix.calibrate.state.association import Association
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
 
 
 def test_dating_their_steps_hears_each_report_only_a_few_times_and_a_long_step_does_not_wait(monkeypatch):

@@ -3,7 +3,7 @@ import pytest
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions
 from soundfix.model.calibration import Calibration, Reason, Refusal
-from tests.calibrate.driving import Drive, calibrated, errors_m, grove
+from tests.support.calibrate.driving import Drive, calibrated, errors_m, grove
 
 
 @pytest.fixture(scope="module")

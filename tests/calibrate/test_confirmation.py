@@ -7,8 +7,8 @@ import pytest
 
 from soundfix.model.calibration import State
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from tests.calibrate.driving import Drive
-from tests.calibrate.plain import START_S, Plain
+from tests.support.calibrate.driving import Drive
+from tests.support.calibrate.plain import START_S, Plain
 
 
 def mapped_plain():

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.driving import central, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_mend import spoiled
-from tests.site import troubles as any_order
-from tests.site.test_any_order import faults_of
+from tests.support.calibrate.driving import central, grove
+from tests.support.calibrate.mend import spoiled
+from tests.support.calibrate.outages import Troubles
+from tests.support.site import troubles as any_order
+from tests.support.site.any_order import faults_of
 
 
 @pytest.mark.parametrize(

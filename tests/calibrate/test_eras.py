@@ -13,8 +13,8 @@ from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
 from soundfix.model.tie import SWAPPED, Tie
 from soundfix.site.epochs.restating import EpochPlacements, Passage
-from tests.calibrate.driving import Drive, present
-from tests.calibrate.plain import Plain
+from tests.support.calibrate.driving import Drive, present
+from tests.support.calibrate.plain import Plain
 
 NUM_ARRAYS, START_S, DAY_S, EARTH = 30, 1.8e9, 86_400.0, projection((10.0, 20.0))
 

@@ -6,7 +6,7 @@ from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.truth import true_calibration
-from tests.calibrate.driving import grove
+from tests.support.calibrate.driving import grove
 
 
 def test_a_match_from_beyond_earshot_is_not_kept_for_the_map():

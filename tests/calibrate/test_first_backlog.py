@@ -5,7 +5,7 @@ import pytest
 
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
-from tests.calibrate.driving import Drive, calibrated, grove
+from tests.support.calibrate.driving import Drive, calibrated, grove
 
 HELD_S = 300.0
 

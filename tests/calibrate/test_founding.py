@@ -8,7 +8,7 @@ from scipy.spatial import KDTree
 
 from bench.corruptions import judge
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, calibrated, grove, true_xy
+from tests.support.calibrate.driving import Drive, calibrated, grove, true_xy
 
 
 def test_names_that_each_send_one_report_do_not_hold_up_the_real_arrays():

@@ -8,8 +8,8 @@ from soundfix.calibrate.state.gate import count_spots
 from soundfix.model.calibration import State
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
-from tests.calibrate.test_mend import CHANGE_S, _settled, spoiled
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
+from tests.support.calibrate.mend import CHANGE_S, _settled, spoiled
 
 
 def test_a_camp_counts_as_one_spot_however_often_it_sounds():

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import Reason
-from tests.calibrate.driving import Drive, true_xy
-from tests.calibrate.test_checker import START_S, calibrated_site
-from tests.calibrate.test_clock_steps import in_order_of_receipt
-from tests.open_bugs import open_case
+from tests.support.calibrate.checker import START_S, calibrated_site
+from tests.support.calibrate.clock_steps import in_order_of_receipt
+from tests.support.calibrate.driving import Drive, true_xy
+from tests.support.open_bugs import open_case
 
 GATEWAY_M = 900.0
 

@@ -6,16 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.locate.batch import associate
-from soundfix.model.calibration import MIRROR, Calibration, are_mirrored, has_heading
+from soundfix.model.calibration import MIRROR, are_mirrored, has_heading
 from soundfix.model.tie import MIRRORED
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from tests.calibrate.driving import Drive
-from tests.calibrate.plain import Plain
-from tests.calibrate.test_survey_contest import survey
+from tests.support.calibrate.handedness import started
+from tests.support.calibrate.plain import Plain
+from tests.support.calibrate.survey_contest import survey
 
 GAP_S, NUM_SHOTS = 100.0, 24
 
@@ -26,15 +24,6 @@ def quiet_plain(seed=1):
     plain.clocks = dict.fromkeys(plain.clocks, (1, 0.0))
     plain.shots(0, NUM_SHOTS, GAP_S)
     return plain
-
-
-def started(plain, ties, previous=None, start_s=0.0, left_handed=False):
-    drive = Drive(plain, start_s=start_s)
-    drive.calibrator = SiteCalibrator(
-        plain.roster, previous or Calibration(), CalibratorOptions(true_clocks=True, left_handed=left_handed)
-    )
-    drive.calibrator.set_ties(ties)
-    return drive
 
 
 def aimed_share(plain, found):

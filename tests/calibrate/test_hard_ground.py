@@ -12,10 +12,10 @@ from soundfix.model.calibration import MIRROR
 from soundfix.model.measurement import Sensing
 from soundfix.model.tie import MIRRORED
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, calibrated, grove, present
-from tests.calibrate.test_calibrator import tied_errors_m
-from tests.model.test_measurement import as_reported
-from tests.simulator.trial import replay_and_score, run_trial
+from tests.support.calibrate.calibrator import tied_errors_m
+from tests.support.calibrate.driving import Drive, calibrated, grove, present
+from tests.support.model.measurement import as_reported
+from tests.support.simulator.trial import replay_and_score, run_trial
 
 SMALL = {"num_arrays": 60, "duration_s": 240}
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.driving import grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_mend import spoiled
+from tests.support.calibrate.driving import grove
+from tests.support.calibrate.mend import spoiled
+from tests.support.calibrate.outages import Troubles
 
 CUT_OFF = np.arange(3, 60)
 

@@ -6,7 +6,7 @@ import pytest
 from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import associate
 from soundfix.model.noise import Noise
-from tests.locate.forest import GUNSHOT, changed, forest, hear, numbered
+from tests.support.locate.forest import GUNSHOT, changed, forest, hear, numbered
 
 SITE = changed(replace(forest(), noise=Noise()), "regions", air_time_s=forest().regions["air_time_s"] + 15)
 CHAINSAW = 3

@@ -12,10 +12,10 @@ from soundfix.simulator.folder import write_world as write_stage
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import calibrated, grove
-from tests.calibrate.plain import Plain
-from tests.calibrate.test_georeference import Site
-from tests.simulator.trial import replay_and_score, run_trial
+from tests.support.calibrate.driving import calibrated, grove
+from tests.support.calibrate.georeference import Site
+from tests.support.calibrate.plain import Plain
+from tests.support.simulator.trial import replay_and_score, run_trial
 
 
 def known(name):

@@ -8,9 +8,9 @@ from soundfix.calibrate.state.working_map import TRACKED
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import joined
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.driving import Drive, calibrated
-from tests.calibrate.plain import START_S
-from tests.calibrate.test_map_evidence import ARRAYS, calibrated_plain
+from tests.support.calibrate.driving import Drive, calibrated
+from tests.support.calibrate.map_evidence import ARRAYS, calibrated_plain
+from tests.support.calibrate.plain import START_S
 
 
 def slowed(plain, reports, lag_s, until_s=np.inf):

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import Reason
-from tests.calibrate.driving import Drive, calibrated, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_mend import spoiled
+from tests.support.calibrate.driving import Drive, calibrated, grove
+from tests.support.calibrate.mend import spoiled
+from tests.support.calibrate.outages import Troubles
 
 
 @pytest.mark.parametrize("shows_s", [None, 5.0])

@@ -8,9 +8,9 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import feed_of, steps_of
+from tests.support.calibrate.clock_steps import feed_of, steps_of
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
 
 WORLD = grove(1, 1500.0)
 HEARTBEAT_S = SCENARIOS["grove"].heartbeat_s

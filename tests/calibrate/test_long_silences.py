@@ -9,10 +9,10 @@ from soundfix.calibrate.clocks.repair.lone_sounds import LoneSounds
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WANDER, WorkingMap
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
-from tests.locate.forest import RADIO_S, START_S, changed, hear
-from tests.site.stage import DAY_S, GROVE
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
+from tests.support.locate.forest import RADIO_S, START_S, changed, hear
+from tests.support.site.stage import DAY_S, GROVE
 
 
 def grove_chart():

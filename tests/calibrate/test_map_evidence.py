@@ -10,18 +10,16 @@ from soundfix.calibrate.validate.trials import hold_trials
 from soundfix.model.calibration import Reason
 from soundfix.model.earth import projection
 from soundfix.model.tie import Tie
-from tests.calibrate.driving import Drive, calibrated, present
-from tests.calibrate.plain import GUNSHOT, OTHER, Plain
-
-ARRAYS, NEW_ARRAYS = range(25), range(25, 50)
-CALIBRATED_S, LATER_S = 120.0, 200.0
-
-
-def calibrated_plain(seed=1):
-    plain = Plain(seed)
-    plain.put(ARRAYS, plain.grid())
-    plain.sounds(0, CALIBRATED_S - 5, 1.5)
-    return plain
+from tests.support.calibrate.driving import Drive, calibrated, present
+from tests.support.calibrate.map_evidence import (
+    ARRAYS,
+    CALIBRATED_S,
+    LATER_S,
+    NEW_ARRAYS,
+    calibrated_plain,
+    rehung_nearby,
+)
+from tests.support.calibrate.plain import GUNSHOT, OTHER, Plain
 
 
 def is_mapped(plain, drive, arrays):
@@ -98,19 +96,6 @@ def test_the_map_of_rehung_arrays_does_not_swing_about_one_that_was_hardly_turne
     placements = plain.drive(LATER_S + 400).last.placements
     apart_m = [np.ptp(placements["position_m"][placements["array"] == each, :2], axis=0) for each in ARRAYS]
     assert len(placements) > 1.8 * len(ARRAYS) and np.linalg.norm(apart_m, axis=1).max() < 15
-
-
-def rehung_nearby(seed, shifts_m):
-    """Return each array's first and last placement, after all were moved and all but one turned."""
-    plain = calibrated_plain(seed)
-    turns = plain.rng.uniform(0.4, np.pi, len(ARRAYS)) * plain.rng.choice([-1, 1], len(ARRAYS))
-    turns[0] = np.radians(3)
-    plain.put(ARRAYS, shifts_m + list(plain.places.values()), turns + list(plain.headings.values()))
-    plain.sounds(LATER_S, LATER_S + 400, 1.5)
-    placements = plain.drive(LATER_S + 400).last.placements
-    rows = np.array([np.flatnonzero(placements["array"] == each)[[0, -1]] for each in ARRAYS])
-    assert len(placements) > 1.8 * len(ARRAYS)
-    return placements[rows.T]
 
 
 @pytest.mark.parametrize("seed", [1, 4])

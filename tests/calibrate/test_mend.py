@@ -1,7 +1,6 @@
 """Churn. Each test spoils a calm world's reports from some moment on, so the change is known exactly."""
 
 import copy
-import functools
 from dataclasses import replace
 
 import numpy as np
@@ -15,26 +14,8 @@ from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.world import load_world
 from soundfix.site.epochs.epoch import Epoch
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
-
-CHANGE_S = 240.0
-
-
-@functools.cache
-def _settled():
-    return Drive(grove()).until(CHANGE_S - 20)
-
-
-def spoiled(reports, end_s):
-    drive = copy.deepcopy(_settled())
-    drive.reports = reports
-    return drive.until(end_s)
-
-
-def clock_errors_s(calibration, reports, rows):
-    """Against the site's median, as only differences locate a sound. NaN where no clock covers one."""
-    error_s = ClockIndex(calibration.clocks).read(reports)[1] - grove().origins["time_s"]
-    return error_s[rows] - np.nanmedian(error_s[np.abs(reports["id"] - reports["id"][rows][-1]) < 2000])
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove, present
+from tests.support.calibrate.mend import CHANGE_S, _settled, clock_errors_s, spoiled
 
 
 def reboot(arrays, offsets_s):

@@ -9,9 +9,9 @@ from soundfix.model.calibration import Reason
 from soundfix.model.tables import joined
 from soundfix.simulator.laws import DIRECT
 from soundfix.site.epochs.restating import EpochPlacements, Passage
-from tests.calibrate.driving import after, calibrated, central, errors_m, grove, present
-from tests.calibrate.plain import Plain
-from tests.calibrate.test_mend import CHANGE_S, spoiled
+from tests.support.calibrate.driving import after, calibrated, central, errors_m, grove, present
+from tests.support.calibrate.mend import CHANGE_S, spoiled
+from tests.support.calibrate.plain import Plain
 
 
 @pytest.mark.parametrize("rebooted", [False, True])

@@ -6,8 +6,8 @@ from soundfix.calibrate.clocks.repair.offsets import sharpen
 from soundfix.calibrate.mapping.overlay import rough_air
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.working_map import WorkingMap
-from tests.locate.forest import SPEED_MPS, START_S, hear, numbered
-from tests.site.stage import GROVE
+from tests.support.locate.forest import SPEED_MPS, START_S, hear, numbered
+from tests.support.site.stage import GROVE
 
 
 def test_clocks_are_found_in_a_frame_that_has_only_just_been_linked():

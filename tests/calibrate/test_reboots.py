@@ -10,8 +10,8 @@ from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.calibration import MIRROR, PLACEMENT, UNKNOWN_HEADING_RAD, Handling
 from soundfix.model.handling import separate_doubts, with_doubts
-from tests.calibrate.driving import Drive, calibrated
-from tests.calibrate.plain import START_S, Plain
+from tests.support.calibrate.driving import Drive, calibrated
+from tests.support.calibrate.plain import START_S, Plain
 
 ARRAYS, LATER_S, SHOTS_S = range(25), 200.0, 400.0
 

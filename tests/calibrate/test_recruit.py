@@ -5,7 +5,7 @@ from soundfix.calibrate.link import link_arrays
 from soundfix.calibrate.mapping import initializer, reassociate
 from soundfix.calibrate.repair import amend
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
 
 def grown_from_the_middle(world, reports, monkeypatch, end_s):

@@ -8,7 +8,7 @@ from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.calibrate.state.working_map import PLACED
 from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import ClockIndex
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
 
 def test_a_reboot_is_mended_and_published_while_a_solve_runs_aside(monkeypatch):

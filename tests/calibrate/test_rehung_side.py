@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.calibrate.woods import HOUR_S, Woods
-from tests.open_bugs import open_bug
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug
 
 
 @open_bug("journal/bugs/rehung-arrays-are-set-aside.md")

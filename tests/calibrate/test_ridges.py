@@ -8,8 +8,8 @@ import pytest
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.validate.findings import Banks
 from soundfix.calibrate.validate.ridges import Verdict, examine
-from tests.calibrate.driving import Drive
-from tests.calibrate.test_checker import START_S, calibrated_site
+from tests.support.calibrate.checker import START_S, calibrated_site
+from tests.support.calibrate.driving import Drive
 
 NOW_S = START_S + 40
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.driving import Drive, calibrated, present
-from tests.calibrate.test_checker import START_S, calibrated_site
+from tests.support.calibrate.checker import START_S, calibrated_site
+from tests.support.calibrate.driving import Drive, calibrated, present
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rounding-decides-near-limits.md")

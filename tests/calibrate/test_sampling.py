@@ -6,7 +6,7 @@ import pytest
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.model.calibration import ClockIndex, Reason
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
 """A seam between two crews' ties is found and kept on a site of any size, and nothing else passes for one."""
 
-from tests.calibrate.woods import HOUR_S, Woods
-from tests.open_bugs import open_bug
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug
 
 COLUMNS = 30
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import NO_ROW
-from tests.calibrate.plain import GUNSHOT, OTHER
-from tests.calibrate.woods import HOUR_S, Woods
+from tests.support.calibrate.plain import GUNSHOT, OTHER
+from tests.support.calibrate.woods import HOUR_S, Woods
 
 STAND = 60 + 40j
 

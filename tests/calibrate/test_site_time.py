@@ -7,9 +7,9 @@ from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.time_bounds import Onsets
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import steps_of
+from tests.support.calibrate.clock_steps import steps_of
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
 
 WORLD = grove(1, 1500.0)
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from bench import churn
-from tests.calibrate.driving import grove
-from tests.open_bugs import open_case
+from tests.support.calibrate.driving import grove
+from tests.support.open_bugs import open_case
 
 
 @pytest.mark.parametrize("seed", [2, open_case(3, reason="journal/bugs/slow-return-after-a-reboot.md")])

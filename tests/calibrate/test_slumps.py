@@ -5,8 +5,8 @@ from bench.corruptions import corrupted, resume
 from soundfix.calibrate.validate.hit_rate_cusum import HitRateCusum
 from soundfix.calibrate.validate.trials import TRIAL
 from soundfix.model.calibration import ClockIndex, Reason
-from tests.calibrate.driving import Drive, after, calibrated
-from tests.calibrate.test_checker import START_S, calibrated_site, faults, fewest_in_use
+from tests.support.calibrate.checker import START_S, calibrated_site, faults, fewest_in_use
+from tests.support.calibrate.driving import Drive, after, calibrated
 
 
 def test_a_slump_is_found_in_its_own_region_and_dated():

@@ -7,9 +7,9 @@ import numpy as np
 from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.calibrate.validate.checker import Checker
 from soundfix.simulator.scenario import Radio
-from tests.calibrate.driving import Drive, central, grove, true_xy
-from tests.calibrate.outages import Troubles
-from tests.open_bugs import open_bug
+from tests.support.calibrate.driving import Drive, central, grove, true_xy
+from tests.support.calibrate.outages import Troubles
+from tests.support.open_bugs import open_bug
 
 busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
 

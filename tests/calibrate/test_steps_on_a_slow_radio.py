@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
-from tests.open_bugs import open_bug
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
+from tests.support.open_bugs import open_bug
 
 
 def errors_after_steps_s(step_s, spread_s, span_s=(150, 400), until_s=420):

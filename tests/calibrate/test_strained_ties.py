@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.woods import HOUR_S, Woods
+from tests.support.calibrate.woods import HOUR_S, Woods
 
 
 def fired(wrong_m, count):

@@ -1,17 +1,14 @@
 """A survey gives way to a map from sounds that it cannot be tied by, but only if that locates far more."""
 
-import numpy as np
-
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.tied.contest import Contest
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.model import earth
 from soundfix.model.calibration import Calibration
-from soundfix.model.tie import Tie
-from tests.calibrate.driving import Drive, calibrated
-from tests.calibrate.plain import START_S, Plain
+from tests.support.calibrate.driving import Drive, calibrated
+from tests.support.calibrate.plain import START_S, Plain
+from tests.support.calibrate.survey_contest import survey
 
 
 def surveyed_plain():
@@ -22,12 +19,6 @@ def surveyed_plain():
     drive = Drive(plain)
     drive.calibrator = SiteCalibrator(plain.roster, Calibration(), CalibratorOptions(true_clocks=True))
     return plain, drive
-
-
-def survey(plain, slip=0):
-    places = np.roll(list(plain.places.values()), slip)
-    lons, lats = earth.projection((54.3, -2.5))(places.real, places.imag, inverse=True)
-    return [Tie(f"a{k}", float(lats[k]), float(lons[k]), 4.0) for k in plain.places]
 
 
 def test_a_survey_whose_names_have_slipped_a_row_gives_way_until_it_is_put_right():

@@ -14,7 +14,7 @@ from soundfix.model.noise import Noise
 from soundfix.model.orientation import is_reoriented
 from soundfix.model.report import Names, Roster
 from soundfix.model.tie import Tie
-from tests.locate.forest import START_S, drone, forest
+from tests.support.locate.forest import START_S, drone, forest
 
 
 def judged(errors_deg, num_sounds):

@@ -13,7 +13,7 @@ from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.restating import EpochPlacements, Passage, has_moved
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.test_places import ALL, PLACES_M, START_S, Site, causes, errors_m, tie
+from tests.support.calibrate.places import ALL, PLACES_M, START_S, Site, causes, errors_m, tie
 
 SURVEY = [tie(array, PLACES_M[array]) for array in ALL]
 MOVED_S = START_S + 1000

@@ -1,7 +1,7 @@
 """A new calibrator mends the present before it reads the past."""
 
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.calibrate.driving import Drive, after, central
+from tests.support.calibrate.driving import Drive, after, central
 
 
 def test_a_reboot_just_after_a_takeover_at_peak_is_mended_within_twenty_seconds():

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.plain import GUNSHOT, OTHER
-from tests.calibrate.weathered import Weathered
-from tests.calibrate.woods import HOUR_S
-from tests.open_bugs import open_case
+from tests.support.calibrate.plain import GUNSHOT, OTHER
+from tests.support.calibrate.weathered import Weathered
+from tests.support.calibrate.woods import HOUR_S
+from tests.support.open_bugs import open_case
 
 
 @pytest.mark.parametrize("seed", [open_case(1, reason="One clap of six still passes for a shot"), 2, 3])

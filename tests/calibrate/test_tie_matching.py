@@ -11,10 +11,10 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
-from tests.calibrate.test_tied_map import ALL, assert_located
-from tests.calibrate.test_tied_mending import swap_the_west, taught
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
-from tests.open_bugs import open_bug, open_case
+from tests.support.calibrate.tied_map import ALL, assert_located
+from tests.support.calibrate.tied_mending import swap_the_west, taught
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
+from tests.support.open_bugs import open_bug, open_case
 
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
 

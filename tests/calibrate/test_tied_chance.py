@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import ClockIndex, has_heading
-from tests.calibrate.plain import OTHER
-from tests.calibrate.test_tied_map import ALL, assert_located
-from tests.calibrate.weathered import Weathered
-from tests.calibrate.woods import HOUR_S
+from tests.support.calibrate.plain import OTHER
+from tests.support.calibrate.tied_map import ALL, assert_located
+from tests.support.calibrate.weathered import Weathered
+from tests.support.calibrate.woods import HOUR_S
 
 SPELLS = {
     "shower": lambda woods: woods.shower(60),

@@ -6,10 +6,10 @@ import pytest
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-from tests.calibrate.plain import START_S
-from tests.calibrate.weathered import Weathered
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS
-from tests.open_bugs import open_bug
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.weathered import Weathered
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS
+from tests.support.open_bugs import open_bug
 
 
 class Unsteady(Weathered):

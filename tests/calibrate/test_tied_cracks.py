@@ -2,12 +2,12 @@
 
 import pytest
 
-from tests.calibrate.woods import HOUR_S, Woods
-from tests.open_bugs import open_case
-from tests.site import test_rifles_after_a_power_cut as rifles
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_case
+from tests.support.site.rifles_after_a_power_cut import Range
 
 
-class Hunted(rifles.Range, Woods):
+class Hunted(Range, Woods):
     """Its blasts are the same whether or not detectors report the cracks."""
 
     def __init__(self, seed, reports_cracks):
@@ -29,7 +29,7 @@ class Hunted(rifles.Range, Woods):
     "reports_cracks", [False, open_case(True, reason="With no heading, a crack can pass for a blast")]
 )
 def test_the_ellipses_of_a_rifle_s_first_shots_hold_its_muzzle(monkeypatch, reports_cracks):
-    monkeypatch.setattr(rifles, "ECHO_SHARE", 0)
+    monkeypatch.setattr("tests.support.site.rifles_after_a_power_cut.ECHO_SHARE", 0)
     woods = Hunted(152, reports_cracks).wait(3 * HOUR_S)
     for _ in range(2):
         error_m, major_m = woods.fire(woods.rng.uniform(-850, 850, 2) @ [1, 1j])[-1]

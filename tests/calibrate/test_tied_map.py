@@ -4,30 +4,12 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
-from soundfix.calibrate.tied.headings import heading_rad, wrapped
 from soundfix.model.calibration import State, clock_sigma_s, has_heading
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.location import SIGMAS_95
-from tests.calibrate.plain import START_S
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
-
-ALL = range(NUM_ARRAYS)
-
-
-def assert_located(lines, major_m):
-    """Nearly all the lines hold their shots, and the typical one is no longer than this."""
-    assert len(lines) and (lines[:, 0] > lines[:, 1]).sum() <= len(lines) // 10
-    assert np.median(lines[:, 1]) < major_m
-
-
-def heading_errors_rad(woods):
-    arrays = [array for array in ALL if has_heading(woods.placement(array))]
-    found = heading_rad(np.array([woods.placement(array) for array in arrays]))
-    return np.abs(wrapped(found - [woods.headings[array] for array in arrays]))
-
-
-def middlemost(woods):
-    return min(ALL, key=lambda array: abs(woods.places[array]))
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
 
 
 @pytest.mark.parametrize("hours", [0.5, 24])

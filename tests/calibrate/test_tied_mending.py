@@ -13,17 +13,12 @@ from soundfix.districts.overview import briefs_of
 from soundfix.model.calibration import NO_ROW
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import unpack_calibration, unpack_tables
-from tests.calibrate.plain import START_S
-from tests.calibrate.test_tied_map import ALL, assert_located, heading_errors_rad, middlemost
-from tests.calibrate.woods import HOUR_S, Woods
 from tests.calibrate.wrecks import WRECKS
-from tests.open_bugs import open_bug, open_case
-
-
-def taught(seed):
-    woods = Woods(seed).wait(3 * HOUR_S)
-    woods.volley(12)
-    return woods
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
+from tests.support.calibrate.tied_mending import swap_the_west, taught
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug, open_case
 
 
 def test_arrays_that_were_turned_with_no_reboot_are_used_by_their_times_until_they_have_new_headings():
@@ -34,16 +29,6 @@ def test_arrays_that_were_turned_with_no_reboot_are_used_by_their_times_until_th
     assert_located(woods.fire(100j), 30)
     assert sum(bool(len(woods.fire())) for _ in range(14)) >= 12
     assert len(errors_rad := heading_errors_rad(woods)) > 24 and np.median(errors_rad) < 0.08
-
-
-def swap_the_west(woods, aside_m=0.0):
-    """Hang each western array at the next one's spot, or so far from it, and return them."""
-    west = [array for array in ALL if woods.places[array].real < 0]
-    west.sort(key=lambda array: (woods.places[array].real // 275, woods.places[array].imag))
-    asides_m = aside_m * np.exp(2j * np.pi * np.random.default_rng(0).random(len(west)))
-    woods.put(west, np.roll([woods.places[array] for array in west], 1) + asides_m)
-    woods.wait(2 * HOUR_S)
-    return west
 
 
 def four_shots_after_a_swap(seed, aside_m):

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from bench.quiet_conditions.trial import run_trial
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
-from tests.calibrate.plain import GUNSHOT, SPEED_MPS, START_S
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
+from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS, START_S
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
 
 ALL = range(NUM_ARRAYS)
 METRE_DEG = 1 / 111_300

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.calibrate.plain import OTHER, Plain
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
+from tests.support.calibrate.plain import OTHER, Plain
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
 
 
 def among_strangers(woods):

@@ -1,7 +1,7 @@
 """Two guns within seconds are no volley whose shots disagree on its place."""
 
-from tests.calibrate.weathered import Weathered
-from tests.calibrate.woods import HOUR_S
+from tests.support.calibrate.weathered import Weathered
+from tests.support.calibrate.woods import HOUR_S
 
 
 def test_a_new_map_learns_from_both():

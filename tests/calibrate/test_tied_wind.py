@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from tests.calibrate.plain import GUNSHOT, SPEED_MPS
-from tests.calibrate.woods import HOUR_S, Woods
-from tests.open_bugs import open_bug
+from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug
 
 
 class Windy(Woods):

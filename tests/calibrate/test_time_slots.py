@@ -5,9 +5,9 @@ import pytest
 
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
-from tests.calibrate.plain import START_S
-from tests.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
-from tests.open_bugs import open_bug
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
+from tests.support.open_bugs import open_bug
 
 SLOT_S = 5.0
 

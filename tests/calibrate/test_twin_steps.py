@@ -6,10 +6,10 @@ import pytest
 from bench import clock_steps
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.truth import make_world
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.outages import Troubles
-from tests.calibrate.test_clock_steps import HALF, steps_of
-from tests.simulator.trial import replay_and_score
+from tests.support.calibrate.clock_steps import HALF, steps_of
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.outages import Troubles
+from tests.support.simulator.trial import replay_and_score
 
 
 def slow_world():

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import ClockIndex
-from tests.calibrate.driving import calibrated
-from tests.calibrate.plain import Plain
-from tests.open_bugs import open_bug
+from tests.support.calibrate.driving import calibrated
+from tests.support.calibrate.plain import Plain
+from tests.support.open_bugs import open_bug
 
 LARGER, SMALLER, END_S = range(25), range(25, 45), 420.0
 

@@ -6,9 +6,9 @@ import pytest
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.working_map import WorkingMap
-from tests.calibrate.test_map_evidence import LATER_S, calibrated_plain
-from tests.locate.forest import CHAINSAW
-from tests.open_bugs import open_case
+from tests.support.calibrate.map_evidence import LATER_S, calibrated_plain
+from tests.support.locate.forest import CHAINSAW
+from tests.support.open_bugs import open_case
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.calibrate.test_map_evidence import ARRAYS, LATER_S, calibrated_plain, rehung_nearby
+from tests.support.calibrate.map_evidence import ARRAYS, LATER_S, calibrated_plain, rehung_nearby
 
 
 def test_the_ellipses_of_an_untied_sites_rehung_arrays_allow_for_all_having_moved_one_way():

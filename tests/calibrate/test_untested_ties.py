@@ -7,9 +7,9 @@ from soundfix.locate.batch import associate
 from soundfix.model.calibration import State
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.epochs.epoch import Epoch
-from tests.calibrate.plain import START_S
-from tests.calibrate.test_slips import surveyed
-from tests.calibrate.woods import HOUR_S, Woods
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.slips import surveyed
+from tests.support.calibrate.woods import HOUR_S, Woods
 
 
 def test_sounds_from_one_side_do_not_confirm_a_tie_however_many_spots_they_have():

@@ -2,7 +2,7 @@ import numpy as np
 
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
-from tests.calibrate.driving import Drive, grove
+from tests.support.calibrate.driving import Drive, grove
 
 
 def shift_s(world, reports):

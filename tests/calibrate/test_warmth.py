@@ -6,7 +6,7 @@ from soundfix.calibrate.mapping.warmth import with_local_speeds
 from soundfix.calibrate.state.sound_reservoir import KEPT_REPORT, KEPT_SOUND
 from soundfix.model.acoustics import dry_speed_mps
 from soundfix.simulator.truth import load_world
-from tests.calibrate.driving import Drive, errors_m
+from tests.support.calibrate.driving import Drive, errors_m
 
 POSITIONS_M = np.random.default_rng(0).uniform(-1, 1, (200, 3)) * [4000, 4000, 0]
 WARM_SIDE_C = 0.5 * np.sign(POSITIONS_M[:, 0])

@@ -6,8 +6,8 @@ Run this module with that release installed to write each one's last epoch besid
 from pathlib import Path
 
 from soundfix.store.epochs import pack_calibration
-from tests.calibrate.weathered import Weathered
-from tests.calibrate.woods import HOUR_S
+from tests.support.calibrate.weathered import Weathered
+from tests.support.calibrate.woods import HOUR_S
 
 
 def sawn():

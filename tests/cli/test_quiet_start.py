@@ -11,9 +11,9 @@ from pyproj import Proj
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.simulator.world import load_world
-from tests.cli.test_survey import run
 from tests.cluster.conftest import site  # noqa: F401
-from tests.cluster.sites import eventually
+from tests.support.cli.survey import run
+from tests.support.cluster.sites import eventually
 
 
 @pytest.mark.parametrize(("tests_per_km2", "most_major_m"), [(0, 30), (3, 18)])

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from soundfix.cli.main import main
 from soundfix.model import earth
-from tests.calibrate.woods import ORIGIN, lat_lon
+from tests.support.calibrate.woods import ORIGIN, lat_lon
 
 START_S, SPAN_S, NUM_ARRAYS = 1_799_000_000, 7200, 12
 

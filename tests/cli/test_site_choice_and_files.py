@@ -10,7 +10,7 @@ from click.testing import CliRunner
 from soundfix import client
 from soundfix.cli.main import main
 from soundfix.cli.result_folder import ResultFolder
-from tests.web.scripted import ROLES, Node
+from tests.support.web.scripted import ROLES, Node
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 import io
 
 from soundfix.cli.waiting import waiting
-from tests.web.scripted import wait_for
+from tests.support.web.scripted import wait_for
 
 
 class Terminal(io.StringIO):

@@ -3,8 +3,8 @@ import uvloop
 
 from bench.replicas import replicas
 from soundfix.cluster.ports import Ports
-from tests.cluster.logs import within_deadline
-from tests.cluster.sites import Site
+from tests.support.cluster.logs import within_deadline
+from tests.support.cluster.sites import Site
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ import urllib.request
 from pathlib import Path
 from unittest import mock
 
-from tests.cluster.sites import ENVIRONMENT, LOOPBACK_ONLY, Site, eventually
+from tests.support.cluster.sites import ENVIRONMENT, LOOPBACK_ONLY, Site, eventually
 
 _SOUND_S = 240  # enough for 24 arrays to calibrate
 _QUIET_S = 30  # without a new line or epoch, after which the site has settled

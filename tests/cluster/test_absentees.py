@@ -11,10 +11,10 @@ from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.serving import census
 from soundfix.model.calibration import Calibration
 from soundfix.store.senders import Sender
-from tests.calibrate import plain as plains
-from tests.cluster import simulation
-from tests.cluster.test_unlearning import _as_sent, count_calibrated
-from tests.store.ledgers import START_S, report
+from tests.support.calibrate import plain as plains
+from tests.support.cluster import simulation
+from tests.support.cluster.unlearning import _as_sent, count_calibrated
+from tests.support.store.ledgers import START_S, report
 
 JUNK = [f"junk{number}" for number in range(60)]
 

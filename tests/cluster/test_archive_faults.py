@@ -16,10 +16,10 @@ from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.blocks import ArchiveDamaged
-from tests.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
-from tests.cluster.logs import within_deadline
-from tests.cluster.sites import eventually
-from tests.store.spoiling import spoil_block
+from tests.support.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
+from tests.support.cluster.logs import within_deadline
+from tests.support.cluster.sites import eventually
+from tests.support.store.spoiling import spoil_block
 
 # A node whose syncs of the archive fail for as long as a file exists. It counts them in that file.
 FAILING_NODE = """

@@ -10,10 +10,10 @@ from soundfix.formats.frames import decode_frame
 from soundfix.store.records import Put
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
-from tests.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
-from tests.cluster.test_lineage import backed_up
-from tests.connectors.test_uplinks import frame
-from tests.open_bugs import open_bug
+from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
+from tests.support.cluster.lineage import backed_up
+from tests.support.connectors.uplinks import frame
+from tests.support.open_bugs import open_bug
 
 EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
 

@@ -17,7 +17,7 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.serving import archiver
 from soundfix.cluster.tasks import running
 from soundfix.store.archive_files import RESTORED_POSITION, export_archive, read_state
-from tests.cluster.folders import (
+from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,
     leave_in_log,
@@ -26,10 +26,10 @@ from tests.cluster.folders import (
     reports_for,
     soundfix,
 )
-from tests.connectors.test_alerts import until_placed
-from tests.connectors.tools import KEY, Receiver
-from tests.web.scripted import Node, wait_for
-from tests.web.test_senders import bring, issue, stored
+from tests.support.connectors.alerts import until_placed
+from tests.support.connectors.tools import KEY, Receiver
+from tests.support.web.scripted import Node, wait_for
+from tests.support.web.senders import bring, issue, stored
 
 SECRET = f"whsec_{base64.b64encode(KEY).decode()}"
 

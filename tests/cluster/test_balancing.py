@@ -14,9 +14,16 @@ from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.store.district_epochs import Chain
 from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Usage, seat_kind
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_simulated_faults import Radio, Witness, check_promises, enrol, identity, new_cluster
-from tests.store.ledgers import START_S, report
+from tests.support.cluster.simulated_faults import (
+    Radio,
+    Witness,
+    check_promises,
+    enrol,
+    identity,
+    new_cluster,
+)
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S, report
 
 
 class Run:

@@ -15,7 +15,7 @@ from soundfix.store.records import (
     decode_entry,
     encode_record,
 )
-from tests.cluster.simulation import Loop
+from tests.support.cluster.simulation import Loop
 
 REPORTS, LINES, RARE = map(
     encode_record, (PackedReports(0.0, 0, RosterSize(), {}, 0, b""), Feed(1, 0, []), Resign(LEADER, 1))

@@ -11,8 +11,8 @@ from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.serving.warm import KERNELS
 from soundfix.compiler.cache import is_cached
 from soundfix.site.warm import ENTRY_POINTS
-from tests.store.ledgers import report
-from tests.web.scripted import Node
+from tests.support.store.ledgers import report
+from tests.support.web.scripted import Node
 
 STEPS = """
 from collections import namedtuple

@@ -13,7 +13,7 @@ from soundfix.cluster import connections
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.ports import listen
-from tests.connectors.tools import loopback_identity
+from tests.support.connectors.tools import loopback_identity
 
 DEADLINE_S = 60
 

@@ -16,13 +16,14 @@ from soundfix.site.feed.withdrawals import Withdrawals, Withdrawn
 from soundfix.store.recent import RecentCopies
 from soundfix.store.segments.reports import CHUNK_REPORTS
 from soundfix.store.senders import REVOKED, Sender
-from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
-from tests.cluster.test_guarded_writes import issue, together
-from tests.cluster.test_service import stored_reports
-from tests.cluster.test_simulated_faults import read_everything
-from tests.cluster.test_withdrawals import HONEST, ROGUE, send
-from tests.store.ledgers import START_S, report
-from tests.web.locating import calibration, heartbeats, shot, spot
+from tests.support.cluster.copies import at_level, bring, numbered, restart, withdraw
+from tests.support.cluster.guarded_writes import issue, together
+from tests.support.cluster.service import stored_reports
+from tests.support.cluster.simulated_faults import read_everything
+from tests.support.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
+from tests.support.cluster.withdrawals import HONEST, ROGUE, send
+from tests.support.store.ledgers import START_S, report
+from tests.support.web.locating import calibration, heartbeats, shot, spot
 
 
 @pytest.fixture
@@ -32,38 +33,11 @@ def cluster(monkeypatch, tmp_path):
         yield cluster
 
 
-def bring(cluster, sender, reports):
-    node = cluster.nodes[0]
-    assert cluster.call(node, node.service.submit(reports, sender)) == {}
-
-
-def withdraw(cluster, sender, since_s=0.0, until_s=None):
-    node = cluster.nodes[0]
-    withdrawal = cluster.call(
-        node, node.service.withdraw(sender.name, None, since_s, until_s, "Ada", places="keep")
-    )
-    cluster.until(lambda: all(done for _, done in cluster.call(node, node.service.withdrawals())))
-    return withdrawal
-
-
 def counted(cluster):
     """Returns the `seq` of each report that counts, on which the nodes must agree."""
     first, *others = (stored_reports(cluster, node) for node in cluster.nodes)
     assert others == [first] * 2
     return [each["seq"] for each in first if not each.get("withdrawn")]
-
-
-def restart(cluster):
-    for node in cluster.nodes:
-        node.kill()
-    cluster.run(1)
-    for node in cluster.nodes:
-        node.start()
-    cluster.until(lambda: all(node.service.ready for node in cluster.nodes))
-
-
-def numbered(count):
-    return [report(seq=seq, time=START_S + seq / 1000) for seq in range(count)]
 
 
 @pytest.mark.parametrize("count", [10, 5000])
@@ -138,10 +112,6 @@ def versions(cluster):
     first, *others = (stored_reports(cluster, node) for node in cluster.nodes)
     assert others == [first] * 2
     return [(each["token"], each["level_db"]) for each in first if not each.get("withdrawn")]
-
-
-def at_level(level_db, count=1):
-    return [msgspec.structs.replace(each, level_db=level_db) for each in numbered(count)]
 
 
 def cancel(cluster, withdrawal):

@@ -7,8 +7,8 @@ from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.problems import find_signs
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.site import Site
-from tests.cluster.test_service import cluster, new_cluster  # noqa: F401
-from tests.store.ledgers import report
+from tests.support.cluster.service import cluster, new_cluster  # noqa: F401
+from tests.support.store.ledgers import report
 
 # ruff: noqa: F811
 

@@ -20,8 +20,8 @@ from soundfix.model.tie import Tie
 from soundfix.simulator.truth import make_world
 from soundfix.store.archive_files import restore_archive
 from soundfix.store.records import CALIBRATOR, DistrictPart, district_seat
-from tests.cluster.simulated_districts import Cluster
-from tests.cluster.test_simulated_faults import begin_fault
+from tests.support.cluster.simulated_districts import Cluster
+from tests.support.cluster.simulated_faults import begin_fault
 
 OPTIONS = DistrictOptions(own_arrays=35, margin_m=700.0)
 MAPPED_S = 170

@@ -15,10 +15,10 @@ from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, ClockIndex, Reason
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.records import CALIBRATOR, district_seat
-from tests.cluster.simulated_districts import Cluster, site_numbers
-from tests.cluster.test_simulated_faults import begin_fault
-from tests.districts.sites import altered_world, bisected, true_places_m, with_margins
-from tests.districts.test_changing_plans import CARRIED_S, with_one_carried
+from tests.support.cluster.simulated_districts import Cluster, site_numbers
+from tests.support.cluster.simulated_faults import begin_fault
+from tests.support.districts.changing_plans import CARRIED_S, with_one_carried
+from tests.support.districts.sites import altered_world, bisected, true_places_m, with_margins
 
 FAULTS = (
     "pause",

@@ -13,7 +13,7 @@ import psutil
 from soundfix.cluster.roles.calibrator import DISTRICTS, PLANNER, STITCHER
 from soundfix.store.archive import Archive
 from soundfix.store.records import CALIBRATOR
-from tests.cluster.sites import eventually
+from tests.support.cluster.sites import eventually
 
 ROWS = 5
 SPACING_DEG = 0.0025

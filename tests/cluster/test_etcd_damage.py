@@ -11,7 +11,7 @@ from soundfix.cluster.quorum.etcd_db import read_database, read_last
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.store.etcd_log import ORIGIN_REVISION
-from tests.cluster.logs import append_all, assert_kept, write
+from tests.support.cluster.logs import append_all, assert_kept, write
 
 
 async def damage(cluster, change):

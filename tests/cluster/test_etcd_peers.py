@@ -12,7 +12,7 @@ from soundfix.cluster.quorum import etcd_member
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
-from tests.cluster.logs import assert_kept, until_waiting, write
+from tests.support.cluster.logs import assert_kept, until_waiting, write
 
 
 async def open_streams_to(cluster, name, peers):

@@ -1,20 +1,11 @@
 """Three nodes give one summary, and evidence under a key that outlasts a restore."""
 
 import json
-import subprocess
-import sys
 import time
 
-from tests.cluster.folders import RESTORE_REAL
-from tests.cluster.sites import ENVIRONMENT, eventually
-
-SOUNDFIX = [sys.executable, "-m", "soundfix"]
-
-
-def run(*arguments):
-    done = subprocess.run([*SOUNDFIX, *map(str, arguments)], env=ENVIRONMENT, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout
+from tests.support.cluster.evidence_of_a_site import SOUNDFIX, run
+from tests.support.cluster.folders import RESTORE_REAL
+from tests.support.cluster.sites import eventually
 
 
 def is_well_heard(event):

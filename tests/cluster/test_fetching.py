@@ -18,21 +18,14 @@ from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.tasks import running
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import read_catalogue
-from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
-from tests.cluster.folders import RESTORE_REAL, refusal, soundfix, writing
-from tests.cluster.sites import eventually
-from tests.cluster.test_voter import write
-from tests.store.histories import add_days, everything
-from tests.store.spoiling import spoil_block
-from tests.store.test_segments import fresh, segment_file
-
-
-def add_sealed_days(node_dir, days):
-    with writing(node_dir) as store:
-        add_days(store, days, time.time() - 9 * DAY_S)
-        store.writer.seal_all()
-    return node_dir / ARCHIVE_FILE
+from tests.support.cluster.fetching import add_sealed_days
+from tests.support.cluster.folders import RESTORE_REAL, refusal, soundfix
+from tests.support.cluster.logs import write
+from tests.support.cluster.sites import eventually
+from tests.support.store.histories import everything
+from tests.support.store.segments import fresh, segment_file
+from tests.support.store.spoiling import spoil_block
 
 
 def status_of(site, node, *request):

@@ -4,8 +4,8 @@ import pytest
 
 from soundfix.model.calibration import Calibration
 from soundfix.store.records import CALIBRATOR
-from tests.cluster.simulation import Cluster
-from tests.store.ledgers import START_S
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S
 
 
 @pytest.mark.parametrize("num_down", [2, 3])

@@ -10,10 +10,10 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
 from soundfix.store.records import Put
-from tests.cluster.folders import RESTORE_REAL
-from tests.cluster.test_guarded_writes import cluster, together, unstarted  # noqa: F401
-from tests.cluster.test_lineage import history_of, one, soundfix, writing  # noqa: F401
-from tests.store.ledgers import START_S, Store
+from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
+from tests.support.cluster.guarded_writes import cluster, together, unstarted  # noqa: F401
+from tests.support.cluster.lineage import one  # noqa: F401
+from tests.support.store.ledgers import START_S, Store
 
 
 def some(register, numbers):

@@ -19,11 +19,19 @@ from soundfix.cluster.quorum.backing import open_backing
 from soundfix.model.errors import InputError
 from soundfix.store.archive_files import read_state
 from soundfix.store.records import encode_entry, encode_record
-from tests.cluster.folders import add_reports, history_of, invoke, put_token, reports_for, set_tokens, writing
-from tests.cluster.logs import DEADLINE_S, read, until_waiting, write
-from tests.cluster.sites import eventually
-from tests.cluster.test_members import with_new_ports
-from tests.store.ledgers import report
+from tests.support.cluster.folders import (
+    add_reports,
+    history_of,
+    invoke,
+    put_token,
+    reports_for,
+    set_tokens,
+    writing,
+)
+from tests.support.cluster.logs import DEADLINE_S, read, until_waiting, write
+from tests.support.cluster.members import with_new_ports
+from tests.support.cluster.sites import eventually
+from tests.support.store.ledgers import report
 
 
 def add_worker(cluster, ports, archived):

@@ -8,8 +8,8 @@ import pytest
 
 from soundfix.cluster.quorum.membership import Majority
 from soundfix.model.errors import InputError
-from tests.cluster.logs import assert_kept, until_waiting, write
-from tests.cluster.test_lost_replicas import go_on_without
+from tests.support.cluster.logs import assert_kept, until_waiting, write
+from tests.support.cluster.lost_replicas import go_on_without
 
 
 @pytest.mark.parametrize(("count", "lost"), [(3, ["n3"]), (5, ["n4", "n5"])])

@@ -8,48 +8,19 @@ from aiohttp.test_utils import make_mocked_request
 
 from soundfix.cluster.errors import Revoked, Unavailable
 from soundfix.cluster.serving.writes import Caller
-from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
-from soundfix.model.tie import Tie
 from soundfix.store.marks import Mark
 from soundfix.store.records import Beat, Put, decode_entry
 from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
-from soundfix.store.settings import hash_token
 from soundfix.web.app import CALLS
 from soundfix.web.calls import SERVICE, Call, reply
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_service import stored_reports
-from tests.store.ledgers import START_S, report
+from tests.support.cluster.guarded_writes import TIES, bystander, cluster, issue, together, unstarted  # noqa: F401
+from tests.support.cluster.service import stored_reports
+from tests.support.store.ledgers import START_S, report
+
+# ruff: noqa: F811
 
 MARK = Mark("i1", "confirmed", "carcass found", "Ada", START_S, "5")
-TIES = [Tie("a1", 54.3, -2.4, 8.0)]
-
-
-@pytest.fixture
-def unstarted(monkeypatch, tmp_path):
-    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
-        cluster.first_tokens = {hash_token("first"): "admin"}
-        yield cluster
-
-
-@pytest.fixture
-def cluster(unstarted):
-    unstarted.start()
-    return unstarted
-
-
-def issue(cluster, role, **limits):
-    node = cluster.nodes[0]
-    token, secret = cluster.call(node, node.service.issue_token(role, "", **limits))
-    cluster.run(0.1)
-    return token, secret
-
-
-def together(cluster, *calls):
-    """Return the result or error of each (node, coroutine), all begun in one instant."""
-    tasks = [node.loop.create_task(coroutine) for node, coroutine in calls]
-    cluster.until(lambda: all(task.done() for task in tasks))
-    return [task.exception() or task.result() for task in tasks]
 
 
 def held_up(cluster, node, coroutine, meanwhile):
@@ -71,12 +42,6 @@ def held_up(cluster, node, coroutine, meanwhile):
         cluster.land(entry, 0.0)
     cluster.until(task.done)
     return task.exception() or task.result()
-
-
-def bystander(cluster):
-    """Return a node that writes nothing but beats by itself, and another."""
-    idle = next(node for node in cluster.nodes if not node.service.seats)
-    return idle, next(node for node in cluster.nodes if node is not idle)
 
 
 def serve(node, call, secret):

@@ -4,8 +4,8 @@ import json
 import shutil
 
 from soundfix.store.uplink_file import HOLD_FILE
-from tests.cluster.sites import eventually
-from tests.connectors.test_uplinks import EUI, chirpstack, frame
+from tests.support.cluster.sites import eventually
+from tests.support.connectors.uplinks import EUI, chirpstack, frame
 
 
 def test_a_node_that_waits_for_the_others_takes_uplinks_and_keeps_them_through_a_kill(site):

@@ -14,7 +14,7 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_search import find_events
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.queries import Page, Query
-from tests.cluster.logs import DEADLINE_S
+from tests.support.cluster.logs import DEADLINE_S
 
 
 @pytest.fixture

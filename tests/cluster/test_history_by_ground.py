@@ -14,8 +14,8 @@ from soundfix.store.archive import Archive
 from soundfix.store.segments import reports
 from soundfix.store.segments.ground import cells_of
 from soundfix.store.state import Changes
-from tests.districts.drawn import NOW_S, DrawnSite
-from tests.store.cut_sites import CutStore
+from tests.support.districts.drawn import NOW_S, DrawnSite
+from tests.support.store.cut_sites import CutStore
 
 NUM_ARRAYS, STOP_ID, NEWCOMER_ID = 1200, 400_000, 390_000
 

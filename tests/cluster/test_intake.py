@@ -6,8 +6,8 @@ import pytest
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.model.calibration import Calibration
-from tests.cluster.simulation import Cluster
-from tests.store.ledgers import START_S, report
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S, report
 
 YESTERDAY_S = START_S - 86_400
 

@@ -17,10 +17,10 @@ from soundfix.store.records import GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.retention import DAYS_KEY
 from soundfix.store.settings import TOKEN_PREFIX, hash_token, token_id_of
-from tests.cluster.simulation import Cluster
-from tests.cluster.sites import eventually
-from tests.cluster.test_service import stored_reports
-from tests.store.ledgers import START_S, report
+from tests.support.cluster.service import stored_reports
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.sites import eventually
+from tests.support.store.ledgers import START_S, report
 
 
 def test_its_report_and_its_revocation_count_but_no_limit_on_history_does(site):

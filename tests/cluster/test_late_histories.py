@@ -21,13 +21,13 @@ from soundfix.store.retention import DAYS_KEY, days_of
 from soundfix.store.senders import WITHDRAWAL_PREFIX
 from soundfix.store.settings import hash_token, token_id_of
 from soundfix.store.state import Setting
-from tests.cluster.folders import add_reports, soundfix
-from tests.cluster.logs import DEADLINE_S
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_retention import ask
-from tests.open_bugs import open_bug
-from tests.store.ledgers import START_S, report
-from tests.web.locating import calibration
+from tests.support.cluster.folders import add_reports, soundfix
+from tests.support.cluster.logs import DEADLINE_S
+from tests.support.cluster.retention import ask
+from tests.support.cluster.simulation import Cluster
+from tests.support.open_bugs import open_bug
+from tests.support.store.ledgers import START_S, report
+from tests.support.web.locating import calibration
 
 STOLEN, LIMITED = (token_id_of(hash_token(secret)) for secret in ("stolen", "limited"))
 

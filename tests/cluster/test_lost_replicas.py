@@ -13,9 +13,10 @@ from soundfix.cluster.quorum.channel import Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.model.errors import InputError
-from tests.cluster.logs import assert_kept, read, until_waiting, write
-from tests.cluster.test_members import assert_stays_out, member_urls, moved
-from tests.open_bugs import open_bug
+from tests.support.cluster.logs import assert_kept, read, until_waiting, write
+from tests.support.cluster.lost_replicas import go_on_without, pretend
+from tests.support.cluster.members import assert_stays_out, member_urls, moved
+from tests.support.open_bugs import open_bug
 
 
 def give_new_machines(cluster, ports, *names):
@@ -26,18 +27,6 @@ def give_new_machines(cluster, ports, *names):
     ]
     cluster.settings = replace(cluster.settings, nodes=nodes)
     return old
-
-
-def pretend(cluster, name, **progress):
-    """Changes what a node tells the others, until the function that it returns is called."""
-    backing = cluster.backings[name]
-    backing.progress = lambda: replace(type(backing).progress(backing), **progress)
-    return lambda: delattr(backing, "progress")
-
-
-async def go_on_without(cluster, *lost):
-    await recovery.go_on_without(cluster.settings, lost)
-    await recovery.take_votes(cluster.settings, lost)
 
 
 async def recover_on_new_machines(cluster, ports):

@@ -26,10 +26,10 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import SegmentAwaited, folder_of, make_folder, names_in, wanted_folder
-from tests.cluster.folders import writing
-from tests.cluster.test_fetching import add_sealed_days
-from tests.store.ledgers import START_S, report
-from tests.store.test_segments import fresh, segment_file
+from tests.support.cluster.fetching import add_sealed_days
+from tests.support.cluster.folders import writing
+from tests.support.store.ledgers import START_S, report
+from tests.support.store.segments import fresh, segment_file
 
 
 class BadSector(io.BytesIO):

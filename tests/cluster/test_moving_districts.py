@@ -16,8 +16,8 @@ from soundfix.store.district_epochs import pack_plan
 from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put, district_seat
 from soundfix.store.settings import TIES_KEY
-from tests.cluster.test_unlearning import NUM_ARRAYS, Site
-from tests.store.cut_sites import CutStore
+from tests.support.cluster.unlearning import NUM_ARRAYS, Site
+from tests.support.store.cut_sites import CutStore
 
 METRES_A_DEGREE = 111_000
 

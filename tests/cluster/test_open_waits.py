@@ -6,7 +6,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.quorum.rejoin import can_be_spared
 from soundfix.districts.epochs import EpochMaker, SiteEpoch
 from soundfix.districts.plan import Plan
-from tests.open_bugs import open_bug
+from tests.support.open_bugs import open_bug
 
 
 @open_bug("journal/rejoining.md#keeping-the-vote-through-a-restart")

@@ -41,7 +41,7 @@ from soundfix.store.records import Put
 from soundfix.store.retention import days_of
 from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
 from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
-from tests.cluster.folders import (
+from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,
     history_of,
@@ -54,11 +54,11 @@ from tests.cluster.folders import (
     works,
     writing,
 )
-from tests.cluster.logs import within_deadline
-from tests.cluster.test_lineage import backed_up, gateways_arrays, limit_gateway
-from tests.cluster.test_members import with_new_ports
-from tests.cluster.test_restored_limits import limit
-from tests.cluster.test_restoring import DAY_S, set_clock
+from tests.support.cluster.lineage import backed_up, gateways_arrays, limit_gateway
+from tests.support.cluster.logs import within_deadline
+from tests.support.cluster.members import with_new_ports
+from tests.support.cluster.restored_limits import limit
+from tests.support.cluster.restoring import DAY_S, set_clock
 
 
 @pytest.fixture

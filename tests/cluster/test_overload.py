@@ -11,8 +11,8 @@ from soundfix.cluster.serving.throttle import OVERLOADED
 from soundfix.model.calibration import Calibration
 from soundfix.store.records import PackedReports, decode_entry
 from soundfix.store.senders import Sender
-from tests.cluster.simulation import STEP_S, Cluster
-from tests.store.ledgers import START_S, report
+from tests.support.cluster.simulation import STEP_S, Cluster
+from tests.support.store.ledgers import START_S, report
 
 NUM_ARRAYS = 40_000
 REQUEST_REPORTS = 100

@@ -9,9 +9,8 @@ from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world
 from soundfix.site.feed.packed.packing import decode_location
 from soundfix.site.storage.history import Revision
-from tests.cluster.simulation import CalibratorWorker
-from tests.cluster.test_seats import HOLDERS, cut_into_parts, holders, terms
-from tests.cluster.test_simulated_faults import (
+from tests.support.cluster.seats import HOLDERS, cut_into_parts, holders, terms
+from tests.support.cluster.simulated_faults import (
     Radio,
     as_reports,
     begin_fault,
@@ -20,8 +19,9 @@ from tests.cluster.test_simulated_faults import (
     new_cluster,
     read_everything,
 )
-from tests.site.parted import assert_as_good, share_held_up
-from tests.site.test_site import Run
+from tests.support.cluster.simulation import CalibratorWorker
+from tests.support.site.parted import assert_as_good, share_held_up
+from tests.support.site.site import Run
 
 DURATION_S = 50
 # When each begins, for how long, and on which nodes. The last node takes the reports, and never fails.

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from tests.cluster.sites import ENVIRONMENT
+from tests.support.cluster.sites import ENVIRONMENT
 
 
 def test_a_site_in_parts_stays_right_while_their_holders_are_paused_and_killed(tmp_path):

@@ -5,7 +5,7 @@ import json
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
-from tests.cluster.sites import eventually
+from tests.support.cluster.sites import eventually
 
 
 def test_a_lost_node_and_a_missing_backup_are_problems_until_they_are_mended(site, tmp_path):

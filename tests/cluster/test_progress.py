@@ -17,7 +17,7 @@ from soundfix.simulator.truth import make_world
 from soundfix.store.archive import Archive
 from soundfix.store.epochs import pack_calibration
 from soundfix.store.records import CALIBRATOR, CalibrationPart
-from tests.store.ledgers import START_S, Store
+from tests.support.store.ledgers import START_S, Store
 
 END_S = 130
 

@@ -16,13 +16,13 @@ from bench.park import calibrated
 from soundfix.model.calibration import Frame
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.site.epochs.epoch import geolocate
-from tests.cluster.sites import Site, eventually
-from tests.cluster.test_evidence_of_a_site import SOUNDFIX, run
-from tests.connectors.test_waking_the_right_ranger import geojson
-from tests.connectors.tools import Phone
-from tests.web.scripted import ORIGIN
-from tests.web.test_map_page import PHONE, browser, visit  # noqa: F401
-from tests.web.test_map_page import pytestmark as needs_browser
+from tests.support.cluster.evidence_of_a_site import SOUNDFIX, run
+from tests.support.cluster.sites import Site, eventually
+from tests.support.connectors.tools import Phone
+from tests.support.connectors.waking_the_right_ranger import geojson
+from tests.support.web.map_page import PHONE, browser, visit  # noqa: F401
+from tests.support.web.map_page import pytestmark as needs_browser
+from tests.support.web.scripted import ORIGIN
 
 # ruff: noqa: F811
 SEED = 1

@@ -19,8 +19,8 @@ from soundfix.store.archive_files import check_archive, read_state
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.records import encode_entry, encode_record
 from soundfix.store.sqlite_log import SqliteLog
-from tests.cluster.logs import within_deadline
-from tests.store.ledgers import Store, report
+from tests.support.cluster.logs import within_deadline
+from tests.support.store.ledgers import Store, report
 
 
 def recover(folder):

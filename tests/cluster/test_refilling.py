@@ -9,10 +9,10 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import Origin, adopt_origin, archives_set_aside
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.store.segments.files import folder_of, make_folder, wanted_folder
-from tests.cluster.sites import eventually
-from tests.cluster.test_fetching import add_sealed_days
-from tests.cluster.test_lost_replicas import pretend
-from tests.store.test_segments import segment_file
+from tests.support.cluster.fetching import add_sealed_days
+from tests.support.cluster.lost_replicas import pretend
+from tests.support.cluster.sites import eventually
+from tests.support.store.segments import segment_file
 
 
 def test_a_segment_that_a_copy_needs_is_still_wanted_after_a_failed_fetch(check, tmp_path):

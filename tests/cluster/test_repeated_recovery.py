@@ -2,8 +2,8 @@
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.files.settings import SETTINGS_FILE
-from tests.cluster.folders import add_reports, history_of, make_site, soundfix
-from tests.cluster.test_restoring import kills_during
+from tests.support.cluster.folders import add_reports, history_of, make_site, soundfix
+from tests.support.cluster.restoring import kills_during
 
 
 def test_a_recovery_that_was_killed_between_two_archives_finds_one_when_it_is_run_again(tmp_path, ports):

@@ -8,8 +8,7 @@ import pytest
 from soundfix.cluster.roles.messages import Calibrated
 from soundfix.model.report import Report
 from soundfix.store.records import LEADER, Beat, encode_entry, encode_record
-from tests.cluster.simulation import CalibratorWorker
-from tests.cluster.test_simulated_faults import (
+from tests.support.cluster.simulated_faults import (
     FAULTS,
     Radio,
     Witness,
@@ -20,6 +19,7 @@ from tests.cluster.test_simulated_faults import (
     new_cluster,
     world,  # noqa: F401
 )
+from tests.support.cluster.simulation import CalibratorWorker
 
 # ruff: noqa: F811
 QUIET_S = 60.0

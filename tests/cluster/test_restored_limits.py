@@ -2,29 +2,21 @@
 
 import shutil
 
-import msgspec
 import pytest
 
 from soundfix.cluster.backup import stopped
 from soundfix.cluster.backup.restore_settings import lift_doubtful_limit
-from soundfix.store.records import GuardedPut
-from soundfix.store.retention import DAYS_KEY, days_of
-from tests.cluster.folders import (
+from soundfix.store.retention import days_of
+from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,
     history_of,
     leave_in_log,
     reports_for,
     soundfix,
-    writing,
 )
-from tests.cluster.test_lineage import backed_up
-
-
-def limit(node_dir, days):
-    with writing(node_dir) as store:
-        value = days and msgspec.msgpack.encode(days)
-        assert store.apply(GuardedPut(DAYS_KEY, store.ledger.setting(DAYS_KEY).version, value)).taken
+from tests.support.cluster.lineage import backed_up
+from tests.support.cluster.restored_limits import limit
 
 
 @pytest.mark.parametrize(("later", "kept"), [(None, None), (90, 90), (30, 30), (1, 30), ("unknown", None)])

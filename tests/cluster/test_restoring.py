@@ -41,7 +41,7 @@ from soundfix.store.fix_sets import TIES
 from soundfix.store.records import Put
 from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
 from soundfix.store.versions import FORMAT
-from tests.cluster.folders import (
+from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,
     first_tokens,
@@ -57,8 +57,7 @@ from tests.cluster.folders import (
     works,
     writing,
 )
-
-DAY_S = 86_400
+from tests.support.cluster.restoring import DAY_S, before_each_step, kills_during, set_clock
 
 
 @pytest.fixture
@@ -90,38 +89,6 @@ def four(tmp_path, ports):
     site.restore = (*RESTORE_REAL, site.backup, "--dir", site.dir)
     site.recover = ("recover", "--settings", site.dir / SETTINGS_FILE, "--from-archive")
     return site
-
-
-@contextlib.contextmanager
-def before_each_step(act):
-    """Calls `act` whenever a name on the disk is about to change, or a file to be synced."""
-    acting = False
-
-    def watched(call):
-        def step(*arguments, **options):
-            nonlocal acting
-            if not acting:
-                acting = True
-                try:
-                    act()
-                finally:
-                    acting = False
-            return call(*arguments, **options)
-
-        return step
-
-    with pytest.MonkeyPatch.context() as patch:
-        for name in ("rename", "replace", "mkdir", "rmdir", "unlink", "fsync"):
-            patch.setattr(os, name, watched(getattr(os, name)))
-        yield
-
-
-def kills_during(work, folder, into):
-    """Returns copies of the folder as a kill would leave it at each step."""
-    copies = []
-    with before_each_step(lambda: copies.append(shutil.copytree(folder, into / str(len(copies))))):
-        work()
-    return copies
 
 
 def outcome_in(node_dir, num_new):
@@ -261,11 +228,6 @@ def test_init_does_not_leave_a_restored_history_behind(one, tmp_path):
     soundfix(*RESTORE_REAL, one.backup, "--dir", new := tmp_path / "new")
     assert "holds a restored history" in refusal("init", new, "127.0.0.1", "--data", tmp_path / "data")
     soundfix("init", new, "127.0.0.1", "--data", new)
-
-
-def set_clock(monkeypatch, offset_s):
-    now_s = time.time() + offset_s
-    monkeypatch.setattr(time, "time", lambda: now_s)
 
 
 @pytest.mark.parametrize("command", ["restore", "recover"])

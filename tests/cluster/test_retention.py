@@ -26,24 +26,22 @@ from soundfix.store.archive_files import (
     restore_archive,
 )
 from soundfix.store.archive_search import find_events
-from soundfix.store.deletion import plan_deletion
 from soundfix.store.growth import measure_room
 from soundfix.store.marks import Mark
 from soundfix.store.queries import Query
-from soundfix.store.records import GuardedPut
-from soundfix.store.retention import DELETED_EPOCHS_PREFIX, HORIZON_KEY
 from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_copies import restart, withdraw
-from tests.cluster.test_service import stored_reports
-from tests.cluster.test_withdrawals import HONEST, send
-from tests.store.histories import add_days
-from tests.store.ledgers import START_S, Store, report
-from tests.store.spoiling import spoil_block
-from tests.store.test_segments import store  # noqa: F401
-from tests.web.locating import calibration, heartbeats, shot, spot
+from tests.support.cluster.copies import restart, withdraw
+from tests.support.cluster.retention import ask, delete
+from tests.support.cluster.service import stored_reports
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.withdrawals import HONEST, send
+from tests.support.store.histories import add_days
+from tests.support.store.ledgers import START_S, Store, report
+from tests.support.store.segments import store  # noqa: F401
+from tests.support.store.spoiling import spoil_block
+from tests.support.web.locating import calibration, heartbeats, shot, spot
 
 
 @pytest.fixture
@@ -66,10 +64,6 @@ def cluster(monkeypatch, tmp_path):
             send(cluster, heartbeats([f"a0{day}"], cluster.wall_s), HONEST)
         cluster.run(10)
         yield cluster
-
-
-def ask(cluster, question, node=0):
-    return cluster.call(cluster.nodes[node], question(cluster.nodes[node].service))
 
 
 def events(cluster):
@@ -151,15 +145,6 @@ def test_a_file_stays_while_a_backup_is_being_made(cluster, tmp_path):
     cluster.until(lambda: report_files(node) == 1)
     export_archive(node.archive, tmp_path / "backup")
     assert restore_archive(tmp_path / "backup", tmp_path / "new", cluster.wall_s).cursor > node.service.cursor
-
-
-def delete(store, days, marked=()):  # noqa: F811
-    while deletion := plan_deletion(store.archive, days, marked):
-        version, encode = store.ledger.setting(HORIZON_KEY).version, msgspec.msgpack.encode
-        beside = {f"{DELETED_EPOCHS_PREFIX}{version}": encode(deletion.epochs)}
-        store.apply(GuardedPut(HORIZON_KEY, version, encode(deletion.horizon), beside=beside))
-        store.flush()
-    housekeeping.delete_files(store.archive)
 
 
 @pytest.mark.parametrize("is_marked", [False, True])

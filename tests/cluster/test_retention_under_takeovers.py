@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from soundfix.cluster.serving import retention
-from tests.open_bugs import open_case
+from tests.support.open_bugs import open_case
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,8 @@ import pytest
 
 from soundfix.cluster.roles.messages import Calibrated
 from soundfix.model.calibration import Calibration
-from tests.cluster.simulation import CalibratorWorker, Cluster
-from tests.store.ledgers import START_S
+from tests.support.cluster.simulation import CalibratorWorker, Cluster
+from tests.support.store.ledgers import START_S
 
 
 @pytest.mark.parametrize("rests", [False, True])

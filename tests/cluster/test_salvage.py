@@ -21,7 +21,8 @@ from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
 from soundfix.store.queries import Query
 from soundfix.store.senders import Sender
-from tests.cluster.folders import (
+from tests.support.cluster.copies import at_level, bring, withdraw
+from tests.support.cluster.folders import (
     RESTORE_REAL,
     history_of,
     leave_in_log,
@@ -31,13 +32,12 @@ from tests.cluster.folders import (
     soundfix,
     writing,
 )
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_copies import at_level, bring, withdraw
-from tests.cluster.test_service import stored_reports
-from tests.cluster.test_withdrawals import HONEST, ROGUE
-from tests.store.ledgers import BASE, START_S, name_of, report
-from tests.store.spoiling import spoil_block
-from tests.web.locating import calibration
+from tests.support.cluster.service import stored_reports
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.withdrawals import HONEST, ROGUE
+from tests.support.store.ledgers import BASE, START_S, name_of, report
+from tests.support.store.spoiling import spoil_block
+from tests.support.web.locating import calibration
 
 PAGE_BYTES = 4096
 

@@ -8,7 +8,7 @@ from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import CALIBRATOR
 from soundfix.store.rest import Rest
 from soundfix.store.state import Seat, State
-from tests.cluster.logs import within_deadline
+from tests.support.cluster.logs import within_deadline
 
 
 def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import json
 import select
 import socket
 import sqlite3
@@ -21,7 +20,6 @@ from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.worker import WorkerEnded
 from soundfix.cluster.serving.seats import Tenure
-from soundfix.model.calibration import Calibration
 from soundfix.model.errors import InputError
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tie import Tie
@@ -32,32 +30,14 @@ from soundfix.store.archive_files import RESTORED_POSITION, export_archive
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.marks import Mark
 from soundfix.store.records import LEADER, Feed, decode_entry
-from soundfix.store.settings import hash_token
-from tests.cluster.simulation import CalibratorWorker, Cluster, CoreWorker
-from tests.open_bugs import open_bug
-from tests.store.ledgers import BASE, START_S, Store, name_of, report
+from tests.support.cluster.service import cluster, new_cluster, stored_reports  # noqa: F401
+from tests.support.cluster.simulation import CalibratorWorker, CoreWorker
+from tests.support.open_bugs import open_bug
+from tests.support.store.ledgers import BASE, START_S, Store, name_of, report
+
+# ruff: noqa: F811
 
 NONE_SINCE = LaterChanges(are_all=True)
-
-
-@pytest.fixture
-def new_cluster(monkeypatch, tmp_path):
-    return lambda **options: Cluster(monkeypatch, tmp_path, Calibration(), START_S, **options)
-
-
-@pytest.fixture
-def cluster(new_cluster):
-    with new_cluster() as cluster:
-        cluster.first_tokens = {hash_token("first"): "admin"}
-        cluster.start()
-        yield cluster
-
-
-def stored_reports(cluster, node):
-    async def read():
-        return b"".join([chunk async for chunk in node.service.reports(None, None)])
-
-    return [json.loads(line) for line in cluster.call(node, read()).splitlines()]
 
 
 def test_a_read_on_any_node_shows_what_another_has_acknowledged(cluster):

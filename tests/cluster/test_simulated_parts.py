@@ -7,8 +7,8 @@ import pytest
 
 from soundfix.cluster.serving import feed
 from soundfix.simulator.truth import make_world
-from tests.cluster.restless import Restless
-from tests.cluster.test_simulated_faults import DURATION_S, FAULTS, check_promises, new_cluster, play
+from tests.support.cluster.restless import Restless
+from tests.support.cluster.simulated_faults import DURATION_S, FAULTS, check_promises, new_cluster, play
 
 WORLDS = {
     # Every part reads nearly all of this one, so that most sounds are on a border.

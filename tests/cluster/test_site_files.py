@@ -23,7 +23,7 @@ from soundfix.cluster.files.site_folder import NodeEntry
 from soundfix.cluster.ports import Ports, listen, private_ports
 from soundfix.cluster.quorum.etcd_member import find_etcd
 from soundfix.model.errors import InputError
-from tests.cluster.logs import within_deadline
+from tests.support.cluster.logs import within_deadline
 
 HOSTS = ["192.0.2.1", "192.0.2.2", "third.example"]
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.promises.distant import distant_running
-from tests.cluster.sites import ENVIRONMENT, Site, eventually
+from tests.support.cluster.sites import ENVIRONMENT, Site, eventually
 
 SATELLITE_S = 0.6
 

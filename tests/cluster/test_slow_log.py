@@ -6,10 +6,10 @@ import pytest
 from soundfix.cluster.serving.seats import SeatLost
 from soundfix.model.calibration import Calibration
 from soundfix.store.records import CALIBRATOR, LEADER, Claim
-from tests.cluster.simulation import Cluster
-from tests.cluster.test_seats import HOLDERS, WITHOUT_N2, cluster, holders, world
-from tests.cluster.test_simulated_faults import Radio, begin_fault
-from tests.store.ledgers import START_S
+from tests.support.cluster.seats import HOLDERS, WITHOUT_N2, cluster, holders, world
+from tests.support.cluster.simulated_faults import Radio, begin_fault
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S
 
 __all__ = ["cluster", "world"]
 

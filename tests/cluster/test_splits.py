@@ -28,14 +28,14 @@ from soundfix.store.retention import HORIZON_KEY, Horizon
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Sender, Withdrawal
 from soundfix.store.settings import hash_token, token_id_of
-from tests.cluster.folders import writing
-from tests.cluster.simulation import Cluster
-from tests.cluster.sites import eventually
-from tests.cluster.test_retention import delete
-from tests.cluster.test_service import stored_reports
-from tests.store.histories import add_days
-from tests.store.ledgers import BASE, START_S, Store, location, report
-from tests.web.locating import calibration
+from tests.support.cluster.folders import writing
+from tests.support.cluster.retention import delete
+from tests.support.cluster.service import stored_reports
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.sites import eventually
+from tests.support.store.histories import add_days
+from tests.support.store.ledgers import BASE, START_S, Store, location, report
+from tests.support.web.locating import calibration
 
 GATEWAY = token_id_of(hash_token("gateway"))
 

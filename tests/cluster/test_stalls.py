@@ -7,8 +7,8 @@ import pytest
 from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import Calibration
 from soundfix.store.records import LEADER
-from tests.cluster.simulation import Cluster
-from tests.store.ledgers import START_S
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S
 
 
 @pytest.mark.parametrize(("is_still", "bound_s"), [(True, 0.6), (False, 1.0)])

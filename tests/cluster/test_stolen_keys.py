@@ -14,13 +14,13 @@ from soundfix.evidence.keys import replacement_of
 from soundfix.evidence.seal import public_key
 from soundfix.store.settings import hash_token
 from soundfix.store.state import Setting
-from tests.cluster.folders import RESTORE_REAL, soundfix
-from tests.cluster.logs import DEADLINE_S
-from tests.cluster.simulation import Cluster
-from tests.cluster.sites import eventually
-from tests.cluster.test_retention import ask
-from tests.store.ledgers import START_S
-from tests.web.locating import calibration
+from tests.support.cluster.folders import RESTORE_REAL, soundfix
+from tests.support.cluster.logs import DEADLINE_S
+from tests.support.cluster.retention import ask
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.sites import eventually
+from tests.support.store.ledgers import START_S
+from tests.support.web.locating import calibration
 
 
 def is_refused(keys, port):

@@ -21,9 +21,9 @@ from soundfix.store.archive_files import read_state
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.records import Put, encode_entry, encode_record
-from tests.cluster.folders import add_reports, history_of, writing
-from tests.cluster.logs import append_all, read, within_deadline
-from tests.store.ledgers import BASE
+from tests.support.cluster.folders import add_reports, history_of, writing
+from tests.support.cluster.logs import append_all, read, within_deadline
+from tests.support.store.ledgers import BASE
 
 COUNT = 300
 

@@ -8,8 +8,8 @@ import sys
 from pathlib import Path
 
 from soundfix.cluster.ports import Ports
-from tests.cluster.logs import PATIENT_MS
-from tests.cluster.sites import eventually, group_is_gone
+from tests.support.cluster.logs import PATIENT_MS
+from tests.support.cluster.sites import eventually, group_is_gone
 
 
 def test_one_node_stops_cleanly_and_resumes_with_its_tokens_and_reports(site):

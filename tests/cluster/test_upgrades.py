@@ -24,10 +24,10 @@ from soundfix.store.records import (
 from soundfix.store.senders import Sender
 from soundfix.store.state import Setting
 from soundfix.store.versions import FORMAT, GUARDED_KEY, NewerFormat
-from tests.cluster.test_guarded_writes import TIES, bystander, cluster, unstarted
-from tests.cluster.test_service import stored_reports
-from tests.store.ledgers import BASE, START_S, report
-from tests.store.test_archive import FORMAT_1
+from tests.support.cluster.guarded_writes import TIES, bystander, cluster, unstarted
+from tests.support.cluster.service import stored_reports
+from tests.support.store.archive import FORMAT_1
+from tests.support.store.ledgers import BASE, START_S, report
 
 __all__ = ["cluster", "unstarted"]
 

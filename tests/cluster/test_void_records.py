@@ -20,8 +20,8 @@ from soundfix.store.reports.drafts import Draft
 from soundfix.store.retention import HORIZON_KEY
 from soundfix.store.sqlite_log import SqliteLog
 from soundfix.store.versions import FORMAT
-from tests.cluster.sites import eventually
-from tests.store.ledgers import Store, location, report
+from tests.support.cluster.sites import eventually
+from tests.support.store.ledgers import Store, location, report
 
 
 def test_a_node_goes_on_to_the_reports_behind_a_record_that_it_cannot_apply(site):

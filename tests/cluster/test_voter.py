@@ -17,7 +17,7 @@ from soundfix.cluster.quorum.rejoin import Start
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
 from soundfix.store.log import Trimmed, Unavailable
-from tests.cluster.logs import append_all, assert_kept, read, until_waiting, write
+from tests.support.cluster.logs import append_all, assert_kept, read, until_waiting, write
 
 
 def test_a_replica_uses_its_own_member_again_after_a_crash_and_knows_where_etcd_leads(check):

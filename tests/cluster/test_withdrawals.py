@@ -6,20 +6,12 @@ import pytest
 from soundfix.cluster.roles import calibrator_process
 from soundfix.cluster.roles.messages import Calibrate, Prepare
 from soundfix.model.calibration import Calibration
-from soundfix.model.report import Report
 from soundfix.store.records import Reports, decode_entry, encode_entry, encode_record
-from soundfix.store.senders import Sender
-from tests.cluster.simulation import CalibratorWorker, Cluster
-from tests.cluster.test_simulated_faults import read_everything
-from tests.store.ledgers import START_S, report
-from tests.web.locating import calibration, heartbeats, shot, spot
-
-ROGUE, HONEST = Sender("rogue"), Sender("honest")
-
-
-def send(cluster, reports, sender):
-    node = cluster.nodes[0]
-    assert cluster.call(node, node.service.submit(msgspec.convert(reports, list[Report]), sender)) == {}
+from tests.support.cluster.simulated_faults import read_everything
+from tests.support.cluster.simulation import CalibratorWorker, Cluster
+from tests.support.cluster.withdrawals import HONEST, ROGUE, send
+from tests.support.store.ledgers import START_S, report
+from tests.support.web.locating import calibration, heartbeats, shot, spot
 
 
 @pytest.mark.parametrize("fault", ["takeover", "restart of all"])

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from soundfix.connectors import mqtt, mqtt_sessions, node_checks
 from soundfix.connectors.mqtt import Place
-from tests.connectors.test_shared_brokers import seqs_of
-from tests.connectors.test_uplinks import EUI, TOPIC, broker, chirpstack, frame, metric, until_connected
-from tests.web.scripted import Node, wait_for
+from tests.support.connectors.shared_brokers import seqs_of
+from tests.support.connectors.uplinks import EUI, TOPIC, broker, chirpstack, frame, metric, until_connected
+from tests.support.web.scripted import Node, wait_for
 
 __all__ = ["broker"]
 

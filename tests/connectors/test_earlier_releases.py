@@ -9,11 +9,11 @@ import msgspec
 import pytest
 
 from soundfix.connectors.alert import Memo
-from tests.connectors.test_alerts import site, stored, until_corrected, until_served  # noqa: F401
-from tests.connectors.test_outbox import DAY_S
-from tests.connectors.test_tools_end_right import alert_of, send
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Node
+from tests.support.connectors.alerts import site, stored, until_corrected, until_served  # noqa: F401
+from tests.support.connectors.outbox import DAY_S
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Node
 
 RELEASES = ["0.3.0", "0.4.0", "0.5.0"]
 

@@ -5,8 +5,8 @@ import pytest
 
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from tests.calibrate.plain import START_S
-from tests.calibrate.woods import NUM_ARRAYS, Woods
+from tests.support.calibrate.plain import START_S
+from tests.support.calibrate.woods import NUM_ARRAYS, Woods
 
 
 @pytest.mark.parametrize("outage_s", [55.0, 100.0, 600.0])

@@ -20,9 +20,9 @@ from soundfix.model.report import Roster
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
-from tests.connectors.test_uplinks import chirpstack, frame
-from tests.open_bugs import open_case
-from tests.web.scripted import DEADLINE_S
+from tests.support.connectors.uplinks import chirpstack, frame
+from tests.support.open_bugs import open_case
+from tests.support.web.scripted import DEADLINE_S
 
 GATEWAY = Sender("gateway")
 TOKENS = [Token("gateway", "device", "", 0.0)]

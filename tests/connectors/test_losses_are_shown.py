@@ -14,7 +14,7 @@ from soundfix.connectors import uplinks
 from soundfix.connectors.mqtt_breaks import Breaks, _read, recent_losses, share_breaks
 from soundfix.model.report import Roster
 from soundfix.store.uplink_file import HOLD_FILE
-from tests.connectors.test_uplinks import (
+from tests.support.connectors.uplinks import (
     EUI,
     broker,
     chirpstack,
@@ -25,7 +25,7 @@ from tests.connectors.test_uplinks import (
     stored,
     until_connected,
 )
-from tests.web.scripted import Node, wait_for
+from tests.support.web.scripted import Node, wait_for
 
 __all__ = ["broker"]
 

@@ -12,12 +12,12 @@ import pytest
 from soundfix.cluster.files.keys import tls_context
 from soundfix.connectors import cot, outbox, webhook
 from soundfix.connectors.alert import Undelivered
-from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
-from tests.connectors.test_outbox import Run
-from tests.connectors.test_tools_end_right import alert_of, send
-from tests.connectors.tools import loopback_identity
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, wait_for
+from tests.support.connectors.alerts import count, site, until_placed  # noqa: F401
+from tests.support.connectors.outbox import Run
+from tests.support.connectors.tools import loopback_identity
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Author, wait_for
 
 DAY_S = 86_400
 

@@ -8,10 +8,10 @@ import pytest
 
 from soundfix.connectors import outbox
 from soundfix.connectors.earthranger import event_id
-from tests.connectors.test_alerts import count, site, until_placed, until_served  # noqa: F401
-from tests.connectors.test_outbox import DAY_S, Run
-from tests.connectors.test_tools_end_right import alert_of, send
-from tests.web.scripted import Author, Node, wait_for
+from tests.support.connectors.alerts import count, site, until_placed, until_served  # noqa: F401
+from tests.support.connectors.outbox import DAY_S, Run
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.web.scripted import Author, Node, wait_for
 
 
 @pytest.fixture(autouse=True)

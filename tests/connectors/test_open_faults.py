@@ -17,12 +17,12 @@ from soundfix.connectors.sections import read_sections
 from soundfix.connectors.tables import Destination, Table
 from soundfix.districts.overview import Overview
 from soundfix.model.calibration import CHANGE, Reason
-from tests.connectors.test_outbox import DAY_S
-from tests.connectors.test_phones_end_right import REFUSED, Calls
-from tests.connectors.test_waking_the_right_ranger import geojson
-from tests.locate.forest import START_S
-from tests.open_bugs import open_bug
-from tests.site.stage import GROVE
+from tests.support.connectors.outbox import DAY_S
+from tests.support.connectors.phones_end_right import REFUSED, Calls
+from tests.support.connectors.waking_the_right_ranger import geojson
+from tests.support.locate.forest import START_S
+from tests.support.open_bugs import open_bug
+from tests.support.site.stage import GROVE
 
 
 @pytest.mark.parametrize("refused_s", [0, 5])

@@ -31,13 +31,13 @@ from soundfix.connectors.notices import Notifier
 from soundfix.connectors.problems import Problem, Sign
 from soundfix.connectors.tables import Destination, Table
 from soundfix.model.calibration import CHANGE, Reason, State
-from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
-from tests.connectors.test_certificates import issue
-from tests.connectors.test_outbox import DAY_S
-from tests.connectors.test_waking_the_right_ranger import ask_for, phone  # noqa: F401
-from tests.web.maps import Axes, beat
-from tests.web.maps import calibration as calibration_of
-from tests.web.scripted import Node, region, wait_for
+from tests.support.connectors.alerts import count, site, until_placed  # noqa: F401
+from tests.support.connectors.certificates import issue
+from tests.support.connectors.outbox import DAY_S
+from tests.support.connectors.waking_the_right_ranger import ask_for, phone  # noqa: F401
+from tests.support.web.maps import Axes, beat
+from tests.support.web.maps import calibration as calibration_of
+from tests.support.web.scripted import Node, region, wait_for
 
 
 @pytest.fixture

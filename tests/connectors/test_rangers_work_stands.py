@@ -11,12 +11,12 @@ import pytest
 from soundfix.connectors import outbox
 from soundfix.connectors.alert import Undelivered
 from soundfix.connectors.earthranger import event_id
-from tests.connectors.test_alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
-from tests.connectors.test_outbox import DAY_S, Run
-from tests.connectors.test_tools_end_right import alert_of, send
-from tests.open_bugs import open_bug
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, wait_for
+from tests.support.connectors.alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
+from tests.support.connectors.outbox import DAY_S, Run
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.open_bugs import open_bug
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Author, wait_for
 
 VISITED = {"latitude": 54.0, "longitude": -2.0}
 ENTRIES = {

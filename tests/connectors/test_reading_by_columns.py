@@ -7,8 +7,8 @@ import pytest
 from soundfix.connectors.alert import Traits
 from soundfix.connectors.outbox import Outbox
 from soundfix.connectors.told import Place, Records
-from tests.site.packed_lines import stretch_of
-from tests.web.scripted import Author
+from tests.support.site.packed_lines import stretch_of
+from tests.support.web.scripted import Author
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -3,8 +3,8 @@
 import socket
 import threading
 
-from tests.connectors.test_alerts import site, until_placed
-from tests.web.scripted import wait_for
+from tests.support.connectors.alerts import site, until_placed
+from tests.support.web.scripted import wait_for
 
 __all__ = ["site"]
 

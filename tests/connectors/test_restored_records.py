@@ -5,9 +5,9 @@ import time
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.store.archive_files import RESTORED_POSITION, restore_archive
-from tests.connectors.test_alerts import site, until_placed, until_served
-from tests.connectors.test_waking_the_right_ranger import phone
-from tests.web.scripted import Node, wait_for
+from tests.support.connectors.alerts import site, until_placed, until_served
+from tests.support.connectors.waking_the_right_ranger import phone
+from tests.support.web.scripted import Node, wait_for
 
 __all__ = ["phone", "site"]
 LOST = b"may never be corrected or retracted"

@@ -7,9 +7,9 @@ import pytest
 from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
-from tests.connectors.test_uplinks import chirpstack, frame, post, refuse, stored, things_stack
-from tests.open_bugs import open_bug
-from tests.web.scripted import Node, wait_for
+from tests.support.connectors.uplinks import chirpstack, frame, post, refuse, stored, things_stack
+from tests.support.open_bugs import open_bug
+from tests.support.web.scripted import Node, wait_for
 
 
 def stamped(server, seq, stamp):

@@ -12,7 +12,8 @@ from paho.mqtt.client import topic_matches_sub
 from soundfix.cluster.files.settings import MqttSettings
 from soundfix.connectors.mqtt import Place
 from soundfix.connectors.mqtt_link import Link, pattern_of
-from tests.connectors.test_uplinks import (
+from tests.support.connectors.shared_brokers import seqs_of
+from tests.support.connectors.uplinks import (
     TOPIC,
     broker,
     chirpstack,
@@ -22,7 +23,7 @@ from tests.connectors.test_uplinks import (
     stored,
     until_connected,
 )
-from tests.web.scripted import DEADLINE_S, Node, wait_for
+from tests.support.web.scripted import DEADLINE_S, Node, wait_for
 
 __all__ = ["broker"]
 
@@ -44,10 +45,6 @@ def test_each_uplink_reaches_a_working_node_whichever_minority_fails(num_replica
 def publish(broker, seqs):
     messages = [(TOPIC, chirpstack(frame(seq)), 0) for seq in seqs]
     paho.mqtt.publish.multiple(messages, hostname="127.0.0.1", port=broker.port)
-
-
-def seqs_of(*nodes):
-    return sorted(each["seq"] for node in nodes for each in stored(node))
 
 
 def test_four_nodes_take_each_uplink_twice_and_miss_none_while_one_is_paused_or_stopped(broker, tmp_path):

@@ -10,11 +10,11 @@ import pytest
 from soundfix.connectors import courier, floods, messages
 from soundfix.connectors.alert import Memo, Undelivered
 from soundfix.connectors.locale import Locale
-from tests.connectors.test_alerts import site, until_corrected, until_placed, until_served
-from tests.connectors.test_tools_end_right import alert_of
-from tests.connectors.test_waking_the_right_ranger import ask_for, phone
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, wait_for
+from tests.support.connectors.alerts import site, until_corrected, until_placed, until_served
+from tests.support.connectors.tools_end_right import alert_of
+from tests.support.connectors.waking_the_right_ranger import ask_for, phone
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Author, wait_for
 
 __all__ = ["phone", "site"]
 

@@ -14,11 +14,11 @@ from soundfix.connectors.courier import Shelf
 from soundfix.connectors.tables import find_moves
 from soundfix.connectors.told import Place, Records, Told
 from soundfix.store.records import LEADER
-from tests.connectors.test_alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
-from tests.connectors.test_outbox import DAY_S
-from tests.connectors.test_tools_end_right import alert_of, send
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, Node, wait_for
+from tests.support.connectors.alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
+from tests.support.connectors.outbox import DAY_S
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Author, Node, wait_for
 
 
 def add_table_for_other_sounds(site):  # noqa: F811

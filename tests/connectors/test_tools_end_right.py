@@ -10,27 +10,11 @@ import pytest
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.connectors import http, outbox, webhook
-from soundfix.connectors.alert import Alert, Undelivered
-from soundfix.site.feed.incidents import summarise
-from tests.connectors.test_alerts import count, open_tool, site, until_placed  # noqa: F401
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Author, wait_for
-
-
-def send(site, name, *alerts):  # noqa: F811
-    async def run():
-        (settings,) = (
-            each for each in load_settings(site.folder / "soundfix.toml").alerts if each.name == name
-        )
-        async with contextlib.aclosing(open_tool(settings)) as tool:
-            for alert in alerts:
-                await tool.send(alert, site.memo)
-
-    asyncio.run(run())
-
-
-def alert_of(news, *lines, time_s=None):
-    return Alert(news, summarise(lines), int(lines[-1].cursor), time_s or time.time())
+from soundfix.connectors.alert import Undelivered
+from tests.support.connectors.alerts import count, open_tool, site, until_placed  # noqa: F401
+from tests.support.connectors.tools_end_right import alert_of, send
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Author, wait_for
 
 
 def test_a_line_that_comes_while_an_incident_is_read_gets_a_higher_revision(site, monkeypatch):  # noqa: F811

@@ -18,8 +18,8 @@ from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.store.senders import Sender
 from soundfix.store.uplink_file import Uplink, UplinkFile
 from soundfix.web.radios import _Waiter
-from tests.cluster.logs import within_deadline
-from tests.connectors.test_uplinks import frame
+from tests.support.cluster.logs import within_deadline
+from tests.support.connectors.uplinks import frame
 
 
 class Network:

@@ -18,28 +18,10 @@ from soundfix.connectors.locale import Locale
 from soundfix.connectors.sections import read_sections
 from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse
-from tests.connectors.test_alerts import count, site, until_placed, until_served  # noqa: F401
-from tests.connectors.tools import Mailbox, Phone
-from tests.web.scripted import degrees, wait_for
-
-PAGE = "https://soundfix.example.org"
-
-
-def ring(west, south, east, north):
-    corners = [(west, south), (east, south), (east, north), (west, north), (west, south)]
-    return [list(degrees(x, y)[::-1]) for x, y in corners]
-
-
-RINGS = {"North": ring(0, 1000, 1000, 2000), "Río Sur": ring(0, 0, 1000, 1000)}
-
-
-def geojson(key="name", rings=RINGS):
-    features = [
-        {"type": "Feature", "properties": {key: name}, "geometry": {"type": "Polygon", "coordinates": [each]}}
-        for name, each in rings.items()
-    ]
-    gate = {"type": "Feature", "properties": None, "geometry": {"type": "Point", "coordinates": [0, 0]}}
-    return json.dumps({"type": "FeatureCollection", "features": [gate, *features]}, ensure_ascii=False)
+from tests.support.connectors.alerts import count, site, until_placed, until_served  # noqa: F401
+from tests.support.connectors.tools import Mailbox
+from tests.support.connectors.waking_the_right_ranger import PAGE, RINGS, ask_for, geojson, phone  # noqa: F401
+from tests.support.web.scripted import wait_for
 
 
 def kml(name="<name> {} </name>", point="{},{},0"):
@@ -97,24 +79,6 @@ def test_a_file_of_sections_as_map_tools_save_it_gives_the_clean_result(data):
 def test_a_bad_file_of_sections_is_refused_with_the_cause(data, cause):
     with pytest.raises(InputError, match=cause):
         read_sections(data)
-
-
-@pytest.fixture
-def phone(site):  # noqa: F811
-    """The site gets sections, and its table `second` becomes a ranger's phone."""
-    made = Phone()
-    (site.folder / "beats.geojson").write_text(geojson())
-    (site.folder / "phones.urls").write_text(f"# Ada\n{made.apprise_url}\n")
-    old = f'tool = "webhook", url = "{site.second.url}", secret_file = "hook.key"'
-    site.edit(old, 'tool = "apprise", urls_file = "phones.urls"')
-    table = f'site = {{sections = "beats.geojson", time_zone = "Africa/Johannesburg", page_url = "{PAGE}/"}}'
-    site.edit("alerts = [", f"{table}\nalerts = [")
-    yield made
-    made.close()
-
-
-def ask_for(site, keys):  # noqa: F811
-    site.edit('"phones.urls"', f'"phones.urls", {keys}')
 
 
 def test_a_ranger_is_told_of_a_shot_once_and_again_only_if_he_would_go_wrong(site, phone):  # noqa: F811

@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 import soundfile
 
-from tests.detect.test_detect_command import audio, run  # noqa: F401
-from tests.web.scripted import Node
+from tests.support.detect.detect_command import audio, run  # noqa: F401
+from tests.support.web.scripted import Node
 
 # ruff: noqa: F811
 

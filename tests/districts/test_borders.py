@@ -8,7 +8,7 @@ import pytest
 from soundfix.districts.compose import compose
 from soundfix.districts.stitching.times import TimeShift
 from soundfix.simulator.truth import make_world
-from tests.districts.sites import (
+from tests.support.districts.sites import (
     altered_world,
     bisected,
     by_ground,

@@ -1,6 +1,5 @@
 """Arrays keep their pasts, and frames their names, while arrays, ties and districts change."""
 
-from dataclasses import replace
 from functools import partial
 from itertools import pairwise
 
@@ -13,9 +12,9 @@ from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import WHOLE_SITE, Planned
 from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tie import MIRRORED
-from soundfix.simulator.fleet import CHANGE, draw_clocks, draw_placements, in_order
 from soundfix.simulator.truth import make_world
-from tests.districts.sites import (
+from tests.support.districts.changing_plans import CARRIED_S, with_one_carried
+from tests.support.districts.sites import (
     altered_world,
     bisected,
     by_ground,
@@ -29,25 +28,6 @@ from tests.districts.sites import (
 )
 
 DAY_S = 86_400.0
-CARRIED_S = 110.0
-
-
-def with_one_carried(stage):
-    """The array at one end of the site is switched off, and hung again near the other end."""
-    fleet, rng, time_s = stage.fleet, np.random.default_rng(0), np.array([CARRIED_S])
-    before, xy_m = fleet.placements.copy(), fleet.placements["position_m"][:, :2]
-    order = np.argsort(xy_m[:, np.ptp(xy_m, axis=0).argmax()])
-    array = order[15:16]
-    before["until_s"][array] = CARRIED_S
-    after = draw_placements(stage.land, rng, array, xy_m[order[-40:]].mean(axis=0)[None], time_s)
-    boot = draw_clocks(rng, array, fleet.clocks["boot"][array] + 1, time_s)
-    fleet = replace(
-        fleet,
-        placements=in_order(np.concatenate([before, after])),
-        clocks=in_order(np.concatenate([fleet.clocks, boot])),
-        changes=np.array([(array[0], "move", CARRIED_S, np.inf)], CHANGE),
-    )
-    return replace(stage, fleet=fleet)
 
 
 @pytest.fixture(scope="module")

@@ -9,9 +9,10 @@ from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model import earth
-from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame, State
+from soundfix.model.calibration import Calibration, State
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
+from tests.support.districts.cutting_by_places import map_of
 
 OWN, MARGIN_M = 200, 700.0
 ORIGIN = (-24.0, 31.5)
@@ -26,15 +27,6 @@ def scattered_m(count, seed=0):
 def ties_at(xy_m, origin=ORIGIN):
     lons, lats = earth.projection(origin)(*xy_m.T, inverse=True)
     return [Tie(f"a{array}", lats[array], lons[array], 7.0) for array in range(len(xy_m))]
-
-
-def map_of(xy_m, origin=None):
-    arrays, placements = np.zeros(len(xy_m), ARRAY), np.zeros(len(xy_m), PLACEMENT)
-    placements["array"] = np.arange(len(xy_m))
-    placements["position_m"][:, :2] = xy_m
-    arrays["placement"] = np.where(np.isnan(xy_m[:, 0]), NO_ROW, placements["array"])
-    arrays["state"] = State.CALIBRATED
-    return Calibration((Frame("f1", origin),), np.zeros(1, REGION), arrays, placements)
 
 
 class Site:

@@ -17,8 +17,8 @@ from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
 from soundfix.model.calibration import Calibration, State
-from tests.districts.large_sites import judged, uneven_park
-from tests.districts.test_cutting_by_places import map_of
+from tests.support.districts.cutting_by_places import map_of
+from tests.support.districts.large_sites import judged, uneven_park
 
 NUM_ARRAYS, OWN = 1600, 400
 

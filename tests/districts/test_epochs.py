@@ -23,7 +23,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.replaying.calibration_run import Hosting
 from soundfix.store.district_epochs import Chain, VersionChain
 from soundfix.store.epochs import pack_calibration
-from tests.districts.sites import calibrated, cut, recording_of, start
+from tests.support.districts.sites import calibrated, cut, recording_of, start
 
 OPTIONS = CalibratorOptions()
 STOPPED_S = 100.0

@@ -8,10 +8,10 @@ import pytest
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
-from tests.districts.large_sites import Park
-from tests.locate.forest import START_S, numbered
-from tests.open_bugs import open_case
-from tests.site.stage import GROVE, heartbeats, shots
+from tests.support.districts.large_sites import Park
+from tests.support.locate.forest import START_S, numbered
+from tests.support.open_bugs import open_case
+from tests.support.site.stage import GROVE, heartbeats, shots
 
 
 @pytest.mark.parametrize("num_false", [3900, open_case(4000, reason="Every name counts towards a cut")])

@@ -7,8 +7,8 @@ import pytest
 from soundfix.model import earth
 from soundfix.model.calibration import Frame
 from soundfix.site.epochs.epoch import geolocate
-from tests.districts.drawn import DrawnSite
-from tests.districts.test_stitcher import stitched
+from tests.support.districts.drawn import DrawnSite
+from tests.support.districts.stitcher import stitched
 
 WGS84 = pyproj.Geod(ellps="WGS84")
 

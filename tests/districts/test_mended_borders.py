@@ -9,7 +9,7 @@ import pytest
 from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.districts.stitching import assembly, network
 from soundfix.simulator.truth import make_world
-from tests.districts.sites import cut, replayed, start
+from tests.support.districts.sites import cut, replayed, start
 
 MENDED_S = 100.0  # The fault ends here, when the first map has been in use for 35 s.
 END_S = 200.0  # This leaves time for a new fit of the stitch, which may wait a minute.

@@ -8,8 +8,8 @@ from soundfix.districts.shortlist import Shortlist
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster, tabulate
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from tests.store.ledgers import report
-from tests.web.locating import NAMES, calibration
+from tests.support.store.ledgers import report
+from tests.support.web.locating import NAMES, calibration
 
 
 def told(shortlist, site, names):

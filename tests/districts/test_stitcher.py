@@ -14,11 +14,8 @@ from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.overview import Overview, briefs_of, stitched_briefs
 from soundfix.districts.stitching.pieces import condense
 from soundfix.model.calibration import position_covariance_m2
-from tests.districts.drawn import NOW_S, DrawnSite
-
-
-def stitched(site):
-    return compose(site.plan, site.maker().advance(NOW_S).stitch, site.versions)
+from tests.support.districts.drawn import NOW_S, DrawnSite
+from tests.support.districts.stitcher import stitched
 
 
 def squared_sigmas(site, found):
@@ -70,7 +67,7 @@ def test_bowed_districts_meet_without_a_step_in_height(monkeypatch):
         pairs = pairs[np.ptp(site.plan.home[found["array"][pairs]], axis=1) > 0]
         return np.quantile(np.ptp(found["position_m"][pairs, 2], axis=1), 0.9)
 
-    monkeypatch.setattr("tests.districts.drawn.condense", bowed)
+    monkeypatch.setattr("tests.support.districts.drawn.condense", bowed)
     stitch = (site := DrawnSite(3, 3, 1000, 8, 0.0, seed=2)).maker().advance(NOW_S).stitch
     rigid = {key: replace(each, bumps_m=None) for key, each in stitch.alignments.items()}
     assert steps_m(stitch) < 8.0 < 20.0 < steps_m(replace(stitch, alignments=rigid))
@@ -98,7 +95,7 @@ def test_a_bent_map_that_alone_joins_two_others_leaves_them_inside_their_ellipse
         return condense(found, arrays, assignment, ties if assignment.district == 0 else [])
 
     site = DrawnSite(3, 1, 300, 24, 1.0, seed=1)
-    monkeypatch.setattr("tests.districts.drawn.condense", kinked)
+    monkeypatch.setattr("tests.support.districts.drawn.condense", kinked)
     site.versions = [site.version(assignment) for assignment in assign(site.plan, 1)]
     assert np.mean(squared_sigmas(site, stitched(site)) > 5.99) <= 0.05
 

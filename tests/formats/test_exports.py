@@ -10,7 +10,7 @@ from shapely import Point, bounds, from_geojson, get_parts
 
 from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, flatten
 from soundfix.site.feed.incidents import summarise
-from tests.web.scripted import Author
+from tests.support.web.scripted import Author
 
 AWKWARD = '=HYPERLINK("x"), <b>&\x01\n"é"'
 

@@ -12,8 +12,8 @@ from soundfix.formats.outlines import read_polygons
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.plan.ground import Ground
+from tests.support.web.arrays import run
 from tests.web.conftest import node  # noqa: F401
-from tests.web.test_arrays import run
 
 
 @pytest.mark.parametrize("letters", ["S,{},W", "south,{},West"])

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from soundfix.model.report import OTHER_KIND
-from tests.locate.forest import hear
-from tests.locate.test_coincidences import NEW, QUIET
-from tests.open_bugs import open_bug
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
+from tests.support.locate.coincidences import NEW, QUIET
+from tests.support.locate.forest import hear
+from tests.support.open_bugs import open_bug
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
 
 def barks(x_m, y_m, times_s, count):

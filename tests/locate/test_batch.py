@@ -7,7 +7,7 @@ from soundfix.locate.batch import associate
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.noise import Noise
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.locate.forest import START_S, changed, forest, hear, numbered
+from tests.support.locate.forest import START_S, changed, forest, hear, numbered
 
 SITE = forest()
 

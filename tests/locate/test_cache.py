@@ -8,8 +8,7 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.locate.state.heard import HEARD
 from soundfix.locate.state.memory import LISTENER, RECENT, empty_memory, heard_between, note_heard, with_room
 from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
-
-from .forest import START_S, changed, forest
+from tests.support.locate.forest import START_S, changed, forest
 
 
 def test_every_row_of_the_large_tables_begins_a_line():

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.locate.locator import Locator
-
-from .forest import forest, hear, numbered, play, standing
+from tests.support.locate.forest import forest, hear, numbered, play, standing
 
 SITE = forest()
 NUM_PAIRS = 60

@@ -5,8 +5,18 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
-
-from .forest import SPEED_MPS, START_S, changed, drone, error_m, forest, hear, numbered, play, standing
+from tests.support.locate.forest import (
+    SPEED_MPS,
+    START_S,
+    changed,
+    drone,
+    error_m,
+    forest,
+    hear,
+    numbered,
+    play,
+    standing,
+)
 
 SITE = forest()
 CRAG_M = np.array([100.0, -70.0])

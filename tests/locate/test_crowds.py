@@ -10,28 +10,18 @@ from bench.locator import figures, judge, learned_calibration, stream
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
-from soundfix.locate.proposal import Sort
 from soundfix.simulator.scoring.areas import split_into_areas
 from soundfix.simulator.truth import make_world
-from tests.locate.forest import CHAINSAW, changed, drone, error_m, forest, hear, numbered, play, standing
-from tests.locate.test_shortfalls import second_world
-
-SITE = forest()
-CAMP_M = np.array([100.0, -70.0, 0.0])
-
-
-def camp(until_s, seed=0):
-    """Two sounds a second within 25 m of one place, never on top of each other."""
-    rng = np.random.default_rng(seed)
-    times_s = np.arange(0, until_s, 0.5)
-    places_m = CAMP_M[:2] + rng.uniform(-25, 25, (len(times_s), 2))
-    reports = numbered(*(hear(SITE, *at_m, time_s) for at_m, time_s in zip(places_m, times_s, strict=True)))
-    reports["kind"] = CHAINSAW
-    return reports
-
-
-def runs(proposals):
-    return [each for each in proposals if each.fix and each.sort != Sort.BANG]
+from tests.support.locate.crowds import CAMP_M, SITE, camp, runs
+from tests.support.locate.forest import (
+    changed,
+    drone,
+    error_m,
+    numbered,
+    play,
+    standing,
+)
+from tests.support.locate.shortfalls import second_world
 
 
 def test_a_busy_camp_at_the_edge_of_a_site_makes_few_ghosts():

@@ -6,7 +6,7 @@ import pytest
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95
-from tests.locate.forest import blinded, changed, forest, hear, numbered, play, sigmas2, standing
+from tests.support.locate.forest import blinded, changed, forest, hear, numbered, play, sigmas2, standing
 
 LOCATORS = {
     "stream": lambda site, reports: standing(play(Locator(site), reports)),

@@ -9,9 +9,19 @@ from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import OTHER_KIND
-
-from .forest import CHAINSAW, GUNSHOT, START_S, changed, drone, forest, numbered, play, sigmas2, standing
-from .test_sky import strays
+from tests.support.locate.forest import (
+    CHAINSAW,
+    GUNSHOT,
+    START_S,
+    changed,
+    drone,
+    forest,
+    numbered,
+    play,
+    sigmas2,
+    standing,
+)
+from tests.support.locate.sky import strays
 
 CLUTTER_HZ = 0.2
 _SITE = changed(forest(side=9), "placements", sensing=Sensing.AZIMUTH, frame_from_array=np.eye(3))

@@ -8,9 +8,8 @@ import pytest
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
-
-from .forest import changed, hear, numbered, play, sigmas2
-from .test_cracks import HEADINGS_RAD, MUZZLE_M, SITE, blurred, hear_rifle, share_missed
+from tests.support.locate.cracks import HEADINGS_RAD, MUZZLE_M, SITE, blurred, hear_rifle, share_missed
+from tests.support.locate.forest import changed, hear, numbered, play, sigmas2
 
 CLOCK_SIGMA_S = 0.05
 QUIET = replace(

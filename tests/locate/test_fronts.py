@@ -5,8 +5,7 @@ from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import REPORT
-
-from .forest import (
+from tests.support.locate.forest import (
     GUNSHOT,
     RADIO_S,
     SPEED_MPS,

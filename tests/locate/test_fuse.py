@@ -12,7 +12,7 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.locate.state.memory import MAX_MEMBERS, empty_memory, with_room
 from soundfix.locate.state.scene import MAX_NEAR, find_near, lay_out
 from soundfix.model.calibration import ClockIndex
-from tests.locate.forest import SPEED_MPS, START_S, changed, forest, hear
+from tests.support.locate.forest import SPEED_MPS, START_S, changed, forest, hear
 
 SITE = forest()
 

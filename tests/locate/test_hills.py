@@ -9,8 +9,7 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
 from soundfix.model.ground import LEAST_ROUGHNESS
 from soundfix.model.location import SIGMAS_95
-
-from .forest import changed, drone, forest, hear, numbered, play, sigmas2, standing
+from tests.support.locate.forest import changed, drone, forest, hear, numbered, play, sigmas2, standing
 
 _LEVEL = forest()
 # A quiet valley whose arrays all stand on its floor, which ends about 810 m from the middle.

@@ -11,7 +11,7 @@ from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.truth import make_world
-from tests.locate.forest import (
+from tests.support.locate.forest import (
     SPEED_MPS,
     START_S,
     blinded,

@@ -6,12 +6,12 @@ import pytest
 from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.report import OTHER_KIND
-from tests.locate.forest import drone, hear, numbered, play, sigmas2, standing
-from tests.locate.test_coincidences import QUIET, located
-from tests.locate.test_crowds import CAMP_M, SITE, camp, runs
-from tests.locate.test_volleys import TOWN, volley
-from tests.open_bugs import open_bug, open_case
-from tests.site.stage import GROVE, Stage
+from tests.support.locate.coincidences import QUIET, located
+from tests.support.locate.crowds import CAMP_M, SITE, camp, runs
+from tests.support.locate.forest import drone, hear, numbered, play, sigmas2, standing
+from tests.support.locate.volleys import TOWN, volley
+from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.stage import GROVE, Stage
 
 
 @pytest.mark.parametrize("num_direct", [16, open_case(8, reason="An image must not outnumber its sound")])

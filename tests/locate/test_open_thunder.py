@@ -4,12 +4,11 @@ import numpy as np
 
 from soundfix.locate.locator import Locator
 from soundfix.model.measurement import Sensing
-from tests.open_bugs import open_bug
-from tests.site.stage import GROVE
-from tests.site.test_unplaced import thunder
-
-from .forest import GUNSHOT, changed, numbered, play, sigmas2
-from .test_coincidences import QUIET
+from tests.support.locate.coincidences import QUIET
+from tests.support.locate.forest import GUNSHOT, changed, numbered, play, sigmas2
+from tests.support.open_bugs import open_bug
+from tests.support.site.stage import GROVE
+from tests.support.site.unplaced import thunder
 
 
 def clap(from_m):

@@ -15,8 +15,8 @@ from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.noise import RANGE_KNOTS
 from soundfix.simulator.truth import load_world
-from tests.locate.forest import GUNSHOT, START_S, changed, error_m, hear, numbered, play, standing
-from tests.locate.test_surges import SITE, drops
+from tests.support.locate.forest import GUNSHOT, START_S, changed, error_m, hear, numbered, play, standing
+from tests.support.locate.surges import SITE, drops
 
 SPOT_M = (100, -70)
 # Every track is published, but only once its witnesses have been heard.

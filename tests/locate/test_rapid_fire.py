@@ -7,10 +7,10 @@ import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95, Ellipse
-from tests.locate.forest import START_S, changed, hear, numbered, play, sigmas2, standing
-from tests.locate.test_coincidences import NEW
-from tests.open_bugs import open_bug
-from tests.site.stage import GROVE, Stage, heartbeats
+from tests.support.locate.coincidences import NEW
+from tests.support.locate.forest import START_S, changed, hear, numbered, play, sigmas2, standing
+from tests.support.open_bugs import open_bug
+from tests.support.site.stage import GROVE, Stage, heartbeats
 
 CLOCK_SIGMA_S, NUM_BURSTS, NUM_VOLLEYS = 0.05, 40, 20
 

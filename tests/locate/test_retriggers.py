@@ -10,9 +10,9 @@ from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.report import OTHER_KIND
 from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
-
-from .forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, standing
-from .test_sky import strays
+from tests.support.locate.forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, standing
+from tests.support.locate.retriggers import retriggers
+from tests.support.locate.sky import strays
 
 SITE = forest()
 GAP_S = 6.0  # between one sound of a day and the next
@@ -26,17 +26,6 @@ def day(count, kinds=(GUNSHOT, OTHER_KIND, OTHER_KIND), volley_s=(0.0,), seed=0)
             parts.append(sound := hear(SITE, *spot_m, GAP_S * turn + after_s, count=16))
             sound["kind"], sound["level_db"] = kinds[turn % len(kinds)], 90 - np.arange(16)
     return numbered(*parts)
-
-
-def retriggers(reports, gap_s, fainter_db=0.0, seed=0):
-    rng, again = np.random.default_rng(seed), reports.copy()
-    gaps_s = gap_s * rng.uniform(0.93, 1.07, len(again))
-    again["array_time_s"] += gaps_s
-    again["received_s"] += gaps_s
-    again["level_db"] -= fainter_db
-    doa = again["doa"] + rng.normal(0, 0.03, (len(again), 3))
-    again["doa"] = doa / np.linalg.norm(doa, axis=1, keepdims=True)
-    return again
 
 
 def events_by_turn(reports, count, site=SITE):

@@ -5,7 +5,7 @@ import numpy as np
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Sort
-from tests.locate.forest import CHAINSAW, START_S, drone, forest, hear, numbered, play, standing
+from tests.support.locate.forest import CHAINSAW, START_S, drone, forest, hear, numbered, play, standing
 
 SITE = forest()
 SITE.noise.onset_sigma_s[CHAINSAW] = 0.04

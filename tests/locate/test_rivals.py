@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from soundfix.locate.locator import Locator
-from tests.locate.forest import START_S, forest, hear, numbered, play
+from tests.support.locate.forest import START_S, forest, hear, numbered, play
 
 SITE = forest()
 NUM_BURSTS = 3000

@@ -13,7 +13,7 @@ from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.locate.sustained.lines import at_worse_end
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
-from tests.locate.forest import (
+from tests.support.locate.forest import (
     CHAINSAW,
     GUNSHOT,
     RADIO_S,

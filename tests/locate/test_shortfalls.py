@@ -1,33 +1,22 @@
 """Promises that are hard to keep, even on the true map. docs/limits.md lists those that fail."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
 from bench import odds
 from bench.locator import figures, judge, learned_calibration, stream
-from bench.second_world.folder import write_world
-from bench.second_world.scenarios import SCENARIOS
-from bench.second_world.world import generate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
 from soundfix.model.location import SIGMAS_95
-from soundfix.simulator.truth import load_world
-
-from .forest import START_S, drone, error_m, forest, numbered, play, sigmas2, standing
+from tests.support.locate.forest import START_S, drone, error_m, forest, numbered, play, sigmas2, standing
+from tests.support.locate.shortfalls import second_world
 
 SITE = forest(side=9)
 
 
 def falls_short(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def second_world(folder, scenario, seed, **changes):
-    write_world(generate(replace(SCENARIOS[scenario], **changes), seed), folder)
-    return load_world(folder)
 
 
 @falls_short("three or four faint reports in rain agree no better than drops do")

@@ -7,24 +7,21 @@ import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95
-from soundfix.model.report import OTHER_KIND, REPORT
-
-from .forest import (
-    RADIO_S,
+from soundfix.model.report import OTHER_KIND
+from tests.support.locate.forest import (
     SPEED_MPS,
     START_S,
     changed,
     drone,
     error_m,
-    forest,
     hear,
     numbered,
     play,
     sigmas2,
     standing,
 )
+from tests.support.locate.sky import SITE, strays
 
-SITE = forest(side=9)
 # Onsets that are this unsure let chance reports fit a place more often.
 BLURRED = replace(SITE, noise=replace(SITE.noise, onset_sigma_s=10 * SITE.noise.onset_sigma_s))
 HELICOPTER = 7  # as the reports' `sender`, which the locator does not read
@@ -36,22 +33,6 @@ def helicopter(seed, y_m=100.0, x_m=-3200.0, until_s=130):
         SITE, start_m, 0, until_s, velocity_mps=(45, 0), half_range_m=2000, seed=seed, kind=OTHER_KIND
     )
     reports["sender"] = HELICOPTER
-    return reports
-
-
-def strays(rng, until_s, rate_hz):
-    """False reports, from near the horizon."""
-    reports = np.zeros(round(rate_hz * until_s * len(SITE.placements)), REPORT)
-    arrays = reports["array"] = rng.integers(len(SITE.placements), size=len(reports))
-    onset_s = START_S + rng.uniform(0, until_s, len(reports))
-    reports["kind"], reports["reliability"], reports["level_db"] = OTHER_KIND, 0.8, np.nan
-    reports["array_time_s"], reports["received_s"] = (
-        onset_s + SITE.clocks["offset_s"][arrays],
-        onset_s + RADIO_S,
-    )
-    toward = rng.normal(0, [1, 1, 0.15], (len(reports), 3))
-    toward /= np.linalg.norm(toward, axis=1, keepdims=True)
-    reports["doa"] = np.vecmat(toward, SITE.placements["frame_from_array"][arrays])
     return reports
 
 

@@ -12,7 +12,7 @@ from soundfix.model.location import SIGMAS_95
 from soundfix.model.noise import RANGE_KNOTS
 from soundfix.model.report import REPORT
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.locate.forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, sigmas2
+from tests.support.locate.forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, sigmas2
 
 SONG_HALF_RANGE_M, USUAL_HALF_RANGE_M = 200.0, 650.0
 

@@ -8,37 +8,20 @@ from bench.odds import calm_calibration, figures, outcomes, phases, reliability
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.locate.options import LocatorOptions
-from soundfix.model.report import OTHER_KIND, REPORT
+from soundfix.model.report import OTHER_KIND
 from soundfix.simulator.truth import make_world
-from tests.locate.forest import (
-    GUNSHOT,
-    RADIO_S,
+from tests.support.locate.forest import (
     START_S,
     blinded,
     error_m,
-    forest,
     hear,
     numbered,
     play,
     standing,
 )
+from tests.support.locate.surges import EVERY_ARRAY, SITE, drops
 
-SITE = forest(side=12)
-EVERY_ARRAY = np.arange(144)
 WEST = EVERY_ARRAY[:72]
-
-
-def drops(rate_hz, from_s, until_s, arrays=EVERY_ARRAY, seed=0):
-    """False reports that look like shots, at random moments and from all round."""
-    rng, count = np.random.default_rng(seed), round(rate_hz * len(arrays) * (until_s - from_s))
-    reports, onset_s = np.zeros(count, REPORT), START_S + rng.uniform(from_s, until_s, count)
-    reports["array"], reports["kind"], reports["level_db"] = rng.choice(arrays, count), GUNSHOT, np.nan
-    reports["array_time_s"] = onset_s + SITE.clocks["offset_s"][reports["array"]]
-    reports["received_s"], reports["reliability"] = onset_s + RADIO_S, rng.uniform(0.3, 1, count)
-    toward = rng.normal(0, [1, 1, 0.3], (count, 3))
-    toward /= np.linalg.norm(toward, axis=1, keepdims=True)
-    reports["doa"] = np.vecmat(toward, SITE.placements["frame_from_array"][reports["array"]])
-    return reports
 
 
 def surge_hz(locator):

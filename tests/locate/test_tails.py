@@ -5,11 +5,10 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
-from tests.open_bugs import open_case
-from tests.site.stage import GROVE
-
-from .forest import hear, numbered, play, standing
-from .test_coincidences import NEW, QUIET
+from tests.support.locate.coincidences import NEW, QUIET
+from tests.support.locate.forest import hear, numbered, play, standing
+from tests.support.open_bugs import open_case
+from tests.support.site.stage import GROVE
 
 SPOTS_M = np.random.default_rng(0).uniform(-600, 600, (20, 2))
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.locate.forest import hear
-from tests.locate.test_coincidences import NEW, located
-from tests.site.stage import GROVE
+from tests.support.locate.coincidences import NEW, located
+from tests.support.locate.forest import hear
+from tests.support.site.stage import GROVE
 
 
 @pytest.mark.parametrize("gap_s", [20, 4, 1])

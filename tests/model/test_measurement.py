@@ -6,15 +6,10 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model import measurement as model
 from soundfix.model.measurement import Sensing
-from soundfix.model.sensing import SIDES, count_side, flattened, judge_sensing, sensing_of
+from soundfix.model.sensing import SIDES, count_side, judge_sensing, sensing_of
+from tests.support.model.measurement import as_reported
 
 SPEED_MPS, WIND_MPS = 340.0, np.array([7.0, -3.0])
-
-
-def as_reported(doa, sensing):
-    """What an array of each kind makes of (n, 3) directions in its own axes."""
-    folded = np.column_stack([doa[:, :2], np.abs(doa[:, 2])])
-    return {Sensing.FULL: doa, Sensing.FOLDED: folded, Sensing.AZIMUTH: flattened(doa)}[sensing]
 
 
 def sighting(seed, sensing, noise):

@@ -13,7 +13,7 @@ from soundfix.simulator.scoring.areas import LEAST_SOUNDS, split_into_areas
 from soundfix.simulator.scoring.targets import failures
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.truth import make_world
-from tests.simulator.perfect import perfect_result
+from tests.support.simulator.perfect import perfect_result
 
 PEAK_HZ_PER_M2 = 0.5e-6
 

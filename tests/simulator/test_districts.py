@@ -20,7 +20,7 @@ from soundfix.simulator.player import shard_deliveries
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.truth import load_world, true_calibration
-from tests.simulator.perfect import perfect_result
+from tests.support.simulator.perfect import perfect_result
 
 SMALL = replace(SCENARIOS["reserve"], num_arrays=1200, duration_s=20.0, district_arrays=240, uneven=True)
 

@@ -18,9 +18,9 @@ from soundfix.model.errors import InputError
 from soundfix.simulator.player import Playback, play
 from soundfix.simulator.scenario import EFFECTS, SCENARIOS
 from soundfix.simulator.stage import draw_stage
-from tests.connectors.test_uplinks import broker, stored, until_connected  # noqa: F401
-from tests.web.scripted import Node as ScriptedNode
-from tests.web.scripted import wait_for
+from tests.support.connectors.uplinks import broker, stored, until_connected  # noqa: F401
+from tests.support.web.scripted import Node as ScriptedNode
+from tests.support.web.scripted import wait_for
 
 GROVE = replace(SCENARIOS["grove"], duration_s=60)
 

@@ -11,7 +11,7 @@ from click.testing import CliRunner
 from soundfix.cli.main import main
 from soundfix.simulator.laws import FALSE
 from soundfix.simulator.truth import make_world
-from tests.simulator.perfect import EPOCH_S, WAIT_S, cite, perfect_result
+from tests.support.simulator.perfect import EPOCH_S, WAIT_S, cite, perfect_result
 
 
 @pytest.fixture(scope="module")

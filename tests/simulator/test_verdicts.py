@@ -9,8 +9,8 @@ import pytest
 from soundfix.simulator.laws import FALSE
 from soundfix.simulator.scoring.targets import failures, render
 from soundfix.simulator.truth import make_world
-from tests.simulator.perfect import EPOCH_S, circle, cite, perfect_result, untied
-from tests.simulator.trial import run_trial
+from tests.support.simulator.perfect import EPOCH_S, circle, cite, perfect_result, untied
+from tests.support.simulator.trial import run_trial
 
 SMALL = {"num_arrays": 40, "duration_s": 300.0}
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.site.test_any_order import assert_is_right
+from tests.support.site.any_order import assert_is_right
 
 
 @pytest.mark.parametrize("seed", [12, 51, 102, 129, 213, 217])

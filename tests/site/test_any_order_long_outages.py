@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.site import troubles
-from tests.site.test_any_order import Played, faults_of
+from tests.support.site import troubles
+from tests.support.site.any_order import Played, faults_of
 
 
 def test_bounds_still_allow_for_a_hidden_step_back_in_an_old_backlog_after_a_restart():

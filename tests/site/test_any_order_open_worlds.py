@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.site import troubles
-from tests.site.test_any_order import Played, assert_is_right, faults_of
+from tests.support.site import troubles
+from tests.support.site.any_order import Played, assert_is_right, faults_of
 
 
 @pytest.fixture(scope="module")

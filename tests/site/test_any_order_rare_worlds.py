@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.site.test_any_order import assert_is_right
+from tests.support.site.any_order import assert_is_right
 
 
 def test_a_shot_between_a_reboot_and_a_long_step_stands_once():

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.site import troubles
-from tests.site.test_any_order import Played
+from tests.support.site import troubles
+from tests.support.site.any_order import Played
 
 STEP_S = 429.0
 

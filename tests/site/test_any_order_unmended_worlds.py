@@ -4,9 +4,9 @@ import functools
 
 import pytest
 
-from tests.open_bugs import open_bug
-from tests.site import troubles
-from tests.site.test_any_order import Played, faults_of
+from tests.support.open_bugs import open_bug
+from tests.support.site import troubles
+from tests.support.site.any_order import Played, faults_of
 
 
 @pytest.mark.parametrize("seed", [7312, 7332])

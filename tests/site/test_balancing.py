@@ -10,7 +10,7 @@ from soundfix.site.balancing.blocks import Block, Blocks
 from soundfix.site.balancing.grouping import OVERFULL
 from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import is_small
-from tests.site.ground import PEAK_HZ, Ground
+from tests.support.site.ground import PEAK_HZ, Ground
 
 MOST_HZ, MOST_ARRAYS = OVERFULL * PartOptions().load_hz, OVERFULL * PartOptions().arrays
 

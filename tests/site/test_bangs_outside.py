@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.locate.forest import hear
-from tests.locate.test_coincidences import QUIET
-from tests.site.stage import GROVE
-from tests.site.test_lost_sounds import beating
+from tests.support.locate.coincidences import QUIET
+from tests.support.locate.forest import hear
+from tests.support.site.lost_sounds import beating
+from tests.support.site.stage import GROVE
 
 RIM_M = 800.0
 

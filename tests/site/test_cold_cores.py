@@ -5,7 +5,7 @@ import pytest
 from soundfix.cluster.serving.peers import Peers
 from soundfix.simulator.truth import make_world
 from soundfix.store.records import CALIBRATOR, LEADER, Beat
-from tests.site.test_site import Run
+from tests.support.site.site import Run
 
 
 @pytest.fixture(scope="module")

@@ -10,9 +10,9 @@ from soundfix.model.location import Ellipse
 from soundfix.model.tables import ranks
 from soundfix.site.backfill.copies import find_copies
 from soundfix.site.storage.history import Revision
-from tests.locate.forest import START_S, blinded, changed, hear, numbered
-from tests.open_bugs import open_bug, open_case
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
+from tests.support.locate.forest import START_S, blinded, changed, hear, numbered
+from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
 
 
 @pytest.mark.parametrize("step_s", [0.3, -1.2])

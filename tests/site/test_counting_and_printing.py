@@ -12,11 +12,11 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.model.calibration import Refusal, State
 from soundfix.model.report import MAX_KINDS
 from soundfix.model.tables import ranks
-from tests.calibrate.driving import Drive, grove
-from tests.calibrate.plain import OTHER
-from tests.calibrate.test_changes import shared_names
-from tests.calibrate.woods import HOUR_S, Woods
-from tests.open_bugs import open_bug
+from tests.support.calibrate.changes import shared_names
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.calibrate.plain import OTHER
+from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.open_bugs import open_bug
 
 
 def counted_by_kind(reports):

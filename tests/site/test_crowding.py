@@ -10,8 +10,8 @@ from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.site.health.crowding import Crowding
-from tests.open_bugs import open_bug
-from tests.simulator.trial import replay_and_score
+from tests.support.open_bugs import open_bug
+from tests.support.simulator.trial import replay_and_score
 
 
 def test_a_region_is_unconfirmed_for_as_long_as_its_sounds_come_eighteen_times_as_thick(tmp_path):

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 from soundfix.model.tables import recast
 from soundfix.site.backfill.copies import find_copies
-from tests.locate.forest import SPEED_MPS, START_S, changed, hear, numbered
-from tests.locate.test_coincidences import QUIET
-from tests.open_bugs import open_bug
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
+from tests.support.locate.coincidences import QUIET
+from tests.support.locate.forest import SPEED_MPS, START_S, changed, hear, numbered
+from tests.support.open_bugs import open_bug
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
 VAGUE = changed(QUIET, "clocks", offset_sigma_s=0.04)
 

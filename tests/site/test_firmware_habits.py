@@ -5,9 +5,9 @@ import pytest
 
 from soundfix.calibrate.unfit import describe_unfit
 from soundfix.model.calibration import EVERY_BOOT, Refusal, State
-from tests.calibrate.driving import Drive, grove
-from tests.site import troubles
-from tests.site.test_any_order import Played
+from tests.support.calibrate.driving import Drive, grove
+from tests.support.site import troubles
+from tests.support.site.any_order import Played
 
 AWAKE_S = 2.0
 

@@ -6,7 +6,7 @@ from bench.quiet_conditions.worlds import FIRST_ONSET_S, generate
 from bench.scenarios import SOUNDFIX, call
 from bench.second_world.folder import write_world
 from soundfix.simulator.world import load_world
-from tests.open_bugs import open_bug
+from tests.support.open_bugs import open_bug
 
 
 def lines_located(folder, condition, seed, span_s):

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.site import troubles
-from tests.site.test_any_order import faults_of
+from tests.support.site import troubles
+from tests.support.site.any_order import faults_of
 
 
 def test_each_of_a_few_shots_that_are_a_fortnight_apart_ends_once():

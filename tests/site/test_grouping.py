@@ -8,9 +8,9 @@ from soundfix.locate.proposal import Fix, Proposal, Sort
 from soundfix.simulator.truth import make_world
 from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.incidents import summarise
-from tests.site.test_arbiter import CHAINSAW, GUNSHOT, Desk, sound
-from tests.site.test_lasting import stretch
-from tests.site.test_site import Run
+from tests.support.site.arbiter import CHAINSAW, GUNSHOT, Desk, sound
+from tests.support.site.lasting import stretch
+from tests.support.site.site import Run
 
 OTHER = 1
 

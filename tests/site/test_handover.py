@@ -14,7 +14,7 @@ from soundfix.site.backfill import backfill
 from soundfix.site.parts import ground
 from soundfix.site.parts.checkpoint import Checkpoint, site_verdicts
 from soundfix.site.parts.lateness import Lateness
-from tests.site.parted import Parted, begun, count_doubled, places_m, tiles
+from tests.support.site.parted import Parted, begun, count_doubled, places_m, tiles
 
 DURATION_S = 50
 

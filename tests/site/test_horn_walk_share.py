@@ -4,7 +4,7 @@ import pytest
 
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.world import load_world
-from tests.cli.test_survey import run
+from tests.support.cli.survey import run
 
 REBOOTS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/horn-walk-falls-short.md"

@@ -11,11 +11,12 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import summarise
 from soundfix.site.feed.refit import refit
 from soundfix.site.storage.memory import MemoryHistory
-from tests.locate.forest import drone, forest
-from tests.simulator.trial import run_trial
-from tests.site.feed_rules import check_order
-from tests.site.test_arbiter import CHAINSAW, Desk, sound
-from tests.site.test_site import Run
+from tests.support.locate.forest import drone, forest
+from tests.support.simulator.trial import run_trial
+from tests.support.site.arbiter import CHAINSAW, Desk, sound
+from tests.support.site.feed_rules import check_order
+from tests.support.site.lasting import stretch
+from tests.support.site.site import Run
 
 
 @pytest.fixture(scope="module")
@@ -72,10 +73,6 @@ def test_the_backfill_makes_of_a_saw_what_the_live_locator_does(world, steady):
     assert incidents.keys() == steady[0].keys()
     assert all(len(names) == 1 for names in incidents.values())
     assert 0.8 * steady[1] <= num_lines <= 1.3 * steady[1]
-
-
-def stretch(track, ids, kin_ids=(), sort=Sort.MOVING, **more):
-    return sound(track, ids, kind=CHAINSAW, sort=sort, kin_ids=tuple(kin_ids), **more)
 
 
 def test_a_passage_is_one_incident_and_is_placed_where_it_was_last_heard():

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.model.calibration import UNKNOWN_HEADING_RAD
-from tests.locate.forest import START_S, changed, hear, numbered
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
+from tests.support.locate.forest import START_S, changed, hear, numbered
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until
 
 _VAGUE = changed(
     changed(GROVE, "clocks", offset_sigma_s=0.2), "placements", heading_sigma_rad=UNKNOWN_HEADING_RAD

@@ -8,32 +8,12 @@ from scipy.spatial.transform import Rotation
 
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
-from tests.locate.forest import START_S, drone, hear
-from tests.locate.test_coincidences import NEW
-from tests.open_bugs import open_bug, open_case
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
-from tests.site.test_unplaced import NO_MAP, ORIGIN, stage_of, strays
-
-
-def wrong_map(arrays=slice(None)):
-    """It claims to be sharp, but these arrays face any way and their clocks are up to a second out."""
-    placements, clocks, rng = GROVE.placements.copy(), GROVE.clocks.copy(), np.random.default_rng(1)
-    turns = Rotation.from_euler("z", rng.uniform(1, 5, (49, 1))).as_matrix()
-    placements["frame_from_array"][arrays] = (turns @ placements["frame_from_array"])[arrays]
-    clocks["offset_s"][arrays] += rng.uniform(-1, 1, 49)[arrays]
-    return replace(GROVE, placements=placements, clocks=clocks)
-
-
-def shot(time_s, count=14):
-    return hear(GROVE, *SPOTS_M[0], time_s, count)
-
-
-def beating(*reports, calibration):
-    return Stage(heartbeats(np.arange(0.0, 900.0, 30.0)), *reports, calibration=calibration)
-
-
-def regions(stage):
-    return {(each.state, each.reason) for each in stage.history.head().regions[0]}
+from tests.support.locate.coincidences import NEW
+from tests.support.locate.forest import START_S, drone, hear
+from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.lost_sounds import beating, regions, shot, wrong_map
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
+from tests.support.site.unplaced import NO_MAP, ORIGIN, stage_of, strays
 
 
 def test_a_shot_that_a_sharp_but_wrong_map_cannot_locate_gets_a_line():

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from soundfix.model.calibration import CHANGE, NO_ROW, Reason
-from tests.locate.forest import START_S, changed
-from tests.site.stage import GROVE, Stage, shots
-from tests.site.test_past import assert_at_their_spots, out_by
+from tests.support.locate.forest import START_S, changed
+from tests.support.site.past import assert_at_their_spots, out_by
+from tests.support.site.stage import GROVE, Stage, shots
 
 TIMES_S = [10, 20, 30, 40]
 WITHHELD = replace(

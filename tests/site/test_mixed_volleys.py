@@ -3,7 +3,7 @@
 import pytest
 
 from soundfix.simulator.truth import make_world
-from tests.simulator.trial import replay_and_score
+from tests.support.simulator.trial import replay_and_score
 
 
 def test_first_reports_of_different_shots_make_no_ghost(tmp_path):

@@ -10,8 +10,8 @@ from soundfix.model.location import SIGMAS_95, Ellipse, Location
 from soundfix.site.backfill.mixtures import without_mixtures
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import Revision
-from tests.locate.forest import GUNSHOT
-from tests.site.stage import GROVE
+from tests.support.locate.forest import GUNSHOT
+from tests.support.site.stage import GROVE
 
 ARRAYS = dict(enumerate([5, 4, 13, 20, 19, 5, 27]))
 

@@ -18,8 +18,8 @@ from soundfix.model.tie import Tie, newest_by_array
 from soundfix.site.health.needs import find_needs
 from soundfix.web.needs import is_news
 from tests.cluster.conftest import site  # noqa: F401
-from tests.cluster.sites import eventually
-from tests.site.stage import grove
+from tests.support.cluster.sites import eventually
+from tests.support.site.stage import grove
 
 ORIGIN = (54.3, -2.4)
 PROJECT = earth.projection(ORIGIN)

@@ -5,10 +5,10 @@ import pytest
 
 from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.epochs.epoch import Epoch
-from tests.locate.forest import drone, hear
-from tests.locate.test_coincidences import NEW
-from tests.site.stage import GROVE
-from tests.site.test_lost_sounds import beating, regions, shot, wrong_map
+from tests.support.locate.coincidences import NEW
+from tests.support.locate.forest import drone, hear
+from tests.support.site.lost_sounds import beating, regions, shot, wrong_map
+from tests.support.site.stage import GROVE
 
 BURSTS = {
     "inside": ([(100, 50, 60.0, 16)], Origin.NEAR),

@@ -15,8 +15,8 @@ from soundfix.site.backfill.unread_reports import Doubt, UnreadReports, as_store
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.parts.checkpoint import Checkpoint
 from soundfix.site.replay import Inline
-from tests.locate.forest import START_S, changed, drone, hear, numbered
-from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
+from tests.support.locate.forest import START_S, changed, drone, hear, numbered
+from tests.support.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
 
 IN_BOOT_5 = changed(changed(GROVE, "clocks", boot=5), "arrays", boot=5)
 

@@ -17,9 +17,9 @@ from soundfix.site.backfill import backfill
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.recording import Recording
 from soundfix.site.storage.history import Batch
-from tests.site.feed_rules import check_order
-from tests.site.parted import assert_as_good, begun, places_m, share_held_up, tiles
-from tests.site.test_site import Run
+from tests.support.site.feed_rules import check_order
+from tests.support.site.parted import assert_as_good, begun, places_m, share_held_up, tiles
+from tests.support.site.site import Run
 
 DURATION_S = 60
 END_S = DURATION_S + 40

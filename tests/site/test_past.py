@@ -15,12 +15,9 @@ from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.backfill.past_calibration import as_of
 from soundfix.site.backfill.second_look import look_round
 from soundfix.site.feed.withdrawals import Withdrawn
-from tests.locate.forest import START_S, changed, drone, hear
-from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
-
-
-def out_by(error_s, calibration=GROVE, **columns):
-    return changed(calibration, "clocks", offset_s=calibration.clocks["offset_s"] + error_s, **columns)
+from tests.support.locate.forest import START_S, changed, drone, hear
+from tests.support.site.past import assert_at_their_spots, out_by
+from tests.support.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 
 
 def a_week_on():
@@ -42,12 +39,6 @@ def aged(days, calibration, *reports):
     stage.adopt(calibration)
     stage.until(stage.now_s + 2)
     return stage
-
-
-def assert_at_their_spots(stage, times_s):
-    assert stage.times_s() == times_s
-    for line, spot_m in zip(stage.standing(), SPOTS_M, strict=False):
-        assert (line.x, line.y) == pytest.approx(spot_m, abs=2) and line.ellipse.semi_major_m < 15
 
 
 @pytest.mark.parametrize(("days", "today"), [(7, a_week_on), (32, a_month_on)])

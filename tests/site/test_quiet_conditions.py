@@ -3,7 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
-from tests.open_bugs import open_bug, open_case
+from tests.support.open_bugs import open_bug, open_case
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
 

@@ -9,7 +9,7 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
-from tests.open_bugs import open_bug
+from tests.support.open_bugs import open_bug
 
 
 @pytest.fixture

@@ -15,10 +15,10 @@ from soundfix.simulator.truth import make_world
 from soundfix.site import replay
 from soundfix.site.backfill import backfill
 from soundfix.site.site import Site
-from tests.locate.forest import START_S, numbered
-from tests.simulator.trial import replay_and_score, run_trial
-from tests.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
-from tests.site.test_unplaced import strays
+from tests.support.locate.forest import START_S, numbered
+from tests.support.simulator.trial import replay_and_score, run_trial
+from tests.support.site.stage import DAY_S, GROVE, Stage, heartbeats, held_until, shots
+from tests.support.site.unplaced import strays
 
 BEATS_S = np.arange(0.0, 6000.0, 300.0)
 

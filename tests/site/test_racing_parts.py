@@ -13,9 +13,9 @@ import pytest
 from soundfix.locate.proposal import Sort
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.store.feed.races import Touches
-from tests.locate.forest import START_S
-from tests.site.racing import Script, play, trial
-from tests.site.stage import GROVE, Stage, held_until, shots
+from tests.support.locate.forest import START_S
+from tests.support.site.racing import Script, play, trial
+from tests.support.site.stage import GROVE, Stage, held_until, shots
 
 NUM_ARRAYS = 300
 NUM_PARTS = 4

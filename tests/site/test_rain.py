@@ -15,8 +15,8 @@ from soundfix.site.balancing.loads import Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import is_small
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.deafness import Deafness
-from tests.simulator.trial import run_trial
-from tests.site.test_site import Run
+from tests.support.simulator.trial import run_trial
+from tests.support.site.site import Run
 
 
 @pytest.fixture(scope="module")

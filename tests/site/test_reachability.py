@@ -11,9 +11,9 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from tests.locate.forest import START_S, changed, hear, numbered
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
-from tests.store.ledgers import Store
+from tests.support.locate.forest import START_S, changed, hear, numbered
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
+from tests.support.store.ledgers import Store
 
 
 @pytest.mark.parametrize("first_gap_s", [0.0, 1.0])

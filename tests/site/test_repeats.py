@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from soundfix.site.feed.incidents import summarise
-from tests.locate.forest import hear, numbered
-from tests.locate.test_retriggers import retriggers
-from tests.site.stage import GROVE, SPOTS_M, Stage, shots
+from tests.support.locate.forest import hear, numbered
+from tests.support.locate.retriggers import retriggers
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, shots
 
 
 @pytest.mark.parametrize("gap_s", [0.12, 0.5])

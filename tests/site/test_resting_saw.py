@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from soundfix.model.report import Names, Roster
-from tests.locate.forest import START_S, drone, numbered
-from tests.site.parted import begun, tiles
-from tests.site.stage import GROVE, SPOTS_M, Stage, heartbeats
+from tests.support.locate.forest import START_S, drone, numbered
+from tests.support.site.parted import begun, tiles
+from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
 
 def two_cuts():
@@ -24,7 +24,7 @@ def test_a_cut_that_is_not_located_at_once_joins_the_saw_s_incident():
 
 @pytest.mark.parametrize("standbys", [(0, 1), ()])
 def test_a_resting_saw_keeps_its_incident_when_its_parts_move(monkeypatch, standbys):
-    monkeypatch.setattr("tests.site.test_site.true_calibration", lambda _: GROVE)
+    monkeypatch.setattr("tests.support.site.site.true_calibration", lambda _: GROVE)
     reports = two_cuts()
     world = SimpleNamespace(
         reports=reports,

@@ -8,7 +8,7 @@ import numpy as np
 
 from soundfix.cli.main import main
 from soundfix.model import earth
-from tests.open_bugs import open_bug
+from tests.support.open_bugs import open_bug
 
 LAST_SAW, LAST_SAW_S = (54.292269, -2.392268), 1799169489.0
 

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
-from tests.locate.forest import hear
-from tests.locate.test_coincidences import NEW
-from tests.open_bugs import open_bug, open_case
-from tests.site.stage import GROVE, Stage, heartbeats
-from tests.site.test_unplaced import stage_of
+from tests.support.locate.coincidences import NEW
+from tests.support.locate.forest import hear
+from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.stage import GROVE, Stage, heartbeats
+from tests.support.site.unplaced import stage_of
 
 SAW_M, SAW_S = (-150.0, 50.0), 60.0
 

@@ -4,8 +4,8 @@ import numpy as np
 
 from soundfix.site.backfill import second_look
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
-from tests.locate.forest import START_S, hear
-from tests.site.stage import GROVE, Stage, shots
+from tests.support.locate.forest import START_S, hear
+from tests.support.site.stage import GROVE, Stage, shots
 
 PAIRS = 20_000
 ONES, OTHERS = np.arange(PAIRS), np.arange(PAIRS, 2 * PAIRS)

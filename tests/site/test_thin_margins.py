@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 
 from soundfix.simulator.truth import make_world
-from tests.open_bugs import open_case
-from tests.site.feed_rules import check_order
-from tests.site.parted import Parted, begun, tiles
+from tests.support.open_bugs import open_case
+from tests.support.site.feed_rules import check_order
+from tests.support.site.parted import Parted, begun, tiles
 
 WIDENED_S, END_S = 40, 130
 

@@ -7,10 +7,10 @@ import numpy as np
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.model.tie import Tie
-from tests.calibrate.plain import Plain
-from tests.open_bugs import open_bug
-from tests.site.test_after_a_reboot import ARRAYS, BACK_S, PLACES, Forest, since_back, state_at
-from tests.site.test_any_order import TO_PLANE, CalibratedStage
+from tests.support.calibrate.plain import Plain
+from tests.support.open_bugs import open_bug
+from tests.support.site.after_a_reboot import ARRAYS, BACK_S, PLACES, Forest, since_back, state_at
+from tests.support.site.any_order import TO_PLANE, CalibratedStage
 
 
 class TiedStage(CalibratedStage):

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from soundfix.site.dating.live_spans import LiveSpans
-from tests.locate.forest import START_S, numbered
-from tests.site import stage as scripted
-from tests.site import troubles
-from tests.site.stage import GROVE, Stage, held_until, shots
-from tests.site.test_any_order import CHANCE, Played, widths_s
+from tests.support.locate.forest import START_S, numbered
+from tests.support.site import stage as scripted
+from tests.support.site import troubles
+from tests.support.site.any_order import CHANCE, Played, widths_s
+from tests.support.site.stage import GROVE, Stage, held_until, shots
 
 CLOSE_S = 3.0  # the radio's spread is not yet known on a scripted stage
 

@@ -8,9 +8,9 @@ import pytest
 
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.restating import EpochPlacements, Passage
-from tests.calibrate.test_georeference import Site
-from tests.simulator.trial import replay_and_score
-from tests.site.stage import DAY_S, GROVE, Stage, shots
+from tests.support.calibrate.georeference import Site
+from tests.support.simulator.trial import replay_and_score
+from tests.support.site.stage import DAY_S, GROVE, Stage, shots
 
 
 def replayed(folder, ties):

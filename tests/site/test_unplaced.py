@@ -9,38 +9,15 @@ import pytest
 from soundfix.model import earth
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.report import OTHER_KIND
-from soundfix.model.tie import Tie
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.site.feed.incidents import summarise
 from soundfix.store.queries import holds
 from tests.cluster.conftest import site  # noqa: F401
-from tests.cluster.sites import eventually
-from tests.locate.forest import START_S, hear, numbered
-from tests.simulator.trial import run_trial
-from tests.site.stage import DAY_S, GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
-
-NO_MAP = Calibration()
-ORIGIN = (54.3, -2.4)
-BEATS = heartbeats([0.0, 30.0])
-
-
-def stage_of(*reports, calibration=NO_MAP, origin=None):
-    stage = Stage(BEATS, *reports, calibration=calibration)
-    if origin:
-        lon, lat = earth.projection(origin)(*GROVE.placements["position_m"][:, :2].T, inverse=True)
-        stage.site.set_ties(lambda: [Tie(f"a{n}", lat[n], lon[n], 5.0) for n in range(49)])
-    return stage
-
-
-def strays(per_s, from_s, until_s, seed=1):
-    """Lone detections, of which a third are called shots."""
-    rng = np.random.default_rng(seed)
-    count = round(per_s * (until_s - from_s))
-    reports = np.repeat(shots(0.0)[:1], count)
-    reports["array"], reports["kind"] = rng.integers(49, size=count), rng.choice([1, 2, 3], count)
-    reports["array_time_s"] = START_S + rng.uniform(from_s, until_s, count)
-    reports["received_s"] = reports["array_time_s"] + 0.3
-    return reports
+from tests.support.cluster.sites import eventually
+from tests.support.locate.forest import START_S, hear, numbered
+from tests.support.simulator.trial import run_trial
+from tests.support.site.stage import DAY_S, GROVE, SPOTS_M, Stage, held_until, shots
+from tests.support.site.unplaced import NO_MAP, ORIGIN, stage_of, strays, thunder
 
 
 def test_a_shot_with_no_map_gets_a_line_and_an_incident_within_seconds():
@@ -200,16 +177,6 @@ def test_a_live_site_lists_an_unplaced_shot_by_its_area(site):  # noqa: F811
         assert listed(what, "bbox=-2.51,54.29,-2.49,54.31") == []
         for form in ("csv", "geojson"):
             assert incident["incident"].encode() in site.call(node, f"/v1/{what}?format={form}", "viewer")
-
-
-def thunder(time_s, from_m):
-    """Every array hears a clap, and calls it a shot."""
-    reports, toward_m = np.repeat(shots(0.0)[:1], 49), np.array(from_m) - GROVE.placements["position_m"]
-    range_m = np.linalg.norm(toward_m, axis=1)
-    reports["array"], reports["array_time_s"] = np.arange(49), START_S + time_s + range_m / 340
-    reports["doa"] = np.matvec(GROVE.placements["frame_from_array"].mT, toward_m / range_m[:, None])
-    reports["received_s"] = reports["array_time_s"] + 0.3
-    return reports
 
 
 @pytest.mark.parametrize("calibration", [NO_MAP, GROVE], ids=["no map", "calibrated"])

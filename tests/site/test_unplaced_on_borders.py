@@ -9,9 +9,9 @@ from soundfix.model.report import Names, Roster
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from soundfix.site.storage.memory import MemoryHistory
-from tests.locate.forest import START_S, numbered
-from tests.site.feed_rules import check_order
-from tests.site.stage import heartbeats, shots
+from tests.support.locate.forest import START_S, numbered
+from tests.support.site.feed_rules import check_order
+from tests.support.site.stage import heartbeats, shots
 
 
 def heard_by(arrays, time_s):

@@ -8,7 +8,7 @@ from soundfix.calibrate.workers import InProcess
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, replay
 from soundfix.site.storage.history import Batch
-from tests.calibrate.driving import Drive, calibrated, grove, present, true_xy
+from tests.support.calibrate.driving import Drive, calibrated, grove, present, true_xy
 
 SPOILED_S, END_S = 140.0, 260.0
 

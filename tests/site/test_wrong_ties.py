@@ -9,9 +9,9 @@ from soundfix.model.calibration import CLOCK
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.health.regions import Regions
-from tests.cli.test_survey import rows, run, surveyed_world
-from tests.simulator.trial import replay_and_score
-from tests.web.maps import NAMES, Axes, calibration
+from tests.support.cli.survey import rows, run, surveyed_world
+from tests.support.simulator.trial import replay_and_score
+from tests.support.web.maps import NAMES, Axes, calibration
 
 
 def test_the_regions_of_a_frame_that_its_ties_do_not_confirm_say_so():

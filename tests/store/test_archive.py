@@ -28,9 +28,9 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
 from soundfix.store.records import Put
 from soundfix.store.versions import FORMAT, NewerFormat
-from tests.store.ledgers import BASE, START_S, Store, name_of, report
+from tests.support.store.archive import FORMAT_1, change_unseen
+from tests.support.store.ledgers import BASE, START_S, Store, name_of, report
 
-FORMAT_1 = Path(__file__).parent / "format-1.sqlite"
 FIRST_OF_LINES = "(SELECT block FROM open_lines ORDER BY place LIMIT 1)"
 
 
@@ -274,18 +274,6 @@ def test_damage_to_the_header_or_the_schema_is_found(tmp_path, text, offset, bit
     path.write_bytes(data)
     with pytest.raises(ArchiveDamaged):
         take_over(path)
-
-
-def change_unseen(path, change):
-    """Changes a table as a flipped bit would, leaving its indexes as they are."""
-    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as db:
-        indexes = db.execute("SELECT * FROM sqlite_master WHERE type = 'index' AND sql NOT NULL").fetchall()
-        db.execute("PRAGMA writable_schema = ON")
-        db.execute("DELETE FROM sqlite_master WHERE type = 'index' AND sql NOT NULL")
-    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as db:
-        assert db.execute(change).rowcount
-        db.execute("PRAGMA writable_schema = ON")
-        db.executemany("INSERT INTO sqlite_master VALUES (?, ?, ?, ?, ?)", indexes)
 
 
 @pytest.mark.parametrize(

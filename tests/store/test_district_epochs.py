@@ -29,11 +29,11 @@ from soundfix.store.salvage import salvage_archive
 from soundfix.store.segments import versions
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
-from tests.districts.drawn import NOW_S, DrawnSite
-from tests.store.cut_sites import CutStore
-from tests.store.histories import all_pages
-from tests.store.ledgers import report
-from tests.store.spoiling import spoil_block
+from tests.support.districts.drawn import NOW_S, DrawnSite
+from tests.support.store.cut_sites import CutStore
+from tests.support.store.histories import all_pages
+from tests.support.store.ledgers import report
+from tests.support.store.spoiling import spoil_block
 
 
 def drawn():

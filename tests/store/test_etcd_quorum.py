@@ -9,8 +9,8 @@ from aetcd import rpc
 
 from soundfix.store.etcd_log import EtcdLog
 from soundfix.store.etcd_quorum import Quorum
-from tests.cluster.logs import within_deadline
-from tests.cluster.simulation import Loop
+from tests.support.cluster.logs import within_deadline
+from tests.support.cluster.simulation import Loop
 
 ELECTION_TIMEOUT_S = 0.1
 

@@ -12,9 +12,9 @@ from soundfix.store.archive_search import find_events
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.salvage import salvage_archive
-from tests.store.histories import all_pages, everything
-from tests.store.test_archive import change_unseen
-from tests.store.test_segments import fresh
+from tests.support.store.archive import change_unseen
+from tests.support.store.histories import all_pages, everything
+from tests.support.store.segments import fresh
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from soundfix.store.segments.reports import CHUNK_REPORTS, read_possible_originals
-from tests.store.ledgers import START_S, Store, report
+from tests.support.store.ledgers import START_S, Store, report
 
 
 @pytest.fixture

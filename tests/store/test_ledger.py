@@ -29,8 +29,8 @@ from soundfix.store.reports import marks
 from soundfix.store.reports.repeats import NEW, Repeats
 from soundfix.store.state import NOBODY
 from soundfix.store.versions import FORMAT, NewerFormat
-from tests.site.packed_lines import steps_of_formats_1_and_2
-from tests.store.ledgers import BASE, START_S, Store, location, report
+from tests.support.site.packed_lines import steps_of_formats_1_and_2
+from tests.support.store.ledgers import BASE, START_S, Store, location, report
 
 
 @pytest.fixture
@@ -139,7 +139,9 @@ def test_a_claim_is_void_if_the_holder_has_been_heard_since_or_another_came_firs
 def test_an_earlier_release_s_batch_that_would_break_the_order_ends_the_term(
     store, cursor, batch, monkeypatch
 ):
-    monkeypatch.setattr("tests.store.ledgers.encode_steps", lambda batch, _: steps_of_formats_1_and_2(batch))
+    monkeypatch.setattr(
+        "tests.support.store.ledgers.encode_steps", lambda batch, _: steps_of_formats_1_and_2(batch)
+    )
     store.publish({})
     assert not store.apply(store.feed_of([location(cursor)], **batch)).taken
     assert store.state.cursor == BASE + 1 and store.state.seats[LEADER].origin == NOBODY

@@ -12,7 +12,7 @@ from bench.replicas import replicas
 from soundfix.model.errors import InputError
 from soundfix.store.log import MAX_RECORD_BYTES, Trimmed, Unavailable
 from soundfix.store.sqlite_log import SqliteLog
-from tests.cluster.logs import PATIENT_MS, read, within_deadline
+from tests.support.cluster.logs import PATIENT_MS, read, within_deadline
 
 
 @contextlib.asynccontextmanager

@@ -21,7 +21,7 @@ from soundfix.store.feed.steps import encode_steps
 from soundfix.store.records import LEADER, Feed, PartsPlan, part_seat
 from soundfix.store.segments.files import SegmentMissing, folder_of
 from soundfix.store.segments.sealing import write_next
-from tests.store.ledgers import BASE, START_S, Store, location, name_of
+from tests.support.store.ledgers import BASE, START_S, Store, location, name_of
 
 
 @pytest.fixture

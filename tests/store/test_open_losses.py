@@ -5,9 +5,9 @@ import contextlib
 import pytest
 
 from soundfix.store.salvage import salvage_archive
-from tests.open_bugs import open_case
-from tests.store.ledgers import Store, report
-from tests.store.spoiling import spoil_block
+from tests.support.open_bugs import open_case
+from tests.support.store.ledgers import Store, report
+from tests.support.store.spoiling import spoil_block
 
 
 @pytest.mark.parametrize("is_damaged", [False, open_case(True, reason="One node keeps one copy of a block")])

@@ -14,8 +14,8 @@ from soundfix.store.reports import applier, last_heard, marks
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.packing import round_measurements
-from tests.store.earlier_reports import digest_of
-from tests.store.ledgers import START_S, Store, report
+from tests.support.store.earlier_reports import digest_of
+from tests.support.store.ledgers import START_S, Store, report
 
 DIGESTS_OF_050 = [
     "993fc1695cb2",

@@ -22,7 +22,7 @@ from soundfix.store.feed import races
 from soundfix.store.feed.stamping import stamped
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.records import LEADER, Feed
-from tests.store.ledgers import BASE, START_S, Store, location
+from tests.support.store.ledgers import BASE, START_S, Store, location
 
 MOST_UNSEEN = 24
 MOST_TOUCHES = 64

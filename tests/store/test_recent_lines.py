@@ -15,8 +15,8 @@ from soundfix.store.archive_events import lines_between
 from soundfix.store.feed import recent
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.records import LEADER, Feed
-from tests.site.packed_lines import steps_of_formats_1_and_2
-from tests.store.ledgers import BASE, START_S, Store, location
+from tests.support.site.packed_lines import steps_of_formats_1_and_2
+from tests.support.store.ledgers import BASE, START_S, Store, location
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -36,9 +36,9 @@ from soundfix.store.segments.files import folder_of
 from soundfix.store.senders import RETIREMENT_PREFIX, Retirement
 from soundfix.store.settings import Token
 from soundfix.store.versions import FORMAT, GUARDED_KEY
-from tests.store import earlier_reports
-from tests.store.earlier_reports import COLUMNS, SENDERS
-from tests.store.ledgers import START_S, Store, location, report
+from tests.support.store import earlier_reports
+from tests.support.store.earlier_reports import COLUMNS, SENDERS
+from tests.support.store.ledgers import START_S, Store, location, report
 
 ARRAYS = [f"a{number}" for number in range(120)]
 

@@ -5,7 +5,7 @@ import msgspec
 from soundfix.model.location import RegionState
 from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Claim, Feed, PartsPlan
 from soundfix.store.state import State
-from tests.store.ledgers import Store
+from tests.support.store.ledgers import Store
 
 
 def plan(store, *parts):

@@ -10,7 +10,6 @@ import pytest
 
 from soundfix.model.report import REPORT
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import read_catalogue
 from soundfix.store.archive_search import find_events, find_incidents
@@ -22,16 +21,13 @@ from soundfix.store.segments.directory import DAY_S, Role, cover
 from soundfix.store.segments.files import SegmentMissing, folder_of, names_in, span_of
 from soundfix.store.segments.ground import cells_of
 from soundfix.store.state import Changes, State
-from tests.districts.sites import cut
-from tests.store.histories import add_days, all_pages, everything
-from tests.store.ledgers import BASE, START_S, Store, report
-from tests.store.spoiling import spoil_block
+from tests.support.districts.sites import cut
+from tests.support.store.histories import add_days, all_pages, everything
+from tests.support.store.ledgers import BASE, START_S, Store, report
+from tests.support.store.segments import fresh, segment_file, store  # noqa: F401
+from tests.support.store.spoiling import spoil_block
 
-
-@pytest.fixture
-def store(tmp_path):
-    with contextlib.closing(Store(tmp_path / "archive.sqlite")) as store:
-        yield store
+# ruff: noqa: F811
 
 
 @pytest.fixture
@@ -41,15 +37,6 @@ def blocks_read(monkeypatch):
         reader, "read_block", lambda file, unit: units.append(unit) or files.read_block(file, unit)
     )
     return units
-
-
-def fresh(path):
-    return contextlib.closing(Archive(path))
-
-
-def segment_file(path, series, place):
-    names = sorted((name for name in names_in(folder_of(path)) if name.startswith(series)), key=span_of)
-    return folder_of(path) / names[place]
 
 
 def test_ranges_hold_every_value_and_skip_the_widest_gaps():

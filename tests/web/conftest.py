@@ -1,6 +1,6 @@
 import pytest
 
-from tests.web.scripted import Node, Relay
+from tests.support.web.scripted import Node, Relay
 
 
 @pytest.fixture

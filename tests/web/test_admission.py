@@ -8,8 +8,8 @@ from soundfix.store.senders import Sender
 from soundfix.web import admission, ingest
 from soundfix.web.admission import Admission, RefusalPace
 from soundfix.web.calls import Upload
-from tests.web.scripted import DEADLINE_S, wait_for
-from tests.web.test_lean_path import BY_AIOHTTP, Link, line, request
+from tests.support.web.lean_path import BY_AIOHTTP, Link, line, request
+from tests.support.web.scripted import DEADLINE_S, wait_for
 
 
 def order_of_reading(uploads):

@@ -9,17 +9,16 @@ import time
 import gpxpy
 import numpy as np
 import pytest
-from click.testing import CliRunner
 from playwright.sync_api import expect
 
-from soundfix.cli.main import main
 from soundfix.model.calibration import CHANGE, Reason, State
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration
-from tests.web.scripted import wait_for
-from tests.web.test_map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
-from tests.web.test_map_page import pytestmark as needs_browser
-from tests.web.test_map_page_edges import OPERATOR
+from tests.support.web.arrays import run
+from tests.support.web.map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
+from tests.support.web.map_page import pytestmark as needs_browser
+from tests.support.web.map_page_edges import OPERATOR
+from tests.support.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration
+from tests.support.web.scripted import wait_for
 
 # ruff: noqa: F811
 NEW = "=new--<a>"
@@ -36,10 +35,6 @@ def site(node):
     moved.arrays["state"][3] = State.SILENT
     node.calibrate(dataclasses.replace(moved, changes=changes))
     return node
-
-
-def run(node, *arguments):
-    return CliRunner().invoke(main, [*arguments, "--url", node.url, "--token", "admin"])
 
 
 def test_pages_hold_each_matching_array_once(site):

@@ -8,8 +8,8 @@ from soundfix.formats.exports import EVENT_COLUMNS, FORMATS, INCIDENT_COLUMNS, f
 from soundfix.model.cautions import CAUTIONS
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident, summarise
-from tests.web.scripted import Author
-from tests.web.test_evidence import OTHER_SECRET, file, site, verify  # noqa: F401
+from tests.support.web.evidence import OTHER_SECRET, file, site, verify  # noqa: F401
+from tests.support.web.scripted import Author
 
 # ruff: noqa: F811
 

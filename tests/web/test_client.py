@@ -15,7 +15,8 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.store.settings import hash_token, new_token
-from tests.web.scripted import DEADLINE_S, ROLES, region
+from tests.support.web.client import heartbeats
+from tests.support.web.scripted import DEADLINE_S, ROLES, region
 
 PATIENT = ClientOptions(give_up_s=DEADLINE_S)
 
@@ -33,12 +34,6 @@ def dead_url():
     with socket.socket() as held:
         held.bind(("127.0.0.1", 0))
         yield f"http://127.0.0.1:{held.getsockname()[1]}"
-
-
-def heartbeats(count):
-    return [
-        Report(array=f"a{i % 500}", boot=1, seq=i, time=1.8e9 + i, kind="heartbeat") for i in range(count)
-    ]
 
 
 def test_reports_pass_a_dead_and_a_paused_node_and_count_once(node, relay, dead_url):

@@ -8,8 +8,8 @@ from aiohttp.test_utils import TestServer
 
 from soundfix import client
 from soundfix.client import Client, ClientOptions
-from tests.web.scripted import DEADLINE_S
-from tests.web.test_client import heartbeats
+from tests.support.web.client import heartbeats
+from tests.support.web.scripted import DEADLINE_S
 
 
 def send_through(delay_s, reports):

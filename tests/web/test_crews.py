@@ -7,8 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from playwright.sync_api import expect
 
-from tests.web.test_map_page import CHROMIUM, PHONE, browser, visit  # noqa: F401
-from tests.web.test_marks_ties_and_kinds import HEADER, command, store_as_an_earlier_release, tied, ties_file
+from tests.support.web.map_page import CHROMIUM, PHONE, browser, visit  # noqa: F401
+from tests.support.web.marks_ties_and_kinds import (
+    HEADER,
+    command,
+    store_as_an_earlier_release,
+    tied,
+    ties_file,
+)
 
 OPERATOR = "token=admin&view=operator"
 in_a_browser = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium")

@@ -10,8 +10,8 @@ from click.testing import CliRunner
 from soundfix.cli.main import main
 from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import parse_reports
-from tests.connectors.test_uplinks import EUI, chirpstack, frame, post
-from tests.web.scripted import DEADLINE_S, Node, wait_for
+from tests.support.connectors.uplinks import EUI, chirpstack, frame, post
+from tests.support.web.scripted import DEADLINE_S, Node, wait_for
 
 CLEAN = (
     b'{"array":"17","boot":3,"seq":7,"time":1799150000.25,"doa":[0.6,-0.8,0],"reliability":1,"kind":"{nan"}'

@@ -1,63 +1,29 @@
 """An incident's evidence file is whole, signed, and enough to solve its position again."""
 
-import dataclasses
-import json
 import re
 import stat
 import time
 
 import msgspec
-import numpy as np
 import pytest
-from click.testing import CliRunner
 from playwright.sync_api import expect
 
-from soundfix.cli.main import main
 from soundfix.evidence import document, seal
 from soundfix.evidence.solve import solve_again
-from soundfix.model.calibration import JUDGED_TIE, NO_ROW
 from soundfix.model.errors import InputError
-from tests.web import locating
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import ORIGIN, wait_for
-from tests.web.test_arrays import run
-from tests.web.test_map_page import PHONE, browser, visit  # noqa: F401
-from tests.web.test_map_page import pytestmark as needs_browser
+from tests.support.web import locating
+from tests.support.web.arrays import run
+from tests.support.web.evidence import NOTE, OTHER_SECRET, file, site, verify  # noqa: F401
+from tests.support.web.map_page import PHONE, browser, visit  # noqa: F401
+from tests.support.web.map_page import pytestmark as needs_browser
+from tests.support.web.maps import Axes, adopt, beat, shot
 
 # ruff: noqa: F811
-NOTE = '</script><img src=x onerror="alert(1)"><!-- &amp; é'
-OTHER_SECRET = bytes(32)
-
-
-@pytest.fixture(scope="module")
-def site(tmp_path_factory):
-    """A real core has located one shot on a tied map, and a ranger has confirmed it."""
-    untied, ties = locating.calibration(), np.array([(3, NO_ROW, *ORIGIN, 8.0, -np.inf)], JUDGED_TIE)
-    frames = tuple(dataclasses.replace(frame, origin_lat_lon=ORIGIN) for frame in untied.frames)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(locating, "calibration", lambda: dataclasses.replace(untied, frames=frames, ties=ties))
-        with locating.LocatingNode(tmp_path_factory.mktemp("node")) as node:
-            node.reports = node.fire(40.0)
-            wait_for(lambda: [event for event in node.events() if event["heard_by"] == len(node.reports)])
-            node.incident = node.events()[0]["incident"]
-            mark = json.dumps({"verdict": "confirmed", "note": NOTE})
-            assert node.ask("PUT", f"/v1/incidents/{node.incident}/mark", mark).status == 200
-            yield node
-
-
-@pytest.fixture
-def file(site, tmp_path):
-    assert run(site, "evidence", site.incident, "--out", str(tmp_path / "shot.html")).exit_code == 0
-    return tmp_path / "shot.html"
 
 
 @pytest.fixture
 def key(site):
     return run(site, "evidence", "--show-key").stdout.strip()
-
-
-def verify(file, *options):
-    return CliRunner().invoke(main, ["verify", str(file), *options])
 
 
 def with_fix(evidence, fix):

@@ -7,8 +7,8 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse
 from soundfix.web.filters import FeedFilter, FilterIndex
-from tests.site.packed_lines import stretch_of
-from tests.web.scripted import Author
+from tests.support.site.packed_lines import stretch_of
+from tests.support.web.scripted import Author
 
 
 def naive_passes(wanted, revisions):

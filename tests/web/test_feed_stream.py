@@ -8,9 +8,8 @@ import pytest
 
 from soundfix.cluster.serving import feed as tail
 from soundfix.web import feed, pacing
-from tests.web.scripted import Listener, cursors, region, wait_for
-
-BULK = [("a" * 60, 1, number) for number in range(100)]  # makes an admin's line 7 kB
+from tests.support.web.feed_stream import BULK
+from tests.support.web.scripted import Listener, cursors, region, wait_for
 
 
 def test_the_feed_starts_with_every_region_and_then_sends_only_changes(node):

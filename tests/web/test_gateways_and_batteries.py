@@ -18,10 +18,10 @@ from soundfix.store.archive import Archive
 from soundfix.store.records import DeviceHints
 from soundfix.store.reports import last_heard
 from soundfix.store.salvage import salvage_archive
-from tests.connectors.test_uplinks import EUI, chirpstack, frame, post, things_stack
-from tests.web.maps import Axes, beat, calibration
-from tests.web.scripted import Node, wait_for
-from tests.web.test_arrays import run
+from tests.support.connectors.uplinks import EUI, chirpstack, frame, post, things_stack
+from tests.support.web.arrays import run
+from tests.support.web.maps import Axes, beat, calibration
+from tests.support.web.scripted import Node, wait_for
 
 
 def heartbeat(seq, array="a1", **hints):

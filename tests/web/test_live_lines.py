@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from soundfix.site.parts.checkpoint import Checkpoint
-from tests.web.maps import NAMES, Axes, beat, calibration
+from tests.support.web.maps import NAMES, Axes, beat, calibration
 
 
 def live(node):

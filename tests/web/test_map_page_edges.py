@@ -16,18 +16,13 @@ from soundfix.model.calibration import CHANGE, Reason
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import RegionReason
 from soundfix.site.parts.checkpoint import Checkpoint
-from tests.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration, shot
-from tests.web.scripted import region, wait_for
-from tests.web.test_map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_marks_ties_and_kinds import incident, mark, tied, ties_file
+from tests.support.web.map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_edges import OPERATOR, PURPLE, RED, notes
+from tests.support.web.maps import GRID_M, NAMES, Axes, adopt, beat, calibration, shot
+from tests.support.web.marks_ties_and_kinds import incident, mark, tied, ties_file
+from tests.support.web.scripted import region, wait_for
 
 # ruff: noqa: F811
-OPERATOR = "token=admin&view=operator"
-RED, PURPLE = [255, 107, 94, 255], [67, 56, 110]
-
-
-def notes(node, line):
-    return [each["note"] for each in incident(node, line).get("marks", ()) if each["note"]]
 
 
 @pytest.mark.parametrize("leave", ["Enter", "Tab", "#back"])

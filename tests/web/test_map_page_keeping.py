@@ -9,14 +9,14 @@ from playwright.sync_api import expect
 
 from soundfix.cluster.files.settings import SiteSettings
 from soundfix.model.cautions import CAUTIONS
-from tests.connectors.test_waking_the_right_ranger import ring
-from tests.web.scripted import Node, region
-from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_alarm import live, reload_with_no_network, secure  # noqa: F401
-from tests.web.test_map_page_edges import notes
-from tests.web.test_map_page_touch import exported, opened
-from tests.web.test_map_page_truth import MARK, lose_answer, until
-from tests.web.test_map_page_verdicts import hold_two_verdicts
+from tests.support.connectors.waking_the_right_ranger import ring
+from tests.support.web.map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_alarm import live, reload_with_no_network, secure  # noqa: F401
+from tests.support.web.map_page_edges import notes
+from tests.support.web.map_page_touch import exported, opened
+from tests.support.web.map_page_truth import MARK, lose_answer, until
+from tests.support.web.map_page_verdicts import hold_two_verdicts
+from tests.support.web.scripted import Node, region
 
 # ruff: noqa: F811
 

@@ -8,10 +8,10 @@ from playwright.sync_api import expect
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.model.location import RegionState
-from tests.districts.drawn import ORIGIN, DrawnSite
-from tests.store.cut_sites import CutStore
-from tests.web.test_map_page import browser, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_site_of_districts import serve
+from tests.support.districts.drawn import ORIGIN, DrawnSite
+from tests.support.store.cut_sites import CutStore
+from tests.support.web.map_page import browser, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.site_of_districts import serve
 
 LAT, LON = ORIGIN
 FAR_DEG = 0.5

@@ -12,12 +12,12 @@ from playwright.sync_api import expect
 
 from soundfix.model.calibration import Reason, Refusal, State
 from soundfix.site.parts.checkpoint import Checkpoint
-from tests.web.maps import NAMES, Axes, beat, calibration
-from tests.web.scripted import region, wait_for
-from tests.web.test_map_page import PHONE, browser, pixel_at_centre, pytestmark, visit  # noqa: F401
-from tests.web.test_map_page_edges import OPERATOR
-from tests.web.test_map_page_truth import enter_tie
-from tests.web.test_marks_ties_and_kinds import HEADER, command, tied
+from tests.support.web.map_page import PHONE, browser, pixel_at_centre, pytestmark, visit  # noqa: F401
+from tests.support.web.map_page_edges import OPERATOR
+from tests.support.web.map_page_truth import enter_tie
+from tests.support.web.maps import NAMES, Axes, beat, calibration
+from tests.support.web.marks_ties_and_kinds import HEADER, command, tied
+from tests.support.web.scripted import region, wait_for
 
 # ruff: noqa: F811
 FIRST, SECOND = "a1,54.01,-2,8\n", "a2,54.02,-2,8\n"

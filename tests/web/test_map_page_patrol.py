@@ -6,17 +6,14 @@ import re
 from playwright.sync_api import expect
 
 from soundfix.cluster.files.settings import SiteSettings
-from tests.connectors.test_waking_the_right_ranger import ring
-from tests.web.scripted import Node, degrees, region, wait_for
-from tests.web.test_map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_edges import RED
+from tests.support.connectors.waking_the_right_ranger import ring
+from tests.support.web.map_page import PHONE, browser, pixel_at_centre, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_edges import RED
+from tests.support.web.map_page_patrol import COUNT_TONES
+from tests.support.web.scripted import Node, degrees, region, wait_for
 
 # ruff: noqa: F811
-COUNT_TONES = """() => {
-    window.tones = 0;
-    const start = OscillatorNode.prototype.start;
-    OscillatorNode.prototype.start = function (when) { tones++; start.call(this, when); };
-}"""
+
 RED_AT_AN_EDGE = """() => {
     const canvas = document.querySelector("#map > canvas");
     const { data } = canvas.getContext("2d").getImageData(canvas.width - 12, 0, 1, canvas.height);

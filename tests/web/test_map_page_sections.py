@@ -6,10 +6,10 @@ import re
 from playwright.sync_api import expect
 
 from soundfix.cluster.files.settings import SiteSettings
-from tests.web.scripted import Node, region
-from tests.web.test_map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_alarm import arm, live, rung
-from tests.web.test_summary import feature
+from tests.support.web.map_page import PHONE, browser, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_alarm import arm, live, rung
+from tests.support.web.scripted import Node, region
+from tests.support.web.summary import feature
 
 # ruff: noqa: F811
 STATUS = re.compile("/v1/status")

@@ -1,6 +1,5 @@
 """The page on a phone: a tap does what the ranger meant, and no ranger undoes the word of another."""
 
-import csv
 import json
 import re
 import time
@@ -8,29 +7,15 @@ import time
 import pytest
 from playwright.sync_api import expect
 
-from tests.web.maps import Axes, beat, calibration
-from tests.web.scripted import region
-from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_edges import OPERATOR, notes
-from tests.web.test_map_page_truth import MARK, until, words
-from tests.web.test_marks_ties_and_kinds import incident, mark
+from tests.support.web.map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_edges import OPERATOR, notes
+from tests.support.web.map_page_touch import POLLS, exported, opened
+from tests.support.web.map_page_truth import MARK, until, words
+from tests.support.web.maps import Axes, beat, calibration
+from tests.support.web.marks_ties_and_kinds import incident, mark
+from tests.support.web.scripted import region
 
 # ruff: noqa: F811
-POLLS = re.compile(r"/v1/(marks\?|incidents/\w+$)")
-
-
-def opened(node, visit, fragment="token=viewer"):
-    (line,) = node.publish(node.line(), regions=[region()])
-    page = visit(node.url, fragment, **PHONE)
-    rows(page).tap()
-    return line, page
-
-
-def exported(page):
-    with page.expect_download() as download:
-        page.select_option("#export", "csv")
-    with open(download.value.path(), encoding="utf-8-sig", newline="") as file:
-        return list(csv.DictReader(file))
 
 
 def test_the_second_tap_of_a_double_tap_on_a_row_gives_no_verdict(node, visit):

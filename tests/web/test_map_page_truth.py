@@ -9,14 +9,14 @@ from playwright.sync_api import expect
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import State
-from tests.web.maps import Axes, beat, calibration
-from tests.web.scripted import region, wait_for
-from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_edges import OPERATOR, notes
-from tests.web.test_marks_ties_and_kinds import incident, mark, tied
+from tests.support.web.map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_edges import OPERATOR, notes
+from tests.support.web.map_page_truth import MARK, TIES, enter_tie, lose_answer, until, words
+from tests.support.web.maps import Axes, beat, calibration
+from tests.support.web.marks_ties_and_kinds import incident, mark, tied
+from tests.support.web.scripted import region, wait_for
 
 # ruff: noqa: F811
-MARK, TIES = re.compile(r"/mark$"), re.compile(r"/v1/ties\?.*moved")
 
 
 def opened(node, visit, **device):
@@ -24,26 +24,6 @@ def opened(node, visit, **device):
     page = visit(node.url, **device)
     rows(page).click()
     return line, page
-
-
-def words(node, line):
-    return [(each["verdict"], each["note"]) for each in incident(node, line)["marks"]]
-
-
-def lose_answer(route):
-    route.fetch()
-    route.abort()
-
-
-def until(page, condition):
-    """Playwright serves routes only while it is called."""
-    wait_for(lambda: page.evaluate("true") and condition())
-
-
-def enter_tie(page, array="a1", lat="54.01"):
-    for field, value in {"array": array, "lat": lat, "lon": "-2", "accuracy": "8"}.items():
-        page.fill(f"#tie-{field}", value)
-    page.click("#tie-add")
 
 
 @pytest.mark.parametrize(

@@ -10,11 +10,12 @@ from playwright.sync_api import expect
 from soundfix.formats.exports import mark_words
 from soundfix.store.marks import Mark, verdict_of
 from soundfix.store.queries import StoredIncident
-from tests.web.scripted import region
-from tests.web.test_map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
-from tests.web.test_map_page_touch import POLLS, exported, opened
-from tests.web.test_map_page_truth import until, words
-from tests.web.test_marks_ties_and_kinds import incident, mark
+from tests.support.web.map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
+from tests.support.web.map_page_touch import POLLS, exported, opened
+from tests.support.web.map_page_truth import until, words
+from tests.support.web.map_page_verdicts import hold_two_verdicts
+from tests.support.web.marks_ties_and_kinds import incident, mark
+from tests.support.web.scripted import region
 
 # ruff: noqa: F811
 RECKON = """async (histories) => {
@@ -82,17 +83,6 @@ def double_tap(page, button):
         page.evaluate("document.title = ''")
         expect(page).to_have_title("soundfix")
     page.evaluate("letGo()")
-
-
-def hold_two_verdicts(node, page, lines):
-    expect(page.locator("#link")).to_have_text("Live")
-    cut_off(page, POLLS)
-    for number, line in enumerate(lines, 1):
-        mark(node, line, "confirmed", token="admin")
-        page.tap(f"#list [data-id={line.incident}]")
-        page.tap("#verdicts [value=false]")
-        expect(page.locator("#unsent .choices")).to_have_count(number)
-        page.tap("#back")
 
 
 def test_the_page_and_the_service_agree_on_random_histories(node, visit):

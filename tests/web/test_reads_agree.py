@@ -21,10 +21,10 @@ from soundfix.store.archive_search import find_incidents
 from soundfix.store.feed.steps import encode_steps
 from soundfix.store.queries import Query
 from soundfix.web import downloads
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import ARCHIVE_FILE, Author, Node, region, wait_for
-from tests.web.test_feed_stream import BULK
-from tests.web.test_marks_ties_and_kinds import exported, incident, mark
+from tests.support.web.feed_stream import BULK
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.marks_ties_and_kinds import exported, incident, mark
+from tests.support.web.scripted import ARCHIVE_FILE, Author, Node, region, wait_for
 
 
 def moved_on(node, line, **fields):

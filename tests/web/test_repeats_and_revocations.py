@@ -15,9 +15,9 @@ from soundfix import client
 from soundfix.formats.recordings import read_recording
 from soundfix.formats.times import format_time
 from soundfix.model.report import MAX_KINDS
-from tests.web.test_api import report
-from tests.web.test_marks_ties_and_kinds import command, store_as_an_earlier_release, tied, ties_file
-from tests.web.test_senders import stored
+from tests.support.web.api import report
+from tests.support.web.marks_ties_and_kinds import command, store_as_an_earlier_release, tied, ties_file
+from tests.support.web.senders import stored
 
 
 def keyed(node, method, path, body=None, token="admin"):

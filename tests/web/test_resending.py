@@ -11,7 +11,7 @@ from aiohttp.test_utils import TestServer
 
 from soundfix import client
 from soundfix.client import Client, ClientOptions
-from tests.web.scripted import DEADLINE_S
+from tests.support.web.scripted import DEADLINE_S
 
 HASTY = ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S)
 

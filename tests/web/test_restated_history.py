@@ -19,9 +19,9 @@ from soundfix.connectors.earthranger import event_id
 from soundfix.model.location import SIGMAS_95, Location
 from soundfix.model.tables import renumbering
 from soundfix.simulator.truth import make_world
-from tests.connectors.test_alerts import count, site, until_placed  # noqa: F401
-from tests.web.maps import FIX_SIGMA_M, GRID_M, Axes, adopt, beat, calibration, shot
-from tests.web.scripted import wait_for
+from tests.support.connectors.alerts import count, site, until_placed  # noqa: F401
+from tests.support.web.maps import FIX_SIGMA_M, GRID_M, Axes, adopt, beat, calibration, shot
+from tests.support.web.scripted import wait_for
 
 TRUE_M = 400 + 600j
 UNTIED = Axes("f1", None, -700 + 90j, 2.0, sigma_m=1.0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.web.test_crews import command
+from tests.support.web.marks_ties_and_kinds import command
 
 
 def test_the_command_shows_and_sets_the_limit(node):

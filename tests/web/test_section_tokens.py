@@ -9,9 +9,9 @@ from click.testing import CliRunner
 from soundfix.cli.main import main
 from soundfix.cluster.files.settings import SiteSettings
 from soundfix.web import feed
-from tests.web.maps import Axes, adopt, beat, shot
-from tests.web.scripted import Node, degrees, region, wait_for
-from tests.web.test_summary import feature
+from tests.support.web.maps import Axes, adopt, beat, shot
+from tests.support.web.scripted import Node, degrees, region, wait_for
+from tests.support.web.summary import feature
 
 SECRET_M, NOTE = (1234.56, 3456.78), "a calf at the ford"
 SECRETS = (*map(str, SECRET_M), f"{degrees(*SECRET_M)[0]:.7f}"[:-2], NOTE)

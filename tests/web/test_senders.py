@@ -15,27 +15,11 @@ from soundfix.cluster.files.settings import WebhookSettings
 from soundfix.cluster.serving import census
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.simulator.scenario import SCENARIOS
-from tests.connectors.tools import KEY, Receiver
-from tests.web.locating import NAMES, LocatingNode, calibration, heartbeats, spot
-from tests.web.scripted import Node, wait_for
-from tests.web.test_api import report
-
-
-def issue(node, **limits):
-    return node.ask("POST", "/v1/tokens", json.dumps({"role": "device", "arrays": None, **limits})).json
-
-
-def bring(node, issued, names, seq=1):
-    """Return the cause for each name that was refused."""
-    names = list(names)
-    body = "\n".join(report(seq, array=name) for name in names)
-    receipt = node.ask("POST", "/v1/reports", body, token=issued["token"]).json
-    assert receipt["accepted"] + len(receipt["rejected"]) == len(names)
-    return {names[each["line"] - 1]: each["error"] for each in receipt["rejected"]}
-
-
-def stored(node):
-    return [json.loads(line) for line in node.ask("GET", "/v1/reports").body.splitlines()]
+from tests.support.connectors.tools import KEY, Receiver
+from tests.support.web.api import report
+from tests.support.web.locating import NAMES, LocatingNode, calibration, heartbeats, spot
+from tests.support.web.scripted import Node, wait_for
+from tests.support.web.senders import bring, issue, stored
 
 
 def unplaced(node, issued):

@@ -1,6 +1,5 @@
 """What clients and tools get from a site that is calibrated by district."""
 
-import contextlib
 import itertools
 import json
 import time
@@ -31,13 +30,14 @@ from soundfix.store.district_reader import DistrictReader
 from soundfix.store.outlines import find_outlines
 from soundfix.store.queries import Query, holds
 from soundfix.store.records import LEADER
-from tests.connectors.test_alerts import places, site, stored_pages, until_placed, until_served  # noqa: F401
-from tests.connectors.test_waking_the_right_ranger import RINGS, geojson
-from tests.districts.drawn import NOW_S, DrawnSite
-from tests.store.cut_sites import CutStore, with_no_plans_made
-from tests.store.histories import all_pages
-from tests.store.ledgers import report
-from tests.web.scripted import Node, region, wait_for
+from tests.support.connectors.alerts import places, site, stored_pages, until_placed, until_served  # noqa: F401
+from tests.support.connectors.waking_the_right_ranger import RINGS, geojson
+from tests.support.districts.drawn import NOW_S, DrawnSite
+from tests.support.store.cut_sites import CutStore
+from tests.support.store.histories import all_pages
+from tests.support.store.ledgers import report
+from tests.support.web.scripted import region, wait_for
+from tests.support.web.site_of_districts import serve
 
 NUM_ARRAYS = 1200
 SOUNDS = np.arange(0, NUM_ARRAYS, 7)
@@ -133,13 +133,6 @@ def test_epochs_that_change_only_clocks_cost_restating_no_map(store, monkeypatch
     monkeypatch.delattr(DistrictReader, "table")
     assert [line.location for line in all_pages(find_events, store.archive)] == lines
     assert moved_since(store.archive, 1) == (9, False)
-
-
-@contextlib.contextmanager
-def serve(store, **connectors):
-    store.close()
-    with with_no_plans_made(), Node(store.path.parent, log_base=store.state.position, **connectors) as node:
-        yield node
 
 
 def lines_of(node, path):

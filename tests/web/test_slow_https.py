@@ -8,7 +8,7 @@ from aiohttp import web
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.tls import client_context, server_context
 from soundfix.cluster.ports import listen
-from tests.connectors.test_certificates import issue
+from tests.support.connectors.certificates import issue
 
 BODY = b"x" * (20 << 20)
 

@@ -5,15 +5,15 @@ from datetime import datetime
 from zoneinfo import ZoneInfo
 
 import pytest
-import shapely
 from playwright.sync_api import expect
 
 from soundfix.cluster.files.settings import SiteSettings
 from soundfix.model.location import Ellipse
-from tests.web.scripted import Node, degrees, region, wait_for
-from tests.web.test_arrays import run
-from tests.web.test_map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
-from tests.web.test_map_page import pytestmark as needs_browser
+from tests.support.web.arrays import run
+from tests.support.web.map_page import PHONE, browser, pixel_at_centre, visit  # noqa: F401
+from tests.support.web.map_page import pytestmark as needs_browser
+from tests.support.web.scripted import Node, degrees, region, wait_for
+from tests.support.web.summary import feature
 
 # ruff: noqa: F811
 ZONE = "Europe/London"
@@ -27,11 +27,6 @@ def local(text):
 
 def counts(confirmed=0, false=0, seen=0, none=0):
     return {"confirmed": confirmed, "false": false, "seen": seen, "none": none}
-
-
-def feature(name, south_m, north_m):
-    box = shapely.box(*degrees(0, south_m)[::-1], *degrees(4000, north_m)[::-1])
-    return {"type": "Feature", "properties": {"name": name}, "geometry": json.loads(shapely.to_geojson(box))}
 
 
 @pytest.fixture(scope="module")

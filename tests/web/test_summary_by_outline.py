@@ -17,10 +17,10 @@ from soundfix.store.archive_events import read_incidents
 from soundfix.store.outlines import find_outlines
 from soundfix.store.queries import Query
 from soundfix.web.tally import Tally
-from tests.store.histories import all_pages
-from tests.store.ledgers import START_S, name_of
-from tests.store.test_segments import store  # noqa: F401
-from tests.web.locating import calibration, spot
+from tests.support.store.histories import all_pages
+from tests.support.store.ledgers import START_S, name_of
+from tests.support.store.segments import store  # noqa: F401
+from tests.support.web.locating import calibration, spot
 
 ORIGIN = 54.3, -2.4
 

@@ -6,9 +6,9 @@ import pytest
 from playwright.sync_api import expect
 
 from soundfix.model.tie import Tie, judged
-from tests.web.maps import Axes, beat, calibration
-from tests.web.test_map_page import CHROMIUM, browser, visit  # noqa: F401
-from tests.web.test_marks_ties_and_kinds import command
+from tests.support.web.map_page import CHROMIUM, browser, visit  # noqa: F401
+from tests.support.web.maps import Axes, beat, calibration
+from tests.support.web.marks_ties_and_kinds import command
 
 TIES = "array,lat,lon,accuracy_m,time\na1,54.01,-2,8,\na1,54.02,-2,8,1700000000\na1,55,-2,8,\na2,55,-2,8,\n"
 STATES = ["in use", "set aside: 250 m out", "waiting for the calibration", "waiting for the calibration"]

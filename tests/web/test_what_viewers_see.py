@@ -7,9 +7,9 @@ import pytest
 
 from soundfix.cluster.serving import feed
 from soundfix.web.app import CALLS
-from tests.site.packed_lines import steps_of_formats_1_and_2
-from tests.web.scripted import region
-from tests.web.test_api import VIEWER, report
+from tests.support.site.packed_lines import steps_of_formats_1_and_2
+from tests.support.web.api import VIEWER, report
+from tests.support.web.scripted import region
 
 # The second would end the list early, and the third begin another, if the line were cut carelessly.
 NAMES = ["hidden-1", 'hidden"]],', ',"reports":[hidden']
@@ -19,7 +19,7 @@ REPORTS = [[name, 1, 7] for name in NAMES]
 @pytest.fixture(params=[{"heard_by": 3}, {}], ids=["stored now", "stored by 0.3.0"])
 def counted(request, monkeypatch):
     if not request.param:
-        monkeypatch.setattr("tests.web.scripted.encode_steps", steps_of_formats_1_and_2)
+        monkeypatch.setattr("tests.support.web.scripted.encode_steps", steps_of_formats_1_and_2)
     return request.param
 
 

@@ -7,7 +7,7 @@ from bench.geometry_problem import align
 from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.model.location import SIGMAS_95
-from tests.calibrate.solve import scene
+from tests.support.calibrate.solve import scene
 
 
 def on_a_ridge(xy_m):

@@ -6,8 +6,8 @@ import pytest
 from soundfix.calibrate.solve.relief import _Lifted, is_blind, right_way_up
 from soundfix.calibrate.solve.stages import refine
 from soundfix.model.measurement import Sensing
-from tests.calibrate.solve.scene import clean_scene, noisy, square
-from tests.model.test_measurement import as_reported
+from tests.support.calibrate.solve.scene import clean_scene, noisy, square
+from tests.support.model.measurement import as_reported
 
 
 def flat_scene(sensing):

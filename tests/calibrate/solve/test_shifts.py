@@ -7,7 +7,7 @@ from bench.geometry_problem import align
 from soundfix.calibrate.solve.problem import TIMEBASE, blank
 from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.stages import refine
-from tests.calibrate.solve.scene import START_S, clean_scene, noisy, square
+from tests.support.calibrate.solve.scene import START_S, clean_scene, noisy, square
 
 
 def in_site_time(duration_s):

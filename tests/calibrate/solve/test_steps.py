@@ -6,7 +6,7 @@ import pytest
 from bench.geometry_problem import errors, spoiled, true_problem
 from soundfix.calibrate.solve.stages import calibrate, fit_directions, fit_timing, refine
 from soundfix.simulator.truth import make_world
-from tests.calibrate.solve.scene import clean_scene, exact, noisy, ring, square
+from tests.support.calibrate.solve.scene import clean_scene, exact, noisy, ring, square
 
 
 @pytest.fixture(scope="module")

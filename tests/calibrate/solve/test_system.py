@@ -12,7 +12,7 @@ from soundfix.calibrate.solve.system import System, count_unknowns, split
 from soundfix.calibrate.solve.uncertainty import NUM_SAMPLES, settle
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.roles.pool import ProcessPool
-from tests.calibrate.solve.scene import START_S, clean_scene, noisy, square
+from tests.support.calibrate.solve.scene import START_S, clean_scene, noisy, square
 
 
 @pytest.fixture(scope="module")

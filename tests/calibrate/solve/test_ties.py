@@ -7,8 +7,8 @@ from bench.geometry_problem import errors
 from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.ties import tie_rows
 from soundfix.calibrate.solve.uncertainty import assess
-from tests.calibrate.solve.scene import clean_scene, noisy
-from tests.calibrate.solve.test_uncertainty import bending_m, dumbbell
+from tests.support.calibrate.solve.scene import clean_scene, noisy
+from tests.support.calibrate.solve.uncertainty import bending_m, dumbbell
 
 TIED = [0, 4, 12, 22, 32, 42, 50, 54]
 

@@ -12,16 +12,8 @@ from soundfix.calibrate.solve.stages import refine
 from soundfix.calibrate.solve.system import System
 from soundfix.calibrate.solve.uncertainty import assess, bending_m2, settle, summarise
 from soundfix.model.location import SIGMAS_95
-from tests.calibrate.solve.scene import SPACING_M, clean_scene, noisy, square
-
-
-def bending_m(found):
-    return np.sqrt(np.trace(found.bending_covariance_m2, axis1=1, axis2=2))
-
-
-def dumbbell():
-    neck_m = SPACING_M * np.column_stack([np.arange(5, 10), np.full(5, 2)])
-    return np.vstack([square(5), neck_m, square(5) + np.array([10 * SPACING_M, 0])])
+from tests.support.calibrate.solve.scene import clean_scene, noisy, square
+from tests.support.calibrate.solve.uncertainty import bending_m, dumbbell
 
 
 @pytest.mark.parametrize("layout", [square(7), dumbbell()], ids=["square", "dumbbell"])
