@@ -2,6 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
+# These depend on etcd's files and protocols, so they run again on its next minor version.
+ETCD_TESTS := tests/store/test_log.py $(patsubst %,tests/cluster/test_%.py,etcd_damage etcd_peers going_on members stopped_replicas voter)
+
 .PHONY: bench demo install lint test lock
 
 demo: .venv/installed
@@ -28,6 +31,7 @@ test: lint install
 	scripts/get-mosquitto
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m "not alone" --numprocesses=auto --maxprocesses=20 --dist=loadfile --no-loadscope-reorder
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m alone --numprocesses=2 --dist=loadfile tests/cluster
+	if scripts/get-etcd --debian-13; then PATH="$(CURDIR)/.tools/debian-13:$$PATH" $(BIN)/pytest --numprocesses=auto --maxprocesses=8 $(ETCD_TESTS); fi
 
 # PyOcto needs NumPy 1, and OpenSoundscape's dependencies include PyTorch, so the peers stay out of .venv.
 .tools/peers/installed: .venv/installed

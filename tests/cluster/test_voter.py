@@ -398,3 +398,25 @@ def test_three_replicas_grow_to_five_and_shrink_again_under_load(check):
         await assert_kept(cluster, acknowledged, ["n4", "n5", "n3"])
 
     check(test, 5)
+
+
+def test_the_disks_of_replicas_that_rejoined_count_them_as_voters(check):
+    """The database of etcd 3.5.1 to 3.5.19 goes on calling them learners."""
+
+    async def test(cluster):
+        for name in ("n1", "n2"):
+            await cluster.kill(name)
+            await write(cluster, "n3", b"without " + name.encode(), 1)
+            await cluster.start(name)
+            await cluster.voting(name)
+        # So many changes make etcd commit its database.
+        acknowledged = await write(cluster, "n3", b"on three", 300)
+        for backing in cluster.backings.values():
+            while not (voters := (await backing.holding()).voters):
+                await asyncio.sleep(0.05)
+            assert len(voters) == 3
+        await cluster.kill(*cluster.names)
+        await cluster.start(*cluster.names)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)

@@ -61,10 +61,15 @@ def read_version(path: Path) -> str:
 
 
 def read_voters(path: Path) -> tuple[int, set[int], dict[int, str]]:
-    """Returns the last Raft index applied, the ids of the members that vote, and all addresses by id."""
+    """Returns the last Raft index applied, ids that have been given a vote, and the members' addresses by id.
+
+    etcd 3.5.1 to 3.5.19 leave a promoted member marked as a learner (etcd issue 19557), but from 3.5 on the
+    database also has Raft's own list of voters. No member becomes a learner again, so either is proof.
+    """
     with _opened(path) as read:
         members = [json.loads(member) for _, member in read(b"members")]
         voters = {member["id"] for member in members if not member.get("isLearner")}
+        voters.update(json.loads(dict(read(b"meta")).get(b"confState", b"{}")).get("voters", ()))
         return _applied(read), voters, {member["id"]: member["peerURLs"][0] for member in members}
 
 
