@@ -1,35 +1,32 @@
-"""Old reports are deleted in time, however often the leader changes."""
-
-import asyncio
-import contextlib
-from types import SimpleNamespace
-
-import pytest
+"""Old reports are deleted in time, however often the leader changes, and never within an admin's minute."""
 
 from soundfix.cluster.serving import retention
-from tests.support.open_bugs import open_case
+from soundfix.cluster.serving.writes import SERVICE_ITSELF
+from tests.support.cluster.retention import ask
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S
+from tests.support.web.locating import calibration
+
+LOOK_EVERY_S, TERM_S = 15.0, 3.0
 
 
-@pytest.mark.parametrize(
-    "term_s", [120, open_case(40, reason="journal/bugs/retention-waits-for-a-steady-leader.md")]
-)
-def test_deleting_begins_within_two_minutes_of_a_limit(monkeypatch, term_s):
-    asked = []
+def test_deleting_begins_between_one_look_and_two_after_a_limit_though_every_node_keeps_restarting(
+    monkeypatch, tmp_path
+):
+    async def delete(*_):
+        asked_s.append(cluster.now_s)
 
-    async def delete(version):
-        asked.append(version)
-
-    async def sleep(span_s):
-        nonlocal left_s
-        if (left_s := left_s - span_s) < 0:
-            raise asyncio.CancelledError
-
-    ledger = SimpleNamespace(
-        setting=lambda _: SimpleNamespace(version=1), state=SimpleNamespace(received_s=1.8e9)
-    )
-    monkeypatch.setattr(retention, "asyncio", SimpleNamespace(sleep=sleep))
-    for _ in range(120 // term_s):
-        left_s = term_s
-        with contextlib.suppress(asyncio.CancelledError):
-            asyncio.run(retention.Retention.keep_deleting(SimpleNamespace(_ledger=ledger, _delete=delete)))
-    assert asked
+    asked_s = []
+    monkeypatch.setattr(retention, "_LOOK_EVERY_S", LOOK_EVERY_S)
+    monkeypatch.setattr(retention.Retention, "_delete", delete)
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.start()
+        ask(cluster, lambda service: service.retention.limit(1, SERVICE_ITSELF))
+        set_s = cluster.now_s
+        while not asked_s and cluster.now_s < set_s + 2 * LOOK_EVERY_S:
+            for node in cluster.nodes:
+                node.stop()
+            cluster.start()
+            cluster.run(TERM_S)
+    assert asked_s
+    assert LOOK_EVERY_S <= asked_s[0] - set_s <= 2 * LOOK_EVERY_S

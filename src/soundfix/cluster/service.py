@@ -171,7 +171,7 @@ class Service(SendersDesk):
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
         self.epochs = EpochsDesk(replica, self.barrier)
-        self.retention = Retention(replica, metrics)
+        self.retention = Retention(replica, metrics, presence.now_s)
         self.intake = Intake(replica, presence, census, metrics)
         prepare = Prepare(
             str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts

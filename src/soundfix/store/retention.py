@@ -5,6 +5,7 @@ A deletion is one record of the log, so every node deletes the same. It is made 
 | Key | Holds |
 |---|---|
 | `retention/days` | The limit. |
+| `retention/seen/VERSION` | When a leader first saw this version of the limit. |
 | `retention/horizon` | The newest `Horizon`. An archive that stores it deletes the reports behind it. |
 | `retention/epochs/VERSION` | The spans of epochs that this version of the horizon deletes. |
 | `retention/versions/VERSION` | The same for the blocks of the districts' versions. |
@@ -19,6 +20,7 @@ from soundfix.store.state import Setting
 
 RETENTION_PREFIX = "retention/"
 DAYS_KEY = "retention/days"
+SEEN_PREFIX = "retention/seen/"
 HORIZON_KEY = "retention/horizon"
 DELETED_EPOCHS_PREFIX = "retention/epochs/"
 DELETED_VERSIONS_PREFIX = "retention/versions/"

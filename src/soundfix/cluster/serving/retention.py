@@ -10,6 +10,7 @@ import logging
 import math
 import sqlite3
 import zlib
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -30,6 +31,7 @@ from soundfix.store.retention import (
     DELETED_VERSIONS_PREFIX,
     HORIZON_KEY,
     KEPT_PREFIX,
+    SEEN_PREFIX,
     Horizon,
     days_of,
     horizon_of,
@@ -49,8 +51,8 @@ _logger = logging.getLogger(__name__)
 class Retention:
     """Every coroutine may raise `Unavailable`."""
 
-    def __init__(self, replica: Replica, metrics: Metrics) -> None:
-        self._replica, self._ledger = replica, replica.ledger
+    def __init__(self, replica: Replica, metrics: Metrics, now_s: Callable[[], float]) -> None:
+        self._replica, self._ledger, self._now_s = replica, replica.ledger, now_s
         self._room = Room(archive_bytes=0, free_bytes=0, bytes_a_day=0, days_until_full=None)
         self._short_s = 0.0
         metrics.gauge("archive_bytes", "The size of the whole archive", lambda: self._room.archive_bytes)
@@ -95,14 +97,22 @@ class Retention:
         done = None
         while True:
             version = self._ledger.setting(DAYS_KEY).version
-            await asyncio.sleep(_LOOK_EVERY_S)
-            if (due := (version, self._ledger.state.received_s // DAY_S)) != done:
+            if self.days is not None and (due := (version, self._ledger.state.received_s // DAY_S)) != done:
                 try:
+                    await self._let_admin_reconsider(version)
                     while await self._delete(version):
                         pass
                     done = due
                 except (Unavailable, OSError, sqlite3.Error, ArchiveDamaged) as error:
                     _logger.warning("old reports could not be deleted, and will be later: %s", error)
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def _let_admin_reconsider(self, limit_version: int) -> None:
+        """The wait's start is in the log, so that neither a new leader nor a restart begins it again."""
+        key, now_s = f"{SEEN_PREFIX}{limit_version}", self._now_s()
+        await write_once(self._replica, key, _encode(now_s))
+        seen_s = msgspec.msgpack.decode(self._ledger.setting(key).value or _encode(now_s), type=float)
+        await asyncio.sleep(_LOOK_EVERY_S - min(max(now_s - seen_s, 0.0), _LOOK_EVERY_S))
 
     def _days_left(self) -> float:
         return math.inf if self._room.days_until_full is None else self._room.days_until_full
