@@ -132,8 +132,11 @@ def test_a_line_of_an_earlier_format_keeps_its_json_whatever_fields_it_has():
 
 def test_the_mark_of_a_possible_repeat_is_packed_as_a_piece():
     line, ids = usual_line(random.Random(3), FIRST)
-    lines = packed([(replace(line, may_repeat=True), ids)])
-    assert b'"may_repeat":true' in lines.json(NAMES)[0] and lines.bodies[0] >> STATUS_BITS == PIECED
+    lines = packed([(replace(line, may_repeat=True, may_be="echo"), ids)])
+    assert (
+        b'"may_repeat":true,"may_be":"echo"' in lines.json(NAMES)[0]
+        and lines.bodies[0] >> STATUS_BITS == PIECED
+    )
 
 
 def test_blocks_that_were_stored_once_give_the_same_json_for_ever():

@@ -170,13 +170,25 @@ def test_a_late_summary_does_not_make_a_sound_of_another_section_unknown(node, v
 def test_a_position_carries_every_caution_wherever_it_is_shown(node, visit):
     page = live(visit(node.url, **PHONE))
     listed = page.evaluate("import('/static/cautions.js').then(({ CAUTIONS }) => CAUTIONS)")
-    assert [(tuple(each["fields"]), each["brief"]) for each in listed] == [each[:2] for each in CAUTIONS]
-    node.publish(node.line(**{each.fields[0]: True for each in CAUTIONS}))
-    briefs = re.compile(".*".join(each.brief for each in CAUTIONS), re.IGNORECASE)
+    assert [(tuple(each["fields"]), each["brief"], each.get("value")) for each in listed] == [
+        (each.fields, each.brief, each.value) for each in CAUTIONS
+    ]
+    raised = [each for each in CAUTIONS if each.value in (None, "thunder")]
+    node.publish(node.line(**{each.fields[0]: each.value or True for each in raised}))
+    briefs = re.compile(".*".join(each.brief for each in raised), re.IGNORECASE)
     for place in ("#cue", "#list"):
         expect(page.locator(place)).to_contain_text(briefs)
     page.tap("#cue-open")
     expect(page.locator("#cautions")).to_contain_text(briefs)
+
+
+def test_a_shot_with_no_position_carries_its_doubt_too(node, visit):
+    page = live(visit(node.url, **PHONE))
+    node.publish(node.line(status="delayed", frame=None, region="unplaced", incident="i1", may_be="distant"))
+    for shown in ("#cue", "#list"):
+        expect(page.locator(shown)).to_contain_text("may be far off")
+    page.tap("#cue-open")
+    expect(page.locator("#cautions")).to_contain_text("May be far off")
 
 
 def test_a_vague_fix_of_the_phone_gives_no_bearing(node, visit):

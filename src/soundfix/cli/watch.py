@@ -52,9 +52,10 @@ def _describe(line: Location) -> str:
         return f"{head} is outside this token's sections"
     if line.status == "retracted":
         return f"{head} retracted" + (f", merged into {line.merged_into}" if line.merged_into else "")
+    cautions = [each.brief for each in cautions_of(line)]
     if line.ellipse is None:
-        return f"{head} heard in region {line.region}, not located yet"
+        return "  ".join([f"{head} heard in region {line.region}, not located yet", *cautions])
     in_frame = f"x {line.x:.0f} m, y {line.y:.0f} m in {line.frame}"
     place = in_frame if line.lat is None else f"{line.lat:.5f}, {line.lon:.5f}"
-    remarks = ["delayed"] * bool(line.delayed) + [each.brief for each in cautions_of(line)]
+    remarks = ["delayed"] * bool(line.delayed) + cautions
     return "  ".join([f"{head} {place}", f"±{line.ellipse.semi_major_m:.0f} m", *remarks])

@@ -25,6 +25,7 @@ Row = Mapping[str, Any]
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 _BOUNDS = ("time_earliest", "time_latest")
+_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be")
 EVENT_COLUMNS = (
     "event",
     "kind",
@@ -41,6 +42,7 @@ EVENT_COLUMNS = (
     "z_unsure",
     "unconfirmed",
     "may_repeat",
+    "may_be",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -58,6 +60,7 @@ INCIDENT_COLUMNS = (
     "z_unsure",
     "unconfirmed",
     "possible_repeats",
+    "may_be",
 )
 ARRAY_COLUMNS = (
     "array",
@@ -130,7 +133,7 @@ def _csv_cells(row: Row) -> dict[str, Any]:
     original = cells.pop("as_published", None) or {}
     original = original | original.get("ellipse", {})
     # Newer columns come last, so that a program which counts columns finds the older ones in their places.
-    newer = {name: cells.pop(name) for name in (*_BOUNDS, "may_repeat", "possible_repeats") if name in cells}
+    newer = {name: cells.pop(name) for name in _NEWER if name in cells}
     return cells | {f"as_published_{name}": original.get(name) for name in _PLACE} | newer
 
 

@@ -12,6 +12,23 @@ SIGMAS_95 = math.sqrt(-2 * math.log(0.05))
 Status = Literal["located", "delayed", "retracted"]
 
 
+class MayBe(StrEnum):
+    """What else a line may be of, than a sound of its kind at its place."""
+
+    THUNDER = "thunder"
+    """It was heard in a storm, and detectors take thunder for other things."""
+    ENGINE = "engine"
+    """It is called a saw, but has not stayed put on the ground for as long as no vehicle or aircraft does."""
+    NOISE = "noise"
+    """Its reports are so few or so vague that unrelated ones may have met by chance."""
+    SEVERAL = "several"
+    """Its reports may be of several sources, such as saws near each other, and its position between them."""
+    ECHO = "echo"
+    """It lies where a rock face would mirror another shot of the same moment."""
+    DISTANT = "distant"
+    """It has no position, and may have come from far outside its rough area."""
+
+
 class Ellipse(msgspec.Struct, frozen=True, gc=False):
     """A horizontal 95% region. The major axis is clockwise from +y, or from true north when tied."""
 
@@ -91,6 +108,8 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     have yet to bear out, ties that cannot check each other, or a map that is deafened or loses sounds."""
     may_repeat: bool | None = None
     """True if it may be a second event of a sound that its incident has already, and not a new sound."""
+    may_be: str | None = None
+    """What else it may be of: a word of `MayBe`, or one that a later release has added."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None

@@ -33,6 +33,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     events: int
     possible_repeats: int | None = None
     """So many of those say `may_repeat`. Absent if none does."""
+    may_be: str | None = None
+    """That of its newest event of its kind, unless any such event has none."""
     first_time: float | None = None
     last_time: float | None = None
     time_earliest: float | None = None
@@ -65,12 +67,16 @@ def summarise(events: Sequence[Location]) -> Incident:
     times = [event.time for event in live or events if event.time is not None]
     latest = max(live or events, key=lambda event: int(event.cursor))
     engines = [event for event in live or events if event.sort or event.kind == SAW]
+    kind = max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind
+    alike = [event for event in live if event.kind == kind]
+    doubted = max(alike, key=lambda event: (not event.may_be, int(event.cursor)), default=None)
     summary = Incident(
         incident=newest.incident,
         status=latest.status,
-        kind=max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind,
+        kind=kind,
         events=len(live),
         possible_repeats=min(sum(bool(event.may_repeat) for event in live), len(live[1:])) or None,
+        may_be=doubted.may_be if doubted else None,
         first_time=min(times),
         last_time=max(times),
         published=newest.published,

@@ -2,6 +2,7 @@
 // and one that ends leaves a gap. A finger gives no warning of its coming, so on a touch screen that is always so.
 
 import { nowS } from "./api.js";
+import { cautionsOf } from "./cautions.js";
 import { byId, capital, coordinates, duration, fill, item, metres, moment, plural, toneOf } from "./dom.js";
 import { decides, wordsOf } from "./verdicts.js";
 
@@ -74,9 +75,11 @@ export class IncidentList {
   }
 }
 
-function unlocatedRow({ kind, time, region, incident, region_bbox: area }, onTap) {
+function unlocatedRow(line, onTap) {
+  const { kind, time, region, incident, region_bbox: area } = line;
   const where = region !== "unplaced" ? ` in region ${region}` : area ? " in the dashed area" : "";
-  const [aside, text] = [`${duration(nowS() - time)} ago`, `Heard${where}, not located yet`];
+  const text = [`Heard${where}, not located yet`, ...cautionsOf(line).map(({ brief }) => brief)].join(" · ");
+  const aside = `${duration(nowS() - time)} ago`;
   const onClick = incident && (() => onTap(incident));
   return item({ tone: toneOf(kind), title: capital(kind), tags: ["delayed"], aside, text, onClick });
 }

@@ -2,6 +2,7 @@
 
 import { Alarm } from "./alarm.js";
 import { BRIEF, get, nowS, save } from "./api.js";
+import { cautionsOf } from "./cautions.js";
 import { ALERT_KINDS, byId, capital, coordinates, duration, fillFacts, metres, moment, say, toneOf } from "./dom.js";
 import { countOf, IncidentList } from "./list.js";
 import { Marking } from "./marking.js";
@@ -296,7 +297,8 @@ export class Ranger {
     const href = `geo:${lat},${lon};u=${Math.ceil(ellipse?.semi_major_m)}?q=${lat},${lon}`;
     Object.assign(byId("navigate"), lat === undefined ? { hidden: true } : { hidden: false, href });
     say(byId("way"), incident && this.position.wayTo(incident.place));
-    say(byId("cautions"), incident && capital(incident.cautions.map(({ brief }) => brief).join(", ")));
+    const cautions = incident?.cautions ?? (unplaced?.status === "delayed" ? cautionsOf(unplaced) : []);
+    say(byId("cautions"), capital(cautions.map(({ brief }) => brief).join(", ")));
     const where = incident ? coordinates(incident.place) : "";
     if (byId("coordinates").value !== where) byId("coordinates").value = where;
     this.marking.render();

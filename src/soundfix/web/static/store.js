@@ -44,7 +44,13 @@ class Incident {
     this.earliestS = Math.min(this.firstS, ...all.map((each) => each.time_earliest ?? Infinity));
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
-    this.cautions = cautionsOf({ ...this.place, may_repeat: all.some((each) => each.possible_repeats || each.may_repeat) });
+    // One sound that is beyond doubt settles what the incident is.
+    const doubts = all.filter((each) => each.kind === this.kind).map((each) => each.may_be);
+    this.cautions = cautionsOf({
+      ...this.place,
+      may_be: doubts.every(Boolean) && doubts.at(-1),
+      may_repeat: all.some((each) => each.possible_repeats || each.may_repeat),
+    });
     this.delayed = (!summary || summary.delayed === true) && newer.every((event) => event.delayed);
     this.cursor = newer.reduce(
       (a, b) => (Number(b.cursor) > Number(a.cursor) ? b : a),

@@ -104,6 +104,7 @@ PIECES = (
     Piece(4, ',"z_unsure":true'),
     Piece(11, ',"unconfirmed":true'),
     Piece(38, ',"may_repeat":true'),
+    Piece(39, ',"may_be":"', TEXT, '"'),
     Piece(5, ',"lat":', NUMBER, decimals=7),
     Piece(6, ',"lon":', NUMBER, decimals=7),
     Piece(26, ',"ellipse":{"semi_major_m":', NUMBER, decimals=2),
