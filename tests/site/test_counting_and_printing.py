@@ -19,15 +19,16 @@ from tests.support.calibrate.woods import HOUR_S, Woods
 from tests.support.open_bugs import open_bug
 
 
-def counted_by_kind(reports):
-    reports, order = reports.copy(), np.argsort(reports["array_time_s"])
+def counted_by_kind(reports, in_order_of="array_time_s"):
+    reports, order = reports.copy(), np.argsort(reports[in_order_of])
     reports["seq"][order] = ranks((MAX_KINDS * reports["array"] + reports["kind"])[order])
     return reports
 
 
+@pytest.mark.parametrize("in_order_of", ["array_time_s", "id"], ids=["as heard", "as sent"])
 @pytest.mark.parametrize("modulus", [256, 2**16])
-def test_a_counter_for_each_kind_of_sound_is_no_second_device(modulus):
-    reports = counted_by_kind(grove().reports)
+def test_a_counter_for_each_kind_of_sound_is_no_second_device(modulus, in_order_of):
+    reports = counted_by_kind(grove().reports, in_order_of)
     reports["seq"] = (reports["seq"] + 200) % modulus
     assert shared_names(reports) == []
 

@@ -155,7 +155,9 @@ def _note_kind(name: Table, report: Table) -> bool:
     ahead, later_s = report["seq"] - last["seq"], report["array_time_s"] - last["array_time_s"]
     last["contradictions"] *= _CONTRADICTIONS_KEPT
     if last["kind"] == report["kind"] and last["boot"] == report["boot"]:
-        last["contradictions"] += ahead * later_s <= 0 or ahead < -_APART_SEQS
+        # A counter that simply goes on contradicts no time, since reports may be numbered as they are sent.
+        goes_on = 0 < ahead <= _NEXT_SEQS
+        last["contradictions"] += (ahead * later_s <= 0 and not goes_on) or ahead < -_APART_SEQS
     last["kind"], last["boot"], last["seq"] = report["kind"], report["boot"], report["seq"]
     last["array_time_s"] = report["array_time_s"]
     return bool(last["contradictions"] > _TELLING_CONTRADICTIONS)
