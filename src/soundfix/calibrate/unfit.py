@@ -17,6 +17,10 @@ _CAUSES = {
         "lose one report in ten: the fractions of their times lack leading zeros; "
         "have them print microseconds as %06d, or milliseconds as %03d"
     ),
+    Refusal.TORN_TIMES: (
+        "have some times a whole second out: their seconds and their fractions roll over at different "
+        "moments, which is mended for most reports; have them take both from one reading of one clock"
+    ),
 }
 
 

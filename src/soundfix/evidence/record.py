@@ -5,6 +5,7 @@ A file is read for years, so a field that is added here needs a default.
 
 import msgspec
 
+from soundfix.model.calibration import mended_s
 from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.site.epochs.calibration_lines import TieLine
@@ -20,9 +21,11 @@ class Clock(msgspec.Struct, frozen=True):
     reference_array_time_s: float
     offset_s: float
     drift: float
+    tear_s: float = 0.0
 
     def site_time_s(self, array_time_s: float) -> float:
         """Return the time on the service's clock at which the array's showed this."""
+        array_time_s = float(mended_s(array_time_s, self.tear_s))
         return array_time_s - self.offset_s - self.drift * (array_time_s - self.reference_array_time_s)
 
 

@@ -96,6 +96,8 @@ class Refusal(IntEnum):
     """Its clock starts again every few reports, as if at each wake from sleep."""
     UNPADDED_TIMES = 10
     """The fractions of its times lack their leading zeros, so one report in ten is of no use."""
+    TORN_TIMES = 11
+    """The seconds and the fractions of its times roll over apart. They are mended by `CLOCK.tear_s`."""
 
 
 # One row for each array of the roster that the calibrator has seen, by the roster's index.
@@ -170,6 +172,7 @@ CLOCK = np.dtype(
         ("wander", "f8"),  # random walk of the drift, per root second
         ("first_id", "i8"),  # of a backlog that another row covers too, it takes no report before this one
         ("rough", "?"),  # it rests on receipts alone, and a clock from sounds will replace it whole
+        ("tear_s", "f4"),  # how long before its seconds its fraction rolls over: see `mended_s`
     ],
     align=True,
 )
@@ -407,6 +410,16 @@ def clock_sigma_s(clocks: Table, array_time_s: Floats) -> Floats:
     return np.asarray(np.sqrt(variance + clocks["wander"] ** 2 * since_s**3 / 3))
 
 
+@inlined
+def mended_s(array_time_s: Any, tear_s: Any) -> Any:
+    """Return the time with the same fraction that lies within a second after its own seconds plus a tear.
+
+    A whole second is left as it is, since it may never have had a fraction.
+    """
+    fraction = array_time_s % 1
+    return array_time_s + np.ceil(tear_s - fraction) * (fraction != 0)
+
+
 class ClockIndex:
     """Finds the clock that covers each report. Build one for each calibration."""
 
@@ -430,12 +443,13 @@ def _read_clocks(reports: Table, clocks: Table, order: Ints, starts: Ints) -> tu
     rows = np.full(len(reports), NO_ROW, np.int64)
     site_time_s = np.full(len(reports), np.nan)
     for i in range(len(reports)):
-        array, time_s = reports[i]["array"], reports[i]["array_time_s"]
+        array, shown_s = reports[i]["array"], reports[i]["array_time_s"]
         if array + 1 >= len(starts):
             continue
         least_s = np.inf
         for k in range(starts[array], starts[array + 1]):
             clock = clocks[order[k]]
+            time_s = mended_s(shown_s, clock["tear_s"]) if clock["tear_s"] else shown_s
             covers = clock["from_array_time_s"] <= time_s < clock["until_array_time_s"]
             if covers and (clock["boot"] == reports[i]["boot"] or clock["boot"] == EVERY_BOOT):
                 since_s = time_s - clock["reference_array_time_s"]

@@ -15,6 +15,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator, Round
+from soundfix.calibrate.clocks.receipts.torn_times import TornTimes, without_tears
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort
@@ -27,7 +28,7 @@ from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, last_numbers
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, Refusal, last_numbers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -55,6 +56,7 @@ class SiteCalibrator:
         afresh: bool = False,
     ) -> None:
         """A map from ties begins `afresh` if what it has stored keeps crashing its calibrator."""
+        self._torn_times, previous = TornTimes(previous), without_tears(previous)
         self._roster, self._published, self._options = roster, previous, options
         self._from_sounds = (
             Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
@@ -74,7 +76,7 @@ class SiteCalibrator:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
-        self._traffic.observe(reports := self._calibrator.observe(reports))
+        self._traffic.observe(reports := self._calibrator.observe(self._torn_times.mended(reports)))
         if self._tied_map:
             self._tied_map.observe(reports)
             self._contest.observe(reports)
@@ -120,9 +122,13 @@ class SiteCalibrator:
             numbers = {letter: max(number, before.get(letter, 0)) for letter, number in now.items()}
             found_s = moves_found_s(calibration.changes, self._published, float(now_s))
             calibration = self._published = replace(calibration, last_numbers=numbers, moves_found_s=found_s)
+        elif self._torn_times.have_changed and len(self._published.clocks):
+            calibration = self._published
+        torn = ((self._roster.arrays.names[array], Refusal.TORN_TIMES) for array in self._torn_times.arrays)
         return replace(
             done,
-            calibration=calibration,
+            calibration=calibration and self._torn_times.written(calibration),
+            unfit=(*done.unfit, *torn),
             delay_s=done.delay_s + effort.spent_s,
             pause_s=min(done.pause_s, pause_s) if attending else done.pause_s,
             steps=() if self._tied_map else done.steps,

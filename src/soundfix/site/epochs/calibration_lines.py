@@ -25,6 +25,8 @@ from soundfix.model.report import Roster
 from soundfix.site.epochs.array_ellipse import vouched_covariance_m2
 from soundfix.site.epochs.epoch import Epoch, geolocate
 
+_OF_WORKING_ARRAYS = Refusal.CLOCK_RESTARTS, Refusal.UNPADDED_TIMES, Refusal.TORN_TIMES
+
 
 class ChangeLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     """Something that happened to an array."""
@@ -112,7 +114,7 @@ def calibration_lines(
             state=State(state).name.lower(),
             reason=Reason(reason).name.lower() if reason else None,
             refusal=Refusal(refusal).name.lower()
-            if refusal and (reason or refusal in (Refusal.CLOCK_RESTARTS, Refusal.UNPADDED_TIMES))
+            if refusal and (reason or refusal in _OF_WORKING_ARRAYS)
             else None,
             tie_rejected=rejected_ties.get(array),
         )

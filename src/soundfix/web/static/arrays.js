@@ -123,6 +123,9 @@ function whyOf({ array, state, reason, refusal }, { silent, all_quiet: allQuiet 
   if (refusal === "unpadded_times" && !reason && !Object.hasOwn(silent, array)) {
     return "The fractions of its times lack leading zeros, so one report in ten is lost. Have it print them.";
   }
+  if (refusal === "torn_times" && !reason && !Object.hasOwn(silent, array)) {
+    return "Its seconds and their fractions roll over apart, so some times are a second out. Have it read both at once.";
+  }
   if (!Object.hasOwn(silent, array)) return WHY[state === "silent" ? "silent" : reason] ?? reason;
   const advice = allQuiet
     ? "No array is reporting. Check the gateways, unless the forest is just quiet."
