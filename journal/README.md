@@ -82,7 +82,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [MQTT on a large site](mqtt-at-scale.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
 - [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
-- [What one disk cannot promise](one-disk.md)
+- [What one disk can promise, and what it cannot](one-disk.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)

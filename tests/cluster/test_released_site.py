@@ -21,7 +21,7 @@ from soundfix.cluster.serving.census import LAPSE_S
 from tests.support.cluster.folders import RESTORE_REAL, soundfix
 from tests.support.cluster.sites import LOOPBACK_ONLY, eventually
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
 
 
 def parsed(text):
@@ -52,7 +52,10 @@ def as_shown_to(role, line):
 
 @pytest.mark.parametrize(
     ("release", "backup"),
-    [*itertools.product(RELEASES, [None, "backup.soundfix"]), ("0.6.0", "week2/tuesday.soundfix")],
+    [
+        *itertools.product(RELEASES, [None, "backup.soundfix"]),
+        *((each, "week2/tuesday.soundfix") for each in RELEASES[5:]),
+    ],
 )
 def test_a_site_of_an_earlier_release_answers_as_it_did_and_goes_on(site, release, backup):
     is_backup = backup is not None

@@ -13,6 +13,7 @@ from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.helpers import Helper
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive, damaged_segments
+from soundfix.store.archive_files import mend_segments
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.segments.files import folder_of, names_in
 
@@ -30,7 +31,12 @@ async def keep_scrubbing(folder: NodeFolder) -> NoReturn:
     while True:
         await asyncio.sleep(wait_s)
         try:
-            for name in (damaged := await _scrub(folder.archive, folder.has_peers)):
+            rebuilt, damaged = await _scrub(folder.archive, folder.has_peers)
+            for name in rebuilt:
+                _logger.error(
+                    "the segment %s was damaged, and has been rebuilt: the disk may be failing", name
+                )
+            for name in damaged:
                 _logger.error("the segment %s is damaged, and will be fetched again", name)
             await asyncio.to_thread(folder.survey_segments, damaged)
         except OldBlockDamaged as damage:
@@ -43,12 +49,12 @@ async def keep_scrubbing(folder: NodeFolder) -> NoReturn:
         wait_s = _EVERY_S
 
 
-async def _scrub(path: Path, has_peers: bool) -> list[str]:
-    """Returns the damaged segments that other nodes can replace."""
+async def _scrub(path: Path, has_peers: bool) -> tuple[list[str], list[str]]:
+    """Returns the segments that were rebuilt, and the damaged ones that other nodes can replace."""
     with contextlib.closing(Helper(_check, path, has_peers)) as helper:
         answer = asyncio.ensure_future(asyncio.to_thread(helper.receive))
         try:
-            found: list[str] | Exception = await asyncio.shield(answer)
+            found: tuple[list[str], list[str]] | Exception = await asyncio.shield(answer)
         finally:
             # The pipe must not be closed under the thread that reads it.
             helper.process.kill()
@@ -61,9 +67,10 @@ async def _scrub(path: Path, has_peers: bool) -> list[str]:
 def _check(pipe: Connection, path: Path, has_peers: bool) -> None:
     os.nice(_NICENESS)
     try:
+        rebuilt = mend_segments(path)
         check_archive(path, whole=True, partial=has_peers)
         with contextlib.closing(Archive(path, patience_s=0)) as archive:
             names = names_in(folder_of(path)) if has_peers else ()
-            pipe.send([name for name, _ in damaged_segments(archive, names)])
+            pipe.send((rebuilt, [name for name, _ in damaged_segments(archive, names)]))
     except (ArchiveDamaged, OSError, sqlite3.Error) as error:
         pipe.send(error)

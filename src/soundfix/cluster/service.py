@@ -146,7 +146,9 @@ class Service(SendersDesk):
             archive = files.enter_context(contextlib.closing(Archive(archive_path, CLIENT_PATIENCE_S)))
             ledger = Ledger(archive)
             self._archiver = files.enter_context(
-                contextlib.closing(Archiver(archive_path, ledger, metrics, self.rest))
+                contextlib.closing(
+                    Archiver(archive_path, ledger, metrics, self.rest, options.num_replicas > 1)
+                )
             )
             tail = files.enter_context(contextlib.closing(Tail(ledger.reports, ledger.state.next_report_id)))
             self._files = files.pop_all()

@@ -19,13 +19,15 @@ from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive, damaged_segments
 from soundfix.store.archive_writer import ArchiveWriter, install, new_draft, remove_archive
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged, seal, unseal
 from soundfix.store.database import Database, connect
 from soundfix.store.disk import holding_lock
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.segments.files import SegmentGone, folder_of, store_copy
+from soundfix.store.segments.parity import parity_path
 from soundfix.store.segments.sealing import catalogue_of, forget_positions
+from soundfix.store.segments.spares import has_spares
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
 from soundfix.store.state import Changes, Seat, Setting, State
 
@@ -99,7 +101,7 @@ def export_archive(
                 with zipfile.ZipFile(draft, "a") as carrier:
                     for name in names:
                         with carrier.open(name, "w", force_zip64=True) as file:
-                            archive.blocks.files.use(name, lambda source: file.write(source.read()))
+                            file.write(archive.blocks.files.read_whole(name))
         check_archive(draft, whole=True, partial=True)
         with contextlib.closing(Archive(draft, 0)) as archive:
             for _, damage in damaged_segments(archive, names):
@@ -123,6 +125,23 @@ def keeping_segments(path: Path) -> contextlib.AbstractContextManager[None]:
     """Keep a running node from deleting any of its segments' files."""
     folder = folder_of(path)
     return holding_lock(folder, fcntl.LOCK_SH) if folder.exists() else contextlib.nullcontext()
+
+
+def mend_segments(path: Path) -> list[str]:
+    """Give each segment of a node with no peers sound parity, and return those whose files were rebuilt.
+
+    A node with peers fetches a damaged segment instead, so any parity of its own is deleted.
+    """
+    mended = []
+    with contextlib.closing(Archive(path, patience_s=0)) as archive:
+        for name in catalogue_of(archive.blocks):
+            if not has_spares(archive):
+                parity_path(folder_of(path) / name).unlink(missing_ok=True)
+                continue
+            # The check that follows names what is past mending.
+            with keeping_segments(path), contextlib.suppress(OldBlockDamaged):
+                mended += [name] * archive.blocks.files.mend(name)
+    return mended
 
 
 def ledger_after(archive: Archive, rest: Sequence[Entry]) -> Ledger:

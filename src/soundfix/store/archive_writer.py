@@ -32,6 +32,7 @@ from soundfix.store.segments.ground import Cells
 from soundfix.store.segments.lines import add_lines, index_rows
 from soundfix.store.segments.reports import add_reports
 from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
+from soundfix.store.segments.spares import add_spares, drop_spares
 from soundfix.store.segments.versions import add_link
 from soundfix.store.segments.writer import TABLES, BlockWriter
 from soundfix.store.state import Changes, State
@@ -105,10 +106,13 @@ class SyncFailed(OSError):
 
 
 class ArchiveWriter:
-    """The file's one writer. It belongs to one thread at a time."""
+    """The file's one writer. It belongs to one thread at a time.
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    Unless it `has_peers` that keep the same history, it keeps enough more to rebuild what its disk damages.
+    """
+
+    def __init__(self, path: Path, *, has_peers: bool = False) -> None:
+        self._path, self._has_peers = path, has_peers
         self._is_upgraded = False
         self._cells: Cells | None = None
         with contextlib.ExitStack() as files, naming_damage():
@@ -156,6 +160,7 @@ class ArchiveWriter:
             with self._db:
                 if not self._is_upgraded:
                     _upgrade(self._archive)
+                    (drop_spares if self._has_peers else add_spares)(self._archive)
                 yield self._blocks
         self._is_upgraded = True
 

@@ -47,15 +47,15 @@ def location(cursor, first=None, **fields):
 
 
 class Store:
-    def __init__(self, path, **options):
-        self.path, self._options = path, options
+    def __init__(self, path, has_peers=True, **options):
+        self.path, self._has_peers, self._options = path, has_peers, options
         if not path.exists():
             create_archive(path)
         self._open()
         self.apply(Beat("n1", START_S, None, [], {}, BASE))
 
     def _open(self):
-        self.writer, self.archive = ArchiveWriter(self.path), Archive(self.path)
+        self.writer, self.archive = ArchiveWriter(self.path, has_peers=self._has_peers), Archive(self.path)
         self.ledger = Ledger(self.archive, **self._options)
         self.state = self.ledger.state
 

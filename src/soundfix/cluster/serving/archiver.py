@@ -71,7 +71,7 @@ class _Thread(Generic[_Resource]):
 class Archiver:
     """Writes, syncs and reads one archive."""
 
-    def __init__(self, path: Path, ledger: Ledger, metrics: Metrics, rest: Rest) -> None:
+    def __init__(self, path: Path, ledger: Ledger, metrics: Metrics, rest: Rest, has_peers: bool) -> None:
         self.path = path
         self.rest = rest
         self.stored = ledger.take_changes().state
@@ -87,7 +87,7 @@ class Archiver:
             def opened(resource: _Resource) -> _Thread[_Resource]:
                 return files.enter_context(contextlib.closing(_Thread(resource)))
 
-            self._writer = opened(ArchiveWriter(path))
+            self._writer = opened(ArchiveWriter(path, has_peers=has_peers))
             self._writer.resource.sync()
             # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
             self._historian = opened(Historian(path))

@@ -4,7 +4,6 @@ None is urgent. One that fails is tried again, and meanwhile the blocks stay whe
 """
 
 import asyncio
-import contextlib
 import fcntl
 import logging
 import shutil
@@ -22,7 +21,7 @@ from soundfix.store.disk import holding_lock
 from soundfix.store.ledger import Ledger
 from soundfix.store.retention import HORIZON_KEY
 from soundfix.store.segments.directory import Series
-from soundfix.store.segments.files import folder_of, names_in, span_of
+from soundfix.store.segments.files import delete_segment, folder_of, names_in, span_of
 from soundfix.store.segments.ground import Cells, cells_of
 from soundfix.store.segments.sealing import catalogue_of
 
@@ -118,8 +117,8 @@ def delete_files(archive: Archive) -> None:
     for name in names_in(folder).difference(listed):
         series, _, stop = span_of(name)
         if stop <= stops.get(series, 0):
-            with holding_lock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB), contextlib.suppress(FileNotFoundError):
-                (folder / name).unlink()
+            with holding_lock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                delete_segment(folder / name)
 
 
 def _may_grow(archive: Archive) -> bool:

@@ -3,15 +3,17 @@
 A file holds its blocks end to end, then their directory as one more block, and last a `TRAILER`.
 The files lie in a folder beside the SQLite file. A backup has them in a ZIP that follows its SQLite pages.
 
-A reader that lacks a file, or finds it damaged, leaves an empty file of that name in the folder `wanted`.
-The node's fetcher, which holds a lock on that folder, removes it once there is a sound copy. While
-the other nodes answer that they have none, it leaves `NOWHERE` in the file.
+A reader that finds a file damaged or missing rebuilds it in memory, if it has parity. Otherwise it leaves
+an empty file of that name in the folder `wanted`. The node's fetcher, which holds a lock on that folder,
+removes it once there is a sound copy. While the other nodes answer that they have none, it leaves `NOWHERE`
+in the file.
 """
 
 import contextlib
 import errno
 import fcntl
 import functools
+import io
 import math
 import os
 import re
@@ -25,6 +27,7 @@ from pathlib import Path
 from typing import IO, TypeVar
 
 import numpy as np
+from cachetools import LRUCache
 
 from soundfix.model.arrays import Table
 from soundfix.model.tables import recast
@@ -33,6 +36,7 @@ from soundfix.store.database import Database
 from soundfix.store.disk import holding_lock, replacing, sync_path
 from soundfix.store.segments.carriers import Carriers
 from soundfix.store.segments.directory import ENTRY, Column, Directory, Series, Unit
+from soundfix.store.segments.parity import parity_path, rebuilt, store_parity
 
 NAME = re.compile(r"(reports|lines|epochs|versions)-([0-9]+)-([0-9]+)-[0-9a-f]{16}")
 """A segment's series, its first number, its stop and its digest."""
@@ -45,6 +49,7 @@ NOWHERE = b"nowhere"
 # A bad sector, or a checksum or a structure of the file system that fails, shows as one of these.
 _DAMAGE_CODES = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _LOOK_EVERY_S = 0.02  # A segment takes ten times as long to fetch.
+_KEPT_REBUILT = 2
 
 _Result = TypeVar("_Result")
 
@@ -160,12 +165,19 @@ def verify_segment(file: IO[bytes], name: str) -> None:
         read_block(file, unit)
 
 
+def delete_segment(path: Path) -> None:
+    """Delete a segment's file and its parity."""
+    parity_path(path).unlink(missing_ok=True)
+    path.unlink(missing_ok=True)
+
+
 class SegmentFiles:
     """One reader's way to the files. It waits up to `patience_s` for one to be fetched."""
 
     def __init__(self, archive: Path, patience_s: float) -> None:
         self._archive, self._patience_s = archive, patience_s
         self._open_files = contextlib.ExitStack()
+        self._rebuilt: LRUCache[str, bytes] = LRUCache(_KEPT_REBUILT)
 
     def close(self) -> None:
         """Close the backups that it has opened."""
@@ -201,14 +213,44 @@ class SegmentFiles:
                 if carriers.try_another(name):
                     return self.use(name, work)
                 raise OldBlockDamaged(f"{error}, in {carriers.found[name]}") from error
-            if not (self._patience_s and self._ask_for(name)):
+            if not (self._rebuild(name) or (self._patience_s and self._ask_for(name))):
                 raise
         return self._use(name, work)
+
+    def read_whole(self, name: str) -> bytes:
+        """Return a segment's file, checked."""
+
+        def read(file: IO[bytes]) -> bytes:
+            verify_segment(io.BytesIO(data := file.read()), name)
+            return data
+
+        return self.use(name, read)
+
+    def mend(self, name: str) -> bool:
+        """Make a segment's file and its parity sound, and return whether the file had to be rebuilt."""
+        data, path = self.read_whole(name), folder_of(self._archive) / name
+        if was_damaged := self._rebuilt.pop(name, None) is not None:
+            store_copy(io.BytesIO(data), path)
+        store_parity(path, data)
+        return was_damaged
+
+    def _rebuild(self, name: str) -> bool:
+        """Return whether its parity gives the whole of a damaged segment."""
+        if (data := rebuilt(folder_of(self._archive) / name)) is not None:
+            with contextlib.suppress(ArchiveDamaged):
+                verify_segment(io.BytesIO(data), name)
+                self._rebuilt[name] = data
+        return name in self._rebuilt
+
+    def _open(self, name: str) -> contextlib.AbstractContextManager[IO[bytes]]:
+        if name in self._rebuilt:
+            return io.BytesIO(self._rebuilt[name])
+        return self.carriers.open(name) if self.carriers else (folder_of(self._archive) / name).open("rb")
 
     def _use(self, name: str, work: Callable[[IO[bytes]], _Result]) -> _Result:
         carriers = self.carriers
         try:
-            with carriers.open(name) if carriers else (folder_of(self._archive) / name).open("rb") as file:
+            with self._open(name) as file:
                 return work(file)
         except FileNotFoundError:
             raise SegmentMissing(

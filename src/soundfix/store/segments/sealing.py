@@ -26,6 +26,7 @@ from soundfix.store.segments.frozen import has_frozen_tables
 from soundfix.store.segments.lines import tiles_of_index
 from soundfix.store.segments.reader import BlockReader, Segment
 from soundfix.store.segments.reports import TIME_GRAIN_S, index_of_late
+from soundfix.store.segments.spares import has_spares
 from soundfix.store.segments.writer import BlockWriter, block_entries
 
 _MOST_RANGES = 256  # Of one column. A row of the catalogue then takes 0.1% of a full segment at the most.
@@ -56,6 +57,8 @@ def write_next(reader: BlockReader, position: Callable[[], int], damaged: set[in
                 except ArchiveDamaged:
                     damaged.add(crc)
                     raise
+                if has_spares(reader.db):
+                    reader.files.mend(name_of(series, whole))
                 return Sealed(series, blocks, entries_of(whole, _ranges_of(blocks, whole, position())))
     return None
 
