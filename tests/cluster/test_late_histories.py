@@ -1,6 +1,8 @@
 """What admins took away outlasts a restore that could not read the history which had it."""
 
+import re
 import subprocess
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -25,7 +27,6 @@ from tests.support.cluster.folders import add_reports, soundfix
 from tests.support.cluster.logs import DEADLINE_S
 from tests.support.cluster.retention import ask
 from tests.support.cluster.simulation import Cluster
-from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import START_S, report
 from tests.support.web.locating import calibration
 
@@ -71,8 +72,10 @@ def test_a_node_that_comes_after_a_restore_takes_away_what_only_it_knew_of(monke
         )
 
 
-@open_bug("journal/bugs/late-node-undoes-newer-withdrawal.md")
-def test_a_withdrawal_stays_cancelled_though_only_a_late_node_knew_of_that(monkeypatch, tmp_path):
+@pytest.mark.parametrize("is_wanted", [False, True])
+def test_a_late_node_shows_a_cancellation_that_only_it_knew_of_until_an_admin_decides(
+    monkeypatch, tmp_path, is_wanted
+):
     with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
         cluster.start()
         ask(cluster, lambda service: service.submit([report("oak")]))
@@ -81,10 +84,19 @@ def test_a_withdrawal_stays_cancelled_though_only_a_late_node_knew_of_that(monke
         export_archive(cluster.nodes[0].archive, backup := tmp_path / "backup")
         ask(cluster, lambda service: service.cancel_withdrawal(made.id))
         restore_before_the_last_node_comes(cluster, backup)
-        assert all(each.cancelled for each, _ in ask(cluster, lambda service: service.withdrawals()))
+        (late := cluster.nodes[2]).stop()
+        late.start()
+        cluster.until(lambda: late.service.ready)
+        cluster.call(late, heed_set_aside(late.archive.parent, late.service))
+        (fault,) = late.service.faults()
+        assert f"withdraw --cancel {made.id}" in fault
+        if is_wanted:
+            Path(re.search(r"remove (\S+)", fault)[1]).unlink()
+        else:
+            ask(cluster, lambda service: service.cancel_withdrawal(made.id))
+        cluster.until(lambda: not late.service.faults())
 
 
-@open_bug("A late history only takes away, so the site replaces the old key with one of its own")
 def test_a_restored_site_signs_with_the_new_evidence_key_that_only_a_late_node_knew_of(monkeypatch, tmp_path):
     with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
         cluster.start()

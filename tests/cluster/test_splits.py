@@ -20,7 +20,7 @@ from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import export_state
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.lacking import is_at_odds_with_feed, lacking_reports, unshared_ids
+from soundfix.store.lacking import lacking_reports, unshared_ids
 from soundfix.store.ledger import Ledger
 from soundfix.store.records import LEADER, Applied, Beat, Feed, GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
@@ -164,13 +164,6 @@ def split_while_leading(cluster, leaders):
 def test_the_side_whose_numbering_the_feed_follows_counts(cluster, leaders, outvoted):
     split_while_leading(cluster, leaders)
     assert [bool(node.service.agreement.outvoted_by) for node in cluster.nodes] == outvoted
-
-
-@pytest.mark.xfail(strict=True, reason="lines are not numbered anew")
-def test_the_lines_of_both_sides_of_a_split_name_the_right_reports(cluster):
-    split_while_leading(cluster, [0, 1])
-    with contextlib.closing(Archive(cluster.nodes[1].archive)) as archive:
-        assert not is_at_odds_with_feed(archive)
 
 
 @pytest.mark.parametrize("own", ["xy", "zx"])

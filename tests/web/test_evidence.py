@@ -8,9 +8,13 @@ import msgspec
 import pytest
 from playwright.sync_api import expect
 
+from soundfix.cluster.gathering import gather
 from soundfix.evidence import document, seal
 from soundfix.evidence.solve import solve_again
 from soundfix.model.errors import InputError
+from soundfix.model.ids import number_of
+from soundfix.site.feed.packed.lines import PackedLines
+from tests.support.store.segments import fresh
 from tests.support.web import locating
 from tests.support.web.arrays import run
 from tests.support.web.evidence import NOTE, OTHER_SECRET, file, site, verify  # noqa: F401
@@ -43,6 +47,24 @@ def test_a_located_shot_is_solved_again_from_its_file(site, file, key):
     }
     assert [line.revision for line in sound.revisions] == list(range(1, site.events()[0]["revision"] + 1))
     assert ([mark.note for mark in evidence.marks], evidence.epochs[0].ties[0][0]) == ([NOTE], "a03")
+
+
+def test_a_line_whose_ids_are_of_other_reports_gives_none_of_those_as_evidence(site, file, monkeypatch):
+    """So it is with the lines that the other side of a split wrote, under release 0.6.0."""
+    true_lists = PackedLines.report_id_lists
+    shifted = lambda lines: [[each - 2 for each in ids] for ids in true_lists(lines)]  # noqa: E731
+    monkeypatch.setattr(PackedLines, "report_id_lists", shifted)
+    with fresh(path := site.service._archiver.path) as archive:
+        _, sounds, _ = gather(archive, path, number_of(site.incident))
+    evidence = msgspec.structs.replace(document.read(file.read_bytes())[0], sounds=sounds)
+    file.write_bytes(document.write(evidence, OTHER_SECRET))
+    (fix,) = document.read(file.read_bytes())[0].standing()
+    shown = [each.report for each in fix.observations] + fix.unplaced
+    assert len(fix.missing) == 2 and "Warning: reports missing" in file.read_text()
+    assert sorted([*((each.array, each.boot, each.seq) for each in shown), *fix.missing]) == sorted(
+        (each["array"], each["boot"], each["seq"]) for each in site.reports
+    )
+    assert "WARNING, reports missing" in verify(file).stdout
 
 
 def test_the_solution_follows_the_reports_and_not_the_published_position(file):

@@ -56,6 +56,8 @@ def verify(file: Path, key: str | None) -> None:
     if incident.ellipse is None:
         click.echo(plain(f"{name} is {incident.status}, so it has no position to reproduce."))
         return
+    if warning := evidence.missing_reports():
+        click.echo(f"WARNING, reports missing: {warning}")
     standing = [fix for fix in standing if fix.line.frame == incident.frame]
     if not (lines := [line for fix in standing if (line := solved[id(fix)])]):
         click.echo(f"{name} is NOT reproduced: the file has too few calibrated reports to solve it.")

@@ -64,10 +64,10 @@ def gather(
             if number < archive.horizon().epoch:
                 raise _expired(archive)
             continue
-        names = {name for line in wanted[number] for name, _, _ in decode_location(line.json).reports or ()}
+        names = {name for line in wanted[number] for name, _, _ in _named(line)}
         arrays = np.array(sorted(map(roster.arrays.index.__getitem__, names)), np.int64)
         history = _HistoryUntil(path, archive, state.next_report_id, 0).of(arrays)
-        heard = [_reports_of(archive, history, kept, line) for line in wanted[number]]
+        heard = [_reports_of(archive, history, kept, line, roster) for line in wanted[number]]
         epoch = archive.epoch(number, arrays)
         assert epoch is not None
         notes.append(_note(archive, epoch, incident, roster))
@@ -75,7 +75,9 @@ def gather(
             at = line.location
             history.until_s = max(at.published, epoch.published_s)
             calibration = as_of(history, epoch.calibration, at.time or 0.0)
-            fixes[at.event, bool(at.as_published)] = _fix(at, epoch.number, calibration, reports, roster)
+            if fix := _fix(at, epoch.number, calibration, reports, roster):
+                missing = sorted(_named(line).difference(_labels(reports, roster)))
+                fixes[at.event, bool(at.as_published)] = msgspec.structs.replace(fix, missing=missing)
     sounds = [
         Sound(
             revisions=[decode_location(line.json) for line in revisions[event]],
@@ -88,9 +90,21 @@ def gather(
     return incident, sounds, notes
 
 
-def _reports_of(archive: Archive, history: History, kept: Table, line: Line) -> Table:
+def _reports_of(archive: Archive, history: History, kept: Table, line: Line, roster: Roster) -> Table:
+    """Return only reports that the line names. After a split under 0.6.0, its ids can be of others."""
     (ids,) = archive.lines([line.cursor]).report_id_lists()
-    return join([_report_at(archive, history, kept, each) for each in ids], REPORT)
+    reports = join([_report_at(archive, history, kept, each) for each in ids], REPORT)
+    named = _named(line)
+    return reports.compress([each in named for each in _labels(reports, roster)])
+
+
+def _named(line: Line) -> set[tuple[str, int, int]]:
+    return set(decode_location(line.json).reports or ())
+
+
+def _labels(reports: Table, roster: Roster) -> list[tuple[str, int, int]]:
+    rows = reports[["array", "boot", "seq"]].tolist()
+    return [(roster.arrays.names[array], boot, seq) for array, boot, seq in rows]
 
 
 def _report_at(archive: Archive, history: History, kept: Table, report_id: int) -> Table:

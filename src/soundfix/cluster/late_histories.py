@@ -2,6 +2,8 @@
 
 A restore reads the histories of the nodes that are running when it begins. A node that comes later sets its
 own aside, and once it serves, makes any revocation, limit, withdrawal or retirement that the site lacks.
+It also brings the successor of an evidence key. A cancelled withdrawal is only shown as a fault, since an
+admin of the restored site may want that withdrawal, and repeating one that is in force leaves no trace.
 """
 
 import asyncio
@@ -9,12 +11,16 @@ import contextlib
 import logging
 from pathlib import Path
 
+import msgspec
+
 from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Unavailable
 from soundfix.cluster.files.origin import archives_set_aside, write_durably
 from soundfix.cluster.service import Service
+from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 
 _DONE_FILE = "heeded"
+_CANCELLED_FILE = "cancelled.json"
 _MARKS_TRIALS_FORMAT = 3  # A history of an earlier format may be a trial that has no mark.
 
 _logger = logging.getLogger(__name__)
@@ -28,7 +34,32 @@ async def heed_set_aside(node_dir: Path, service: Service) -> None:
                 is_real = history.state.format >= _MARKS_TRIALS_FORMAT and not history.is_trial()
                 if is_real and (count := await _heed(history, service)):
                     _logger.warning("keeping %d later settings from %s", count, history.path)
+                withdrawals = read_all(history.settings, WITHDRAWAL_PREFIX, Withdrawal)
+                if is_real and (cancelled := [each for each in withdrawals if each.cancelled]):
+                    data = msgspec.json.encode(cancelled)
+                    await asyncio.to_thread(write_durably, done.with_name(_CANCELLED_FILE), data)
             await asyncio.to_thread(write_durably, done, b"")
+    noted = await asyncio.to_thread(_read_cancelled, node_dir)
+    service.late_fault = lambda: _name_uncancelled(noted, service)
+
+
+def _read_cancelled(node_dir: Path) -> list[tuple[Path, Withdrawal]]:
+    return [
+        (path, each)
+        for archive in archives_set_aside(node_dir)
+        if (path := archive.with_name(_CANCELLED_FILE)).exists()
+        for each in msgspec.json.decode(path.read_bytes(), type=list[Withdrawal])
+    ]
+
+
+def _name_uncancelled(noted: list[tuple[Path, Withdrawal]], service: Service) -> str | None:
+    for path, withdrawal in noted:
+        if service.is_in_force(withdrawal) and path.exists():
+            return (
+                f"a restore brought back a withdrawal that had been cancelled, so its reports do not count: "
+                f"run `soundfix withdraw --cancel {withdrawal.id}`, or remove {path} to keep it"
+            )
+    return None
 
 
 async def _heed(history: History, service: Service) -> int:

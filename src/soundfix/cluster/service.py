@@ -137,6 +137,8 @@ class Service(SendersDesk):
         self.name = name
         self._options = options = options or ServiceOptions()
         self.rest = options.rest
+        self.late_fault: Callable[[], str | None] = lambda: None
+        """What an admin did in a history that this node has set aside, and the site has not done."""
         metrics = Metrics()
         self.registry, self.crashes = metrics.registry, metrics.crashes
         """This node's metrics, to which others may add, and `Metrics.crashes`."""
@@ -235,6 +237,7 @@ class Service(SendersDesk):
         filling = self.retention.fault() if self._options.keeps_all else None
         parts = (
             damage or self._options.history_fault(),
+            self.late_fault(),
             lacking,
             filling,
             self._archiver.failure,

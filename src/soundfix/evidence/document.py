@@ -134,6 +134,7 @@ def _facts(evidence: Evidence) -> Iterator[tuple[str, object]]:
     yield "95% ellipse", _ellipse(incident)
     for caution in cautions_of(incident):
         yield f"Warning: {caution.brief}", caution.meaning
+    yield "Warning: reports missing", evidence.missing_reports()
     yield "Map", incident.ellipse and incident.lat is None and "not tied to the Earth"
     if first := incident.as_published:
         yield "As published, before newer ties or a newer map", f"{_place(first)}; {_ellipse(first)}"
@@ -231,6 +232,9 @@ def _reports(fix: Fix) -> Iterator[Element]:
     if fix.unplaced:
         names = ", ".join(f"{each.array} {each.boot}/{each.seq}" for each in fix.unplaced)
         yield tag("p", f"This epoch has no place for the arrays of these reports: {names}.")
+    if fix.missing:
+        names = ", ".join(f"{array} {boot}/{seq}" for array, boot, seq in fix.missing)
+        yield tag("p", f"These reports could not be found: {names}.")
 
 
 def _report_rows(fix: Fix) -> Iterator[list[object]]:

@@ -60,6 +60,8 @@ class Fix(msgspec.Struct, frozen=True, kw_only=True):
     observations: list[Observation]
     unplaced: list[Report]
     """Reports whose arrays have no place in this frame and epoch."""
+    missing: list[tuple[str, int, int]] = []
+    """The `array`, `boot` and `seq` of reports that the line names, and the archive could not give."""
 
 
 class Sound(msgspec.Struct, frozen=True, kw_only=True):
@@ -107,3 +109,9 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
             if (line.status, line.incident) == ("located", self.incident.incident)
             and (fix := sound.restated or sound.published)
         ]
+
+    def missing_reports(self) -> str | None:
+        """Return a warning if the file lacks any of the reports that its position rests on."""
+        if count := sum(len(fix.missing) for fix in self.standing()):
+            return f"The site's history was damaged or split, and {count} of them could not be found."
+        return None

@@ -11,7 +11,7 @@ import numpy as np
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.settings_desk import NotFound, SettingsDesk
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
-from soundfix.evidence.keys import REPLACED_PREFIX
+from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, replacement_of, secret_in_force
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.site.feed.withdrawals import DONE
@@ -63,7 +63,9 @@ class SendersDesk(SettingsDesk):
         """Take away what admins did in another history, if it is this site's. Return how much was new."""
         ledger, count = self._replica.ledger, 0
         await self._replica.barrier()
-        for setting in settings if site == ledger.state.cursor_base else ():
+        # The evidence key comes last, once it is known which keys have been replaced.
+        in_order = sorted(settings, key=lambda setting: setting.key == EVIDENCE_KEY)
+        for setting in in_order if site == ledger.state.cursor_base else ():
             own = ledger.setting(key := setting.key)
             if key.startswith(TOKEN_PREFIX) and not setting.value and (token := decode_token(own.value)):
                 with contextlib.suppress(
@@ -96,7 +98,7 @@ class SendersDesk(SettingsDesk):
         return bool(await self.take_away_as(ledger.state.cursor_base, [setting]))
 
     def _restriction(self, setting: Setting) -> Change | str:
-        """Return what to write of another history's limit, withdrawal or retirement, or else its key."""
+        """Return what to write of another history's setting, or else its key."""
         key, value, own = setting.key, setting.value, self._replica.ledger.setting(setting.key).value
         if key.startswith(TOKEN_PREFIX):
             ours, theirs = decode_token(own), decode_token(value)
@@ -110,6 +112,10 @@ class SendersDesk(SettingsDesk):
             is_same = known.time == withdrawal.time and not (known.cancelled or withdrawal.cancelled)
             if is_same and withdrawal.places == "forget" != known.places:
                 return Change(key, _encode(msgspec.structs.replace(known, places="forget")))
+        if value and key == EVIDENCE_KEY:
+            ours_all = self._replica.ledger.settings
+            is_successor = not secret_in_force(ours_all) and replacement_of(value) not in ours_all
+            return Change(key, value) if is_successor else key
         is_taken_away = key.startswith((RETIREMENT_PREFIX, REPLACED_PREFIX))
         return Change(key, value) if value and not own and is_taken_away else key
 
@@ -190,6 +196,11 @@ class SendersDesk(SettingsDesk):
                 "then locate nothing until new sounds place them, even if the withdrawal is cancelled. If "
                 "the places are right, set it to `keep`. The command's option is --places"
             )
+
+    def is_in_force(self, withdrawal: Withdrawal) -> bool:
+        """Return whether this very withdrawal counts, as far as this node has applied the log."""
+        own = self._read(WITHDRAWAL_PREFIX + withdrawal.id, Withdrawal)
+        return own is not None and own.time == withdrawal.time and not own.cancelled
 
     async def cancel_withdrawal(self, name: str, caller: Caller = SERVICE_ITSELF) -> bool:
         """Make a withdrawal's reports count again. Return whether there is such a withdrawal."""
