@@ -112,7 +112,7 @@ def test_a_break_of_the_only_subscription_at_qos_0_is_a_problem(broker, tmp_path
         until_connected(node)
         broker.publish(chirpstack(frame(1)))
         wait_for(lambda: stored(node))
-        assert b"QoS 0" not in node.ask("GET", "/v1/problems").body
+        assert b"may have been lost" not in node.ask("GET", "/v1/problems").body
         broker.stop()
         broker.start()
         wait_for(lambda: b"chirpstack may have been lost" in node.ask("GET", "/v1/problems").body)

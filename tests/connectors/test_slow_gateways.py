@@ -1,16 +1,21 @@
 """A real node's messages through gateways that are slow, hang or refuse."""
 
 import asyncio
+import contextlib
+import io
 import socket
+import socketserver
 import threading
 import time
 
 import pytest
+import requests
 
-from soundfix.connectors import courier, floods, messages
+from soundfix.connectors import cot, courier, floods, messages
 from soundfix.connectors.alert import Memo, Undelivered
 from soundfix.connectors.locale import Locale
 from tests.support.connectors.alerts import site, until_corrected, until_placed, until_served
+from tests.support.connectors.tools import Server
 from tests.support.connectors.tools_end_right import alert_of
 from tests.support.connectors.waking_the_right_ranger import ask_for, phone
 from tests.support.web.maps import Axes, adopt, beat, shot
@@ -128,3 +133,67 @@ def test_new_ties_open_no_old_incident_that_narrower_filters_declined(site, phon
         adopt(node, Axes("f2"))
         until_corrected(node)
     assert (phone.messages, site.first.news[-1][0]) == ([], "incident.updated")
+
+
+def failure_of(url):
+    with pytest.raises(Undelivered) as failure:
+        asyncio.run(messages.AppriseTool(url, Locale()).send(alert_of("opened", Author().line()), Memo()))
+    return failure.value
+
+
+def test_a_gateway_is_left_alone_for_as_long_as_it_asks(phone):
+    phone.status, phone.retry_after = 429, "90"
+    assert failure_of(phone.apprise_url).wait_s == 90
+
+
+@pytest.mark.parametrize(("status", "is_refusal"), [(400, True), (429, True), (500, False)])
+def test_twilio_s_own_codes_hide_no_refusal(monkeypatch, status, is_refusal):
+    def answer(_, request, **options):
+        response = requests.Response()
+        response.status_code, response.request, response.url = status, request, request.url
+        response.raw = io.BytesIO(b'{"code": 21610, "message": "Attempt to send to unsubscribed recipient"}')
+        return response
+
+    monkeypatch.setattr(requests.adapters.HTTPAdapter, "send", answer)
+    url = f"twilio://AC{'a' * 32}:{'b' * 32}@15005550006/15005550009"
+    assert failure_of(url).refused == is_refusal
+
+
+@pytest.mark.parametrize(
+    ("command", "answer", "is_refusal"),
+    [
+        (b"MAIL", b"451 try later\r\n", True),
+        (b"RCPT", b"550 no such user\r\n", True),
+        (b"DATA", b"554 spam\r\n", True),
+        (b"DATA", b"", False),
+    ],
+)
+def test_a_mail_server_s_no_is_a_refusal(command, answer, is_refusal):
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.wfile.write(b"220 ready\r\n")
+            for line in self.rfile:
+                if line.upper().startswith(b"DATA"):
+                    self.wfile.write(b"354 go on\r\n")
+                    b"".join(iter(self.rfile.readline, b".\r\n"))
+                if not (said := answer if line.upper().startswith(command) else b"250 done\r\n"):
+                    return
+                self.wfile.write(said)
+
+    with contextlib.closing(Server(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))) as server:
+        url = f"mailto://127.0.0.1:{server.port}?from=site@example.org&to=ada@example.org"
+        assert failure_of(url).refused == is_refusal
+
+
+@pytest.mark.parametrize(
+    ("stream", "is_answer"),
+    [
+        (b'<event version="2.0" uid="takPong" type="t-x-c-t-r" how="h-g-i-g-o">', True),
+        (b"<event\ntype='t-x-c-t' uid='ours-ping'>", True),
+        (b'<event uid="ANDROID-1-ping" type="t-x-c-t">', False),
+        (b'<event uid="soundfix" type="t-x-c-t-r">', False),
+        (b'<event uid="chat" type="b-t-f"><detail><remarks>type="t-x-c-t-r"</remarks>', False),
+    ],
+)
+def test_only_the_answer_to_its_own_ping_shows_that_a_tak_server_has_read_an_alert(stream, is_answer):
+    assert cot._has_pong(stream, "ours-ping") == is_answer

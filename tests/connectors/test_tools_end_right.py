@@ -118,7 +118,7 @@ def test_alerts_are_dated_by_the_service_and_not_by_the_machine(site, monkeypatc
 
 def test_a_date_to_retry_is_read_by_the_tool_s_clock():
     headers = {"Retry-After": "Sat, 01 Jan 2000 00:01:30 GMT", "Date": "Sat, 01 Jan 2000 00:00:00 GMT"}
-    assert http._wait_s(headers) == 90
+    assert http.asked_wait_s(headers) == 90
 
 
 def test_an_update_leaves_the_state_and_priority_as_the_rangers_have_them(site):  # noqa: F811

@@ -71,11 +71,13 @@ class Radios:
         self._node, self.registry = node, CollectorRegistry()
         senders = {sender.name: sender for sender in map(sender_of, brokers)}
         self.uplinks = Uplinks(folder, senders, self.registry)
+        place = place or Place()
+        self.uplinks.hold.has_peers = place.num_nodes > 1
         self._connected = connected = Gauge(
             "soundfix_mqtt_connected", "Whether a broker is subscribed to", ["name"], registry=self.registry
         )
         self._subscriptions = [
-            Subscription(broker, node, place or Place(), self.uplinks, connected.labels(broker.name))
+            Subscription(broker, node, place, self.uplinks, connected.labels(broker.name))
             for broker in brokers
         ]
         for each in self._subscriptions:

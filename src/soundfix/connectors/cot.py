@@ -7,7 +7,8 @@ the server has read the alert. A server that answers no pings shows it by closin
 
 import asyncio
 import contextlib
-import functools
+import re
+import secrets
 from xml.etree.ElementTree import Element, SubElement, tostring
 
 from soundfix.cluster.files.settings import CotSettings, join_address
@@ -23,6 +24,9 @@ from soundfix.site.feed.incidents import Incident
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"
 _SENDER = "soundfix"
+_START_TAG = re.compile(rb"<event\s[^<>]*>")
+_ATTRIBUTE = re.compile(rb"""\s(uid|type)\s*=\s*["']([^"']*)""")
+_MOST_TAG_BYTES = 4096
 _UNKNOWN = "9999999"
 # A withdrawn incident has no place, and OpenTAKServer ignores an update at 0° N, 0° E.
 _NOWHERE = (-90.0, 0.0)
@@ -56,30 +60,33 @@ class CotTool:
         """Draw the incident, or delete it."""
         incident, area = alert.incident, None if alert.news == "retracted" else alert.area
         drawn = area and _drawing(incident.incident, area, alert.title, _remarks(alert), _RED)
-        await self._write(_render(incident.incident, drawn, alert.time_s, self.traits.shown_for_s))
+        await self._write(
+            _render(incident.incident, drawn, alert.time_s, self.traits.shown_for_s), alert.time_s
+        )
 
     async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
         """Draw the ground that has a problem, or delete it. A map has no place for any other notice."""
         if notice.bbox:
             remarks = f"Since {format_time(notice.since)}. {notice.link}"
             drawn = _drawing(notice.id, Area.round(notice.bbox), notice.title, remarks, _AMBER)
-            await self._write(_render(notice.id, None if notice.over else drawn, time_s, _NOTICE_STALE_S))
+            await self._write(
+                _render(notice.id, None if notice.over else drawn, time_s, _NOTICE_STALE_S), time_s
+            )
 
-    async def _write(self, events: bytes) -> None:
+    async def _write(self, events: bytes, now_s: float) -> None:
+        # OpenTAKServer knows a ping by the end of its uid.
+        ping = _event(uid := f"{_SENDER}-{secrets.token_hex(4)}-ping", _PING, 0.0, 0.0, _UNKNOWN)[0]
+        first, last = (_dated([(each, self.traits.shown_for_s)], now_s) for each in (_greeting(), ping))
         try:
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(TIMEOUT_S), self._resolver.reach(self._host, self._port) as connected:
                 tls = self._tls() if self._tls else None
-                connect = functools.partial(
-                    asyncio.open_connection,
-                    port=self._port,
-                    ssl=tls,
-                    server_hostname=self._host if tls else None,
+                reader, writer = await asyncio.open_connection(
+                    sock=connected, ssl=tls, server_hostname=self._host if tls else None
                 )
-                reader, writer = await self._resolver.reach(self._host, self._port, connect)
                 with contextlib.closing(writer):
-                    writer.write(events)
+                    writer.write(first + events + last)
                     await writer.drain()
-                    if not await _hear_pong(reader, _TLS_PONG_WAIT_S if self._tls else _PONG_WAIT_S):
+                    if not await _hear_pong(reader, uid, _TLS_PONG_WAIT_S if self._tls else _PONG_WAIT_S):
                         await _hear_close(reader, writer)
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
@@ -90,17 +97,27 @@ class CotTool:
         """No connection outlives its alert."""
 
 
-async def _hear_pong(reader: asyncio.StreamReader, wait_s: float) -> bool:
+async def _hear_pong(reader: asyncio.StreamReader, ping_uid: str, wait_s: float) -> bool:
     """Discard what the server sends. Closing with it unread would reset the connection, and lose ours."""
     answered, piece = False, b""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(max(wait_s, _LINGER_S)) as limit:
             while more := await reader.read(1 << 16):
-                piece = piece[-len(_PING) :] + more
-                if not answered and (answered := _PING.encode() in piece):
+                piece = piece[-_MOST_TAG_BYTES:] + more
+                if not answered and (answered := _has_pong(piece, ping_uid)):
                     limit.reschedule(asyncio.get_running_loop().time() + _LINGER_S)
             raise Undelivered("it closed the connection: check `tls`, `certificate` and `key`")
     return answered
+
+
+def _has_pong(stream: bytes, ping_uid: str) -> bool:
+    """Some servers echo the ping. Any may relay others' pings, and our other connections' greetings."""
+    for tag in _START_TAG.findall(stream):
+        found = dict(_ATTRIBUTE.findall(tag))
+        uid, kind = (found.get(name, b"").decode(errors="replace") for name in (b"uid", b"type"))
+        if (kind, uid) == (_PING, ping_uid) or (kind == _PONG and uid != _SENDER):
+            return True
+    return False
 
 
 async def _hear_close(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -122,8 +139,11 @@ def _render(name: str, drawn: list[Element] | None, now_s: float, stale_s: float
         events += [(_deletion(uid), stale_s) for uid in uids]
     else:
         events = [(event, stale_s) for event in drawn]
-    ping, _ = _event(f"{_SENDER}-ping", _PING, 0.0, 0.0, _UNKNOWN)
-    events = [(_greeting(), stale_s), *events, (ping, stale_s)]
+    return _dated(events, now_s)
+
+
+def _dated(events: list[tuple[Element, float]], now_s: float) -> bytes:
+    """Return events as XML. Each comes with how long it lasts."""
     now = format_time(now_s)
     for event, last_s in events:
         event.attrib.update(version="2.0", how="m-f", time=now, start=now, stale=format_time(now_s + last_s))

@@ -73,6 +73,8 @@ class Hold:
         """Those that are on this disk, and not known to be on another node's. The oldest is first."""
         self.is_alone = True
         """Whether no other node takes copies."""
+        self.has_peers = False
+        """Whether the site has other nodes, in reach or not."""
         self._file, self._file_is_read = UplinkFile(folder / HOLD_FILE), False
         self._on_held, self._on_damage = on_held, on_damage
         self._held: dict[Uplink, Held] = {}
@@ -139,6 +141,10 @@ class Hold:
     def may_confirm(self, held: Held) -> bool:
         """Return whether the log has an uplink, or this disk and those of the other nodes in reach do."""
         return held.safe and (self.is_alone or held not in self.uncopied)
+
+    def needs_no_copy(self, held: Held) -> bool:
+        """Return whether an uplink is on a second disk, or the site has no second."""
+        return held.safe and not (self.has_peers and held in self.uncopied)
 
     def note_copies(self, copied: Iterable[Held], *, is_alone: bool) -> None:
         """Take note of what other nodes' disks now have, and of whether any is in reach."""

@@ -33,20 +33,18 @@ class Answer:
         if not 200 <= self.status < 300:
             # Only a complaint about the alert is quoted. Other pages may echo the address or the token.
             quoted = self.body.decode(errors="replace")[:_QUOTED_CHARACTERS] if self.status == 400 else ""
-            wait_s = min(max(self.wait_s, 0.0), MAX_REST_S)
             cause = f"it answered {self.status}" + (f": {quoted!r}" if quoted else "")
             # A server's error may be that of a proxy, which has passed the request on.
-            raise Undelivered(cause, wait_s, refused=400 <= self.status < 500)
+            raise Undelivered(cause, self.wait_s, refused=400 <= self.status < 500)
 
 
-def _wait_s(headers: Mapping[str, str]) -> float:
+def asked_wait_s(headers: Mapping[str, str]) -> float:
     """`Retry-After` is a number of seconds, or a date by the tool's own clock. Anything else is no wait."""
     retry_after = headers.get(hdrs.RETRY_AFTER, "")
     try:
         until, now = parsedate_tz(retry_after), parsedate_tz(headers.get(hdrs.DATE, ""))
-        return (
-            mktime_tz(until) - (mktime_tz(now) if now else time.time()) if until else float(int(retry_after))
-        )
+        wait_s = mktime_tz(until) - (mktime_tz(now) if now else time.time()) if until else int(retry_after)
+        return min(max(float(wait_s), 0.0), MAX_REST_S)
     except (ValueError, OverflowError):
         return 0.0
 
@@ -78,7 +76,7 @@ class HttpTool:
                 answer = bytearray()
                 while len(answer) < _MAX_ANSWER_BYTES and (piece := await response.content.readany()):
                     answer += piece
-                return Answer(response.status, _wait_s(response.headers), bytes(answer))
+                return Answer(response.status, asked_wait_s(response.headers), bytes(answer))
         except TimeoutError:
             raise Undelivered(TOO_SLOW) from None
         except aiohttp.ClientConnectorError as error:

@@ -2,18 +2,24 @@
 
 import asyncio
 import errno
+import functools
 import logging
 import re
+import smtplib
 import socket
 import ssl
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import Any
 
 import apprise
+import requests
 
 from soundfix.cluster.files.settings import AppriseSettings
 from soundfix.connectors.alert import TIMEOUT_S, Alert, Memo, Notice, Traits, Undelivered
+from soundfix.connectors.http import asked_wait_s
 from soundfix.connectors.locale import Locale
 from soundfix.model.errors import InputError
 from soundfix.site.feed.incidents import Incident
@@ -23,7 +29,7 @@ _AT_ONCE = 2  # No gateway is sent a burst.
 # A modem may answer only once the phone has the message. Not to wait for that would ring the phone again.
 _ANSWER_S = 25.0
 _NO_CONNECTION = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
-_REFUSING_STATUS = re.compile(r"error=(4\d\d|503)\b")
+_REFUSING_STATUSES = frozenset({*range(400, 500), 503})
 
 
 def read_urls(settings: AppriseSettings) -> list[str]:
@@ -45,24 +51,66 @@ def read_urls(settings: AppriseSettings) -> list[str]:
     return list(dict.fromkeys(urls.values()))
 
 
+@dataclass(slots=True)
+class _Try:
+    """What a gateway has made of one message. Apprise itself returns only whether it was sent."""
+
+    was_refused: bool = False
+    """Whether the last call to it was."""
+    wait_s: float = 0.0
+    refusals: list[bool] = field(default_factory=list)
+    """For each failure that Apprise has logged, whether the message is sure not to arrive."""
+
+
 _thread = threading.local()
 
 
-def _note_cause(record: logging.LogRecord) -> bool:
-    """Learn whether this thread's message was refused. Apprise returns only False, and logs the cause."""
-    if record.levelno >= logging.WARNING and hasattr(_thread, "refusals"):
-        is_refusal = _never_connected(sys.exception()) or _REFUSING_STATUS.search(record.getMessage())
-        _thread.refusals.append(bool(is_refusal))
+@functools.cache
+def _watch_apprise() -> None:
+    """Each service words its failures in its own way, but nearly all go through one of these two calls.
+
+    Nothing else in a node uses either.
+    """
+    send, sendmail = requests.Session.send, smtplib.SMTP.sendmail
+
+    def send_and_note(*given: Any, **options: Any) -> requests.Response:
+        attempt = getattr(_thread, "attempt", _Try())
+        attempt.was_refused = False
+        response = send(*given, **options)
+        attempt.was_refused = response.status_code in _REFUSING_STATUSES
+        attempt.wait_s = asked_wait_s(response.headers)
+        return response
+
+    def sendmail_and_note(*given: Any, **options: Any) -> object:
+        try:
+            return sendmail(*given, **options)
+        finally:
+            getattr(_thread, "attempt", _Try()).was_refused = _is_refusal(sys.exception())
+
+    requests.Session.send = send_and_note  # type: ignore[method-assign]
+    smtplib.SMTP.sendmail = sendmail_and_note  # type: ignore[method-assign, assignment]
+    logging.getLogger("apprise").addFilter(_note_failure)
+
+
+def _note_failure(record: logging.LogRecord) -> bool:
+    if record.levelno >= logging.WARNING and (attempt := getattr(_thread, "attempt", None)):
+        attempt.refusals.append(attempt.was_refused or _is_refusal(sys.exception()))
     return True
 
 
-def _never_connected(error: BaseException | None) -> bool:
+def _is_refusal(error: BaseException | None) -> bool:
+    """Return whether the gateway was never reached, or is a mail server that has said no."""
     if error is None:
         return False
-    is_cause = isinstance(error, (socket.gaierror, ssl.SSLCertVerificationError))
-    # That class is urllib3's, which is Apprise's dependency and not ours.
-    is_cause |= type(error).__name__ == "ConnectTimeoutError" or getattr(error, "errno", 0) in _NO_CONNECTION
-    return is_cause or _never_connected(error.__context__)
+    causes = (
+        socket.gaierror,
+        ssl.SSLCertVerificationError,
+        requests.ConnectTimeout,
+        smtplib.SMTPRecipientsRefused,
+    )
+    is_cause = isinstance(error, causes) or getattr(error, "errno", 0) in _NO_CONNECTION
+    is_cause |= isinstance(error, smtplib.SMTPResponseException) and error.smtp_code >= 400
+    return is_cause or _is_refusal(error.__context__)
 
 
 def _position(lat: float, lon: float) -> str:
@@ -77,7 +125,7 @@ class AppriseTool:
     def __init__(self, url: str, locale: Locale) -> None:
         self.address, self._locale = url, locale
         self._threads: ThreadPoolExecutor | None = None
-        logging.getLogger("apprise").addFilter(_note_cause)
+        _watch_apprise()
 
     def can_show(self, incident: Incident) -> bool:
         return True
@@ -120,11 +168,13 @@ class AppriseTool:
                     service.socket_connect_timeout = TIMEOUT_S
                 if not re.search("[?&]rto=", self.address):
                     service.socket_read_timeout = _ANSWER_S
-            _thread.refusals = []
+            _thread.attempt = attempt = _Try()
             if not sender.notify(body, title, apprise.NotifyType.WARNING, apprise.NotifyFormat.TEXT):
                 # Of several recipients, some may have the message.
-                refused = sum(map(len, sender)) == 1 and {*_thread.refusals} == {True}
-                raise Undelivered("Apprise could not send it, and has logged why", refused=refused)
+                refused = sum(map(len, sender)) == 1 and {*attempt.refusals} == {True}
+                raise Undelivered(
+                    "Apprise could not send it, and has logged why", attempt.wait_s, refused=refused
+                )
 
         self._threads = self._threads or ThreadPoolExecutor(_THREADS, "apprise")
         await asyncio.get_running_loop().run_in_executor(self._threads, notify)

@@ -4,10 +4,12 @@ On a large site the nodes form groups, and the broker gives each uplink to one n
 is dead or paused swallows its share, so there is one more group than the failures that the site survives.
 
 A message at QoS 1 is acknowledged only once it is in the log or on the node's disk, so the broker sends it
-again to a node that stopped first. Acknowledgements go in the order of the messages, as MQTT demands.
+again to a node that stopped first. Acknowledgements go in the order of the messages, as MQTT demands. A node
+that reaches none of its site's others withholds them, so that the broker's is the second copy.
 
 A connection that falls silent may be stalled, and then TCP still brings its uplinks, or it may be dead. So it
-is kept for minutes, and meanwhile a spare connection takes the new uplinks.
+is kept for minutes, and meanwhile a spare connection takes the new uplinks. It does so too while
+acknowledgements are withheld, since a broker then soon sends no more, and drops what its queue cannot hold.
 """
 
 import asyncio
@@ -36,7 +38,15 @@ from soundfix.connectors.access import client_tls, renewable_secret
 from soundfix.connectors.envelopes import Opened, read_uplink
 from soundfix.connectors.hold import Held
 from soundfix.connectors.mqtt_breaks import Breaks
-from soundfix.connectors.mqtt_link import BrokerError, Link, Message, NotAdmitted, pattern_of
+from soundfix.connectors.mqtt_link import (
+    BrokerError,
+    Link,
+    Message,
+    NotAdmitted,
+    OtherTermsWanted,
+    Terms,
+    pattern_of,
+)
 from soundfix.connectors.resolver import Resolver
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.errors import DeviceError, InputError
@@ -50,8 +60,10 @@ _TOPICS: dict[RadioServer, str] = {
 _SHARING = re.compile(r"\A(\$share/[^/]+|\$queue)/")
 # A broker hangs up after one and a half times this, and uplinks at QoS 0 that are on their way are then lost.
 _KEEPALIVE_S = 120
+_SHORTER_KEEPALIVES_S = (60, 30, 10)  # Under 3.1.1 a broker can only refuse one that is too long for it.
 _PING_EVERY_S = 3.0  # A connection that brings nothing between two pings gets a spare.
 _SPARE_LINGER_S = 10.0  # It stays this much longer, for the uplinks that are on their way through it.
+_SPARE_OPENS_S = 2.0  # Acknowledgements are withheld for no longer than this without one.
 _SUBSCRIBE_S = 120.0
 _RECONNECT_S = 1.0
 _COMPLAIN_EVERY_S = 300.0
@@ -92,7 +104,7 @@ class Place(NamedTuple):
     def group(self, settings: MqttSettings) -> int | None:
         """Return the group with which it shares a broker's uplinks, or None if it takes them all."""
         num_groups = settings.copies or self.num_nodes
-        # Only ChirpStack's broker is sure to speak MQTT 5, which defines shared subscriptions.
+        # Only ChirpStack's broker is likely to speak MQTT 5, which defines shared subscriptions.
         if not settings.copies and settings.server == "chirpstack" and self.num_nodes > _FEW_NODES:
             num_groups = max(2, (self.num_replicas + 1) // 2)
         group = self.number % num_groups
@@ -171,10 +183,12 @@ class Subscription:
         count = 0
         while True:
             for message in await self._batches.get():
-                held, self.breaks.has_qos_0 = None, not message.packet_id
-                taker = self._taker_of(message)
+                held, taker = None, self._taker_of(message)
                 try:
                     arrival = taker._read(message)
+                    # A spare connection asks for QoS 0, and so shows nothing of what the server publishes.
+                    if arrival and message.link.is_lasting == self.is_lasting:
+                        self.breaks.has_qos_0 = not message.packet_id
                     while arrival and not (held := taker._hold(arrival, message)) and not message.link.lost:
                         await asyncio.sleep(_FULL_RETRY_S)
                 except (InputError, Overloaded) as error:
@@ -220,20 +234,25 @@ class Subscription:
         return None
 
     async def _acknowledge(self) -> NoReturn:
+        hold = self._uplinks.hold
         while True:
             await self._is_owing.wait()
-            await self._uplinks.hold.until(self._may_acknowledge)
+            await hold.until(lambda: self._is_next(hold.may_confirm))
+            withholds = not self._is_next(hold.needs_no_copy) and self._connection.ask_for_spare()
             due = []
-            while self._owed and self._may_acknowledge():
+            while self._owed and self._is_next(hold.needs_no_copy if withholds else hold.may_confirm):
                 due.append(self._owed.popleft()[1])
             for link, messages in itertools.groupby(due, lambda message: message.link):
                 link.acknowledge(messages)
             if not self._owed:
                 self._is_owing.clear()
+            elif withholds:
+                await asyncio.sleep(_FULL_RETRY_S)
 
-    def _may_acknowledge(self) -> bool:
+    def _is_next(self, is_safe: Callable[[Held], bool]) -> bool:
+        """Return whether the oldest message that is owed an acknowledgement may have it."""
         held, message = self._owed[0]
-        return held is None or self._uplinks.hold.may_confirm(held) or message.link.lost
+        return held is None or is_safe(held) or message.link.lost
 
 
 class _Connection:
@@ -247,9 +266,10 @@ class _Connection:
         receive: Callable[[list[Message]], None],
         connected: Gauge,
     ) -> None:
-        self.session, self.breaks = Session.of(settings, place), Breaks(place.group(settings))
+        self.session, self._group = Session.of(settings, place), place.group(settings)
         # A broker keeps uplinks for an absent node only at QoS 1, which The Things Stack does not offer.
         self.is_lasting = settings.server == "chirpstack"
+        self.breaks = Breaks(self._group, can_have_qos_1=self.is_lasting)
         self._settings, self._receive, self._resolver = settings, receive, Resolver()
         self._identifier = self.session.client_id(node)
         self._connected = connected
@@ -264,7 +284,9 @@ class _Connection:
         """The connections that are subscribed, and not silent."""
         self._spare_until_s = -math.inf
         """Until when a spare is wanted, by the monotonic clock."""
-        self._spare_is_wanted = asyncio.Event()
+        self._spare_is_wanted, self._spare_asked_s = asyncio.Event(), -math.inf
+        self._ended_on: str | None = None
+        """The filter whose subscription the last connection ended in. Some brokers refuse one like that."""
         path = settings.password_file
         self._password = renewable_secret(path, "mqtt.password_file") if path else None
         self._tls = client_tls(settings) if settings.tls else None
@@ -282,6 +304,15 @@ class _Connection:
                 self._complaints.make(str(error), f"no connection to the broker: {explain(error)}")
             await asyncio.sleep(_RECONNECT_S)
 
+    def ask_for_spare(self) -> bool:
+        """Keep a spare connection for some seconds more. Return whether one works, or may be about to."""
+        if (now_s := time.monotonic()) >= self._spare_until_s:
+            self._spare_asked_s = now_s
+        self._spare_until_s = max(self._spare_until_s, now_s + _SPARE_LINGER_S)
+        self._spare_is_wanted.set()
+        has_spare = any(not link.is_lasting for link in self.working)
+        return has_spare or now_s < self._spare_asked_s + _SPARE_OPENS_S
+
     def leave(self, filters: Iterable[str]) -> bool:
         """Have the lasting session give up earlier subscriptions. Return whether it has."""
         self._filters.update(filters)
@@ -289,9 +320,9 @@ class _Connection:
 
     async def wind_up(self, identifier: str, filters: Iterable[str]) -> None:
         """End another lasting session, once every uplink that it kept is safe."""
-        async with self._open(identifier, lasting=True) as link:
+        async with self._open(identifier, lasting=True) as (link, terms):
             async with asyncio.timeout(_SUBSCRIBE_S):
-                await link.unsubscribe(sorted({*self._filters, *filters}))
+                await _unsubscribe(link, terms, {*self._filters, *filters})
                 while True:
                     link.ping()
                     pinged_s, num_acknowledged = time.monotonic(), link.num_acknowledged
@@ -301,55 +332,91 @@ class _Connection:
             link.close(ends_session=True)
 
     @contextlib.asynccontextmanager
-    async def _open(self, identifier: str, *, lasting: bool) -> AsyncIterator[Link]:
+    async def _open(self, identifier: str, *, lasting: bool) -> AsyncIterator[tuple[Link, Terms]]:
+        """Connect on the best terms that the broker takes. Raises `BrokerError` or `OSError`."""
+        offers = [(False, each_s) for each_s in (_KEEPALIVE_S, *_SHORTER_KEEPALIVES_S)]
+        # The Things Stack's own broker speaks only 3.1.1. Another would say whether it can share.
+        if self.is_lasting or self._group is not None:
+            offers.insert(0, (True, _KEEPALIVE_S))
+        for offer in offers:
+            terms = None
+            try:
+                async with self._offer(identifier, lasting, *offer) as (link, terms):
+                    yield link, terms
+                return
+            except BrokerError as error:
+                # Some brokers hang up on a version that they do not know.
+                has_hung_up = offer[0] and not isinstance(error, NotAdmitted)
+                if terms or offer == offers[-1] or not (has_hung_up or isinstance(error, OtherTermsWanted)):
+                    raise
+
+    @contextlib.asynccontextmanager
+    async def _offer(
+        self, identifier: str, lasting: bool, is_5: bool, keepalive_s: int
+    ) -> AsyncIterator[tuple[Link, Terms]]:
         (host, port), tls = self.session.address, self._tls() if self._tls else None
-        connect = functools.partial(
-            asyncio.get_running_loop().create_connection,
-            lambda: Link(self._receive, _MAX_UNACKNOWLEDGED if lasting else None),
-            port=port,
-            ssl=tls,
-            server_hostname=host if tls else None,
-        )
-        async with asyncio.timeout(_CONNECT_S):
-            _, link = await self._resolver.reach(host, port, connect)
-        try:
+        link = Link(self._receive, _MAX_UNACKNOWLEDGED if is_5 else None)
+        password = self._password() if self._password else None
+        async with contextlib.AsyncExitStack() as reaching, contextlib.AsyncExitStack() as stack:
+            async with asyncio.timeout(_CONNECT_S):
+                connected = await reaching.enter_async_context(self._resolver.reach(host, port))
+                await asyncio.get_running_loop().create_connection(
+                    lambda: link, sock=connected, ssl=tls, server_hostname=host if tls else None
+                )
+            stack.callback(self._note, link, is_working=False)
+            stack.callback(link.close)
             async with running(link.keep_reading()):
                 async with asyncio.timeout(_CONNECT_S):
-                    password = self._password() if self._password else None
-                    await link.connect(identifier, self._settings.username, password, _KEEPALIVE_S)
-                yield link
-        finally:
-            link.close()
-            self._note(link, is_working=False)
+                    username = self._settings.username
+                    terms = await link.connect(identifier, username, password, keepalive_s, lasting=lasting)
+                # The session is at this address, so no later failure counts against it.
+                await reaching.aclose()
+                yield link, terms
 
     async def _listen(self, is_spare: bool) -> None:
         """Return only when a spare is no longer wanted."""
-        lasting, filters = self.is_lasting and not is_spare, self.session.filters
+        lasting = self.is_lasting and not is_spare
         # A broker would close the first connection for another with the same id.
-        async with self._open(self._identifier + ".spare" * is_spare, lasting=lasting) as link:
-            async with asyncio.timeout(_SUBSCRIBE_S):
-                for chosen in filters[filters.index(self.session.topic) if is_spare else 0 :]:
-                    if await link.subscribe(chosen, int(lasting)):
-                        break
-                else:
-                    raise BrokerError(f"it refuses the topic {chosen}")
+        async with self._open(self._identifier + ".spare" * is_spare, lasting=lasting) as (link, terms):
+            chosen = await self._subscribe(link, terms, is_spare)
             _logger.info("%s: subscribed to %s", self._settings.name, chosen)
             self._complaints = _Complaints(self._settings.name)
             if lasting:
                 self._tidied = {chosen}
+                self.breaks.resumed(terms.has_session, link.num_kept)
+            if not is_spare:
+                self.breaks.group = None if chosen == self.session.topic else self._group
             self.breaks.subscribed(link)
             try:
-                await self._watch(link, is_spare)
+                await self._watch(link, terms, is_spare)
             finally:
-                self.breaks.ended(link, link.heard_s)
+                self.breaks.ended(link, link.heard_s, is_lasting=lasting)
 
-    async def _watch(self, link: Link, is_spare: bool) -> None:
+    async def _subscribe(self, link: Link, terms: Terms, is_spare: bool) -> str:
+        """Return the first filter that the broker takes."""
+        filters = self.session.filters
+        # A broker with no shared subscriptions grants one as an ordinary topic, which nothing matches.
+        can_share = not self.is_lasting if terms.can_share is None else terms.can_share
+        if is_spare or not can_share or self._ended_on == filters[0]:
+            filters = filters[filters.index(self.session.topic) :]
+        async with asyncio.timeout(_SUBSCRIBE_S):
+            for chosen in filters:
+                self._ended_on = chosen
+                is_granted = await link.subscribe(chosen, int(link.is_lasting))
+                self._ended_on = None
+                if is_granted:
+                    return chosen
+                if terms.can_share is False:
+                    break
+        raise BrokerError(f"it refuses the topic {chosen}")
+
+    async def _watch(self, link: Link, terms: Terms, is_spare: bool) -> None:
         is_working = True
         while not is_spare or time.monotonic() < self._spare_until_s:
             # A node that stayed in an earlier group would be in two.
             if self.is_lasting and is_working and not is_spare and (others := self._filters - self._tidied):
                 async with asyncio.timeout(_SUBSCRIBE_S):
-                    await link.unsubscribe(sorted(others))
+                    await _unsubscribe(link, terms, others)
                 self._tidied |= others
             self._note(link, is_working)
             if not (is_spare or is_working):
@@ -368,6 +435,14 @@ class _Connection:
     def _note(self, link: Link, is_working: bool) -> None:
         (self.working.add if is_working else self.working.discard)(link)
         self._connected.set(bool(self.working))
+
+
+async def _unsubscribe(link: Link, terms: Terms, filters: Iterable[str]) -> None:
+    """A broker that says that it has no shared subscriptions may hang up on any mention of one."""
+    if named := [
+        each for each in sorted(filters) if terms.can_share is not False or not _SHARING.match(each)
+    ]:
+        await link.unsubscribe(named)
 
 
 class _Complaints:

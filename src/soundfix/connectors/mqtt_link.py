@@ -9,7 +9,7 @@ import itertools
 import re
 import time
 from collections.abc import Callable, Iterable
-from typing import NoReturn, cast
+from typing import NamedTuple, NoReturn, cast
 
 import msgspec
 from paho.mqtt.client import convert_connack_rc_to_reason_code
@@ -22,6 +22,9 @@ _EXPIRES_NOW = b"\0\5\x11\0\0\0\0"  # a normal disconnection, with a Session Exp
 _MAX_UNREAD_BYTES = 64 << 20  # Beyond this the broker must keep them. No longer packet can be read.
 _SLICE_BYTES = 256 << 10  # Cutting so many into packets takes about a millisecond.
 _FIRST_FAILURE = 0x80  # of the reason codes
+# The refusals that another version or keep-alive can cure. In 3.1.1 mosquitto blames the client's id for a
+# keep-alive above its limit. A broker of that version may also call MQTT 5's properties a bad id.
+_OTHER_TERMS_MAY_DO = (0x01, 0x02, 0x81, 0x82, 0x84)
 
 
 class BrokerError(Exception):
@@ -30,6 +33,19 @@ class BrokerError(Exception):
 
 class NotAdmitted(BrokerError):
     """The broker has refused the connection."""
+
+
+class OtherTermsWanted(NotAdmitted):
+    """It may take another version of MQTT, or a shorter keep-alive."""
+
+
+class Terms(NamedTuple):
+    """What a broker says as it admits a connection."""
+
+    has_session: bool
+    """Whether it still had the lasting session, and so what was published for it."""
+    can_share: bool | None
+    """Whether it has shared subscriptions. Under 3.1.1 it cannot say."""
 
 
 class Message(msgspec.Struct):
@@ -49,13 +65,15 @@ def pattern_of(topic_filter: str) -> re.Pattern[bytes]:
 
 
 class Link(asyncio.Protocol):
-    """With `max_unacknowledged` it speaks MQTT 5, and its session outlasts it. Otherwise it speaks 3.1.1."""
+    """With `max_unacknowledged` it speaks MQTT 5, and otherwise 3.1.1."""
 
     _transport: asyncio.Transport
 
     def __init__(self, receive: Callable[[list[Message]], None], max_unacknowledged: int | None) -> None:
         self.lost = False
         """Once it is, the broker sends again what a lasting session has not acknowledged."""
+        self.is_lasting = False
+        """Whether its session outlasts it."""
         self.num_kept = self.num_acknowledged = 0
         """How many messages have come at QoS 1, and how many of them have been acknowledged."""
         self.heard_s = time.monotonic()
@@ -99,21 +117,25 @@ class Link(asyncio.Protocol):
                 await self._changed.wait()
 
     async def connect(
-        self, identifier: str, username: str | None, password: str | None, keepalive_s: int
-    ) -> None:
-        """Begin or resume a session. Raises `BrokerError`."""
+        self, identifier: str, username: str | None, password: str | None, keepalive_s: int, *, lasting: bool
+    ) -> Terms:
+        """Begin a session, or resume a lasting one. Raises `BrokerError`."""
         credentials = [] if username is None else [username] if password is None else [username, password]
-        flags, properties = (0, 0x80, 0xC0)[len(credentials)], b""
+        flags, properties, self.is_lasting = (0, 0x80, 0xC0)[len(credentials)], b"", lasting
+        if not lasting:
+            flags |= 0x02  # for a clean session
         if self._is_5:
             wishes = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
-            wishes.SessionExpiryInterval, wishes.ReceiveMaximum = _NEVER_EXPIRES, self._max_unacknowledged
+            wishes.SessionExpiryInterval = _NEVER_EXPIRES * lasting
+            wishes.ReceiveMaximum = self._max_unacknowledged
             properties = wishes.pack()  # type: ignore[no-untyped-call]
-        else:
-            flags |= 0x02  # for a clean session
         start = _texts(["MQTT"]) + bytes([4 + self._is_5, flags]) + keepalive_s.to_bytes(2) + properties
         self._send(PacketTypes.CONNECT << 4, start + _texts([identifier, *credentials]))
-        if code := (await self._answers.get())[1]:
-            raise NotAdmitted(f"it refuses the connection: {self._name_of(code)}")
+        answer = await self._answers.get()
+        if code := answer[1]:
+            refusal = OtherTermsWanted if code in _OTHER_TERMS_MAY_DO else NotAdmitted
+            raise refusal(f"it refuses the connection: {self._name_of(code)}")
+        return Terms(bool(answer[0] & 1), _can_share(answer[2:]) if self._is_5 else None)
 
     async def subscribe(self, topic_filter: str, qos: int) -> bool:
         """Return whether the broker agrees. It may first send all that it has kept."""
@@ -137,8 +159,8 @@ class Link(asyncio.Protocol):
             self._transport.write(b"".join(packets))
 
     def close(self, *, ends_session: bool = False) -> None:
-        """Take leave, without waiting for a broker that may be gone."""
-        self._send(PacketTypes.DISCONNECT << 4, _EXPIRES_NOW if ends_session else b"")
+        """Take leave, without waiting for a broker that may be gone. Only MQTT 5 can end a session so."""
+        self._send(PacketTypes.DISCONNECT << 4, _EXPIRES_NOW if ends_session and self._is_5 else b"")
         self.lost = True
         self._transport.close()
 
@@ -186,6 +208,16 @@ class Link(asyncio.Protocol):
         if self._is_5:  # It has properties, none of which matters here.
             start = sum(_length_at(rest, after_id) or (0, len(rest)))
         return Message(self, rest[2:after_topic], rest[start:], rest[after_topic:after_id])
+
+
+def _can_share(packed: bytes) -> bool:
+    """Read a CONNACK's properties. With any that cannot be read, to take every uplink is the safe course."""
+    properties = Properties(PacketTypes.CONNACK)  # type: ignore[no-untyped-call]
+    try:
+        properties.unpack(packed)  # type: ignore[no-untyped-call]
+    except Exception:  # paho has no class for all that it raises here.
+        return False
+    return bool(getattr(properties, "SharedSubscriptionAvailable", True))
 
 
 def _length_at(data: bytes | bytearray, at: int) -> tuple[int, int] | None:

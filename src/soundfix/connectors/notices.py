@@ -142,7 +142,8 @@ class Notifier:
             told.delivered = True
         except (Undelivered, TimeoutError) as error:
             _logger.warning("a notice did not reach %s: %s", table.settings.name, str(error) or TOO_SLOW)
-            self._rest_until_s = self._service.now_s() + _RETRY_S
+            wait_s = error.wait_s if isinstance(error, Undelivered) else 0.0
+            self._rest_until_s = self._service.now_s() + max(_RETRY_S, wait_s)
             failures = self._failures.setdefault((told.notice.id, told.notice.revision), Failures(began_s))
             failures.add(table.tool.traits, began_s, self._service.now_s(), is_refusal(error))
         told.note = memo.note

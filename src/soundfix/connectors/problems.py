@@ -12,7 +12,7 @@ from soundfix.connectors import node_checks
 from soundfix.connectors.alert import box_round
 from soundfix.connectors.device_faults import site_device_faults
 from soundfix.connectors.locale import Locale
-from soundfix.connectors.mqtt_breaks import recent_losses
+from soundfix.connectors.mqtt_breaks import Cause, needless_qos_0, recent_losses
 from soundfix.connectors.node_checks import Findings
 from soundfix.districts.overview import Overview
 from soundfix.formats.times import format_time
@@ -47,6 +47,13 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
 _KEYS_BY_REASON = {"unreachable": "degraded", "quiet": "unconfirmed", "crowded": "crowded"}
 _CAUSES = {
     "unlocated": "shots were heard that could not be located, so positions there may be wrong",
+}
+_LOSSES: dict[Cause, str] = {
+    "qos_0": "Uplinks at QoS 0 from the broker {broker} may have been lost at {time}",
+    "forgotten": "Uplinks from the broker {broker} may have been lost at {time}, since it had not kept the "
+    "nodes' sessions: have it store them on its disk, and not let them expire",
+    "overflowed": "Uplinks from the broker {broker} may have been lost at {time}, since its queue for the "
+    "nodes seems to have been full: raise its limit, which in mosquitto is `max_queued_messages`",
 }
 _NOUNS = {"regions": "region", "arrays": "array", "devices": "device"}
 _NODE_LASTS_S = 120.0  # longer than a restart
@@ -155,9 +162,14 @@ def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
             f"The newest backup is of {format_time(backup_s)}" if backup_s else "No backup has been taken"
         )
         yield Sign("backup", f"{newest}: run `soundfix backup`")
-    for broker, time_s in recent_losses(service):
-        text = f"Uplinks at QoS 0 from the broker {broker} may have been lost at {format_time(round(time_s))}"
-        yield Sign(f"uplinks/{broker}", text)
+    for broker, time_s, cause in recent_losses(service):
+        yield Sign(f"uplinks/{broker}", _LOSSES[cause].format(broker=broker, time=format_time(round(time_s))))
+    for broker in needless_qos_0(service):
+        yield Sign(
+            f"qos/{broker}",
+            f"The broker {broker} keeps no uplink while the nodes are away, since they come at QoS 0: set "
+            "`qos = 1` in ChirpStack's MQTT integration",
+        )
     for restored_s in map(float, service.known_values(RESTORED_KEY).values()):
         if service.now_s() < restored_s + _DAY_S:
             yield Sign(

@@ -5,18 +5,17 @@ server would therefore hold up every connection, also to servers whose names nee
 """
 
 import asyncio
+import contextlib
 import socket
-import ssl
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
 
+from aiohappyeyeballs import AddrInfoType, start_connection
 from aiohttp.abc import AbstractResolver, ResolveResult
 
 _PATIENCE_S = 0.5  # Once a look-up has taken this long, the addresses of the last good one are used.
-
-_Connection = TypeVar("_Connection")
+_NEXT_ADDRESS_S = 0.25  # as RFC 8305 advises
 
 
 class Resolver(AbstractResolver):
@@ -26,8 +25,12 @@ class Resolver(AbstractResolver):
         self._thread = ThreadPoolExecutor(1, "resolver")
         self._looking: Future[None] | None = None
         self._began_s = 0.0
+        self._found: Sequence[AddrInfoType] = ()
         self._known: list[ResolveResult] = []
+        """The same addresses, as aiohttp wants them."""
         self._cause = ""
+        self._failed_s: dict[str, float] = {}
+        """By address: when a connection that it had taken last failed."""
 
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
@@ -42,26 +45,30 @@ class Resolver(AbstractResolver):
             raise socket.gaierror(socket.EAI_FAIL, self._cause)
         return self._known
 
-    async def reach(
-        self, host: str, port: int, connect: Callable[[str], Awaitable[_Connection]]
-    ) -> _Connection:
-        """Return a connection to the first address that takes one. Raises `OSError`."""
-        *earlier, last = await self.resolve(host, port)
-        for address in earlier:
-            try:
-                return await connect(address["host"])
-            except ssl.SSLError:
-                raise  # The server is there, and this is the cause that its operator must see.
-            except OSError:
-                continue
-        return await connect(last["host"])
+    @contextlib.asynccontextmanager
+    async def reach(self, host: str, port: int) -> AsyncIterator[socket.socket]:
+        """Yield a socket, for a transport to own, to the first address that answers. Raises `OSError`.
+
+        A machine can take connections while its server hangs. So if the block fails, or is given up, that
+        address is the last to be tried next time.
+        """
+        await self.resolve(host, port)
+        failed_s = {str(each[4][0]): self._failed_s.get(str(each[4][0]), 0.0) for each in self._found}
+        addresses = sorted(self._found, key=lambda each: failed_s[str(each[4][0])])
+        connected = await start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_S)
+        address = connected.getpeername()[0]
+        try:
+            yield connected
+        except BaseException:
+            self._failed_s = failed_s | {address: time.monotonic()}
+            raise
 
     async def close(self) -> None:
         """The addresses are kept for the next connection."""
 
     def _look_up(self, host: str, port: int, family: socket.AddressFamily) -> None:
         try:
-            found = socket.getaddrinfo(host, port, family, socket.SOCK_STREAM)
+            self._found = found = socket.getaddrinfo(host, port, family, socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
             self._cause = f"cannot look up {host}: {error}"
             return

@@ -1,0 +1,166 @@
+"""Brokers that lack a feature, forget a session or fill up. A node stores every uplink, or says why not."""
+
+import contextlib
+import socket
+import socketserver
+import threading
+
+import paho.mqtt.publish
+import pytest
+from msgspec.structs import replace
+
+from soundfix.connectors import mqtt, mqtt_breaks, mqtt_link
+from soundfix.connectors.mqtt import Place
+from tests.support.connectors.tools import Server
+from tests.support.connectors.uplinks import (
+    TOPIC,
+    broker,
+    chirpstack,
+    frame,
+    metric,
+    refuse,
+    stored,
+    things_stack,
+    until_connected,
+)
+from tests.support.web.scripted import Node, wait_for
+
+__all__ = ["broker"]
+LOST = b"may have been lost"
+
+
+class Quirky(Server):
+    """Stands before mosquitto, and behaves as a lesser broker does."""
+
+    def __init__(self, port, quirk):
+        def answer(client, upstream):
+            with contextlib.suppress(OSError, IndexError):
+                data = upstream.recv(65536)
+                if quirk == "cannot share" and data[1] > 2:
+                    data = bytes([data[0], data[1] + 2, *data[2:4], data[4] + 2, 0x2A, 0]) + data[5:]
+                while data:
+                    client.sendall(data)
+                    data = upstream.recv(65536)
+
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self):
+                with socket.create_connection(("127.0.0.1", port)) as upstream, contextlib.suppress(OSError):
+                    threading.Thread(target=answer, args=(self.request, upstream), daemon=True).start()
+                    while data := self.request.recv(65536):
+                        if b"MQTT\5" in data and quirk.endswith("5"):
+                            self.request.sendall(b"\x20\2\0\1" * (quirk == "refuses 5"))
+                            break
+                        if data[0] == 0x82 and b"$share/" in data and quirk == "hangs up on sharing":
+                            break
+                        upstream.sendall(data.replace(b"$share/", b"-share/"))
+                    upstream.shutdown(socket.SHUT_RDWR)
+
+        super().__init__(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
+
+
+def publish(broker, seqs, qos=1):
+    messages = [(TOPIC, chirpstack(frame(seq)), qos) for seq in seqs]
+    paho.mqtt.publish.multiple(messages, hostname="127.0.0.1", port=broker.port)
+
+
+def problems(node):
+    return node.ask("GET", "/v1/problems").body
+
+
+def shared(node):
+    return [each for own in mqtt_breaks._read(node.service).values() for each in own.values()]
+
+
+@pytest.mark.parametrize("quirk", ["cannot share", "hangs up on sharing", "refuses 5", "hangs up on 5"])
+def test_a_node_that_cannot_share_takes_every_uplink_and_keeps_its_session(broker, tmp_path, quirk):
+    with contextlib.closing(Quirky(broker.port, quirk)) as quirky:
+        given = {
+            "brokers": [replace(broker.settings("chirpstack"), port=quirky.port)],
+            "place": Place(0, 4, 3),
+        }
+        with Node(tmp_path, **given) as node:
+            until_connected(node)
+            publish(broker, range(10))
+            wait_for(lambda: len(stored(node)) == 10)
+        publish(broker, range(10, 20))
+        with Node(tmp_path, **given) as node:
+            wait_for(lambda: len(stored(node)) == 20)
+
+
+def test_a_broker_that_limits_the_keep_alive_is_reached(broker, tmp_path):
+    broker.stop()
+    broker.start("allow_anonymous true\nmax_keepalive 20")
+    with Node(tmp_path, brokers=[broker.settings("things-stack")]) as node:
+        until_connected(node, "things-stack")
+        broker.publish(things_stack(frame(1)), "v3/forest@ttn/devices/oak/up")
+        wait_for(lambda: stored(node))
+
+
+@pytest.mark.parametrize("place", [Place(), Place(0, 4, 3)])
+@pytest.mark.parametrize(
+    ("qos", "num_sent", "forgets", "words"),
+    [(1, 5, False, None), (1, 5, True, b"sessions"), (1, 150, False, b"full"), (0, 5, False, b"at QoS 0")],
+)
+def test_what_the_broker_did_not_keep_for_a_stopped_site_is_a_problem(
+    broker, tmp_path, place, qos, num_sent, forgets, words
+):
+    broker.stop()
+    broker.start("allow_anonymous true\nmax_queued_messages 100")
+    given = {"brokers": [broker.settings("chirpstack")], "place": place}
+    with Node(tmp_path, **given) as node:
+        until_connected(node)
+        publish(broker, [0], qos)
+        wait_for(lambda: stored(node) and [each.has_qos_0 for each in shared(node)] == [not qos])
+        assert LOST not in problems(node)
+        assert (b"qos = 1" in problems(node)) == (not qos)
+    publish(broker, range(1, 1 + num_sent), qos)
+    if forgets:
+        broker.stop()
+        broker.start()
+    with Node(tmp_path, **given) as node:
+        wait_for(lambda: any(each.gaps_s for each in shared(node)))
+        found = [each["title"].encode() for each in node.ask("GET", "/v1/problems").json["problems"]]
+    assert [words in each for each in found if LOST in each] == [True] * bool(words)
+
+
+def test_a_session_that_the_broker_loses_while_the_node_runs_is_a_problem(broker, tmp_path):
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")]) as node:
+        until_connected(node)
+        broker.stop()
+        broker.start()
+        wait_for(lambda: b"had not kept" in problems(node))
+
+
+def test_a_node_that_reaches_no_other_leaves_the_second_copy_with_the_broker(broker, tmp_path, monkeypatch):
+    """It also holds more than the broker will send unacknowledged, or queue."""
+    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
+    monkeypatch.setattr(mqtt, "_SPARE_OPENS_S", 600)
+    given = {"brokers": [broker.settings("chirpstack")], "place": Place(0, 3, 3)}
+    for name in ("lost", "new"):
+        (tmp_path / name).mkdir()
+    with monkeypatch.context() as patch, Node(tmp_path / "lost", **given) as node:
+        until_connected(node)
+        patch.setattr(node.service, "submit", refuse)
+        publish(broker, [0])
+        wait_for(lambda: len(node.radios._subscriptions[0]._connection.working) == 2)
+        publish(broker, range(1, 30))
+        wait_for(lambda: metric(node, "held_reports") == 30)
+    with Node(tmp_path / "new", **given) as node:
+        wait_for(lambda: len(stored(node)) == 30)
+
+
+def test_without_a_spare_connection_such_a_node_acknowledges_rather_than_stall(broker, tmp_path, monkeypatch):
+    connect = mqtt_link.Link.connect
+
+    async def only_lasting(link, *others, lasting):
+        if not lasting:
+            raise mqtt_link.NotAdmitted("it refuses that id")
+        return await connect(link, *others, lasting=lasting)
+
+    monkeypatch.setattr(mqtt, "_MAX_UNACKNOWLEDGED", 10)
+    monkeypatch.setattr(mqtt_link.Link, "connect", only_lasting)
+    with Node(tmp_path, brokers=[broker.settings("chirpstack")], place=Place(0, 3, 3)) as node:
+        until_connected(node)
+        monkeypatch.setattr(node.service, "submit", refuse)
+        publish(broker, range(30))
+        wait_for(lambda: metric(node, "held_reports") == 30)
