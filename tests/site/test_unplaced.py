@@ -202,3 +202,15 @@ def test_a_busy_spell_does_not_hide_a_later_shot():
     stage.leap(2950)
     stage.until(3030)
     assert [line for line in stage.standing("delayed") if line.time > START_S + 2990]
+
+
+@pytest.mark.parametrize("held_s", [30.0, 45.0, 300.0])
+def test_a_straggler_that_passed_for_a_later_shot_s_report_is_in_one_event(held_s):
+    straggler = held_until((first := shots(60.0))[-1:], 61 + held_s)
+    later = hear(GROVE, 700.0, -700.0, 60.0 + held_s, 12)
+    stage = Stage(first[:-1], straggler, later, calibration=NO_MAP)
+    stage.until(600, step_s=1.0)
+    assert [line.heard_by for line in stage.standing("delayed")] == [11, 13]
+    stage.adopt(GROVE)
+    stage.until(700)
+    assert [line.heard_by for line in stage.standing()] == [12, 12]

@@ -295,7 +295,7 @@ class Backfill:
         """Offer the events that carry on a saw of the feed's, oldest first, and then the rest."""
         rest = []
         for run in sorted(runs, key=lambda each: each.sounds[0].time_s):
-            for _ in self._arbiter.prepare(run.sounds[0].time_s):
+            for _ in self._arbiter.prepare(run.sounds[0].time_s, run.reports["received_s"]):
                 yield True
             if self._arbiter.carries_on(run.sounds[0], run.epoch):
                 yield from self._offer(run)
@@ -335,10 +335,8 @@ class Backfill:
         ids, received_s = found.reports["id"].tolist(), found.reports["received_s"].tolist()
         receipts_s = dict(zip(ids, received_s, strict=True))
         for sound in found.sounds:
-            # If its reports came promptly, an event may hold them at that time, whatever the clocks say now.
-            for time_s in (receipts_s[sound.report_ids[0]], sound.time_s):
-                for _ in self._arbiter.prepare(time_s):
-                    yield True
+            for _ in self._arbiter.prepare(sound.time_s, np.array([*map(receipts_s.get, sound.report_ids)])):
+                yield True
             self._arbiter.dealer.deal(partial(self._offer_one, sound, found))
             if self._is_outdated(found):
                 break

@@ -20,6 +20,7 @@ from soundfix.site.backfill.missing_clocks import are_unjudged
 from soundfix.site.backfill.past_calibration import postdated, reading_error_s, suited_to
 from soundfix.site.backfill.second_look import Opener
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
+from soundfix.site.feed.anchors import are_anchored
 from soundfix.site.feed.arbiter import Refit, sort_of
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
@@ -130,7 +131,8 @@ class Misreadings:
             return
         reports, epoch = read_reports(event.report_ids, self._history), self._jobs.epoch
         is_prompt = abs(reports["received_s"][0] - (event.location.time or 0.0)) < _LONGEST_WAY_S
-        if is_prompt and event.location.region == UNPLACED:
+        are_prompt = are_anchored(reports["received_s"], event.location.time or 0.0)
+        if event.location.region == UNPLACED and are_prompt.all():
             # Its time and its area rest on no clock, and the arbiter finds it by its receipts.
             return
         misfits = partial(_misfits, event, reports, self._history, epoch.calibration, epoch.clock_index)

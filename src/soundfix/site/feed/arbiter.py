@@ -11,12 +11,15 @@ takes it; a line lists exactly the reports that its position was computed from.
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 from operator import attrgetter
 
 from soundfix.locate.clutter.detectors import SAME_PULSE_S
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
+from soundfix.model.arrays import Floats
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.anchors import times_to_recall_s
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.published import Published
@@ -48,7 +51,7 @@ class Arbiter:
 
     def follow(self, proposal: Proposal, solved: Epoch) -> None:
         """Publish the next step of one of the live locator's tracks."""
-        if not self._recall(proposal):
+        if not self._recall(proposal, is_live=True):
             return
         own = self._event_of(proposal.track)
         if not proposal.report_ids:
@@ -85,7 +88,8 @@ class Arbiter:
 
     def has_event(self, proposal: Proposal) -> bool:
         """Return whether the feed has an event for this live track, or for its sound."""
-        return self._recall(proposal) and bool(self._event_of(proposal.track) or self._same_sound(proposal))
+        is_known = self._recall(proposal, is_live=True)
+        return is_known and bool(self._event_of(proposal.track) or self._same_sound(proposal))
 
     def is_divided(self, proposal: Proposal) -> bool:
         """Return whether several events hold its reports."""
@@ -118,9 +122,9 @@ class Arbiter:
         ):
             self._feed_writer.retract(own)
 
-    def prepare(self, time_s: float) -> Iterator[None]:
-        """Read, in small steps, the events that may hold the reports of a sound at this time."""
-        return self._published.prepare(time_s)
+    def prepare(self, time_s: float, received_s: Floats) -> Iterator[None]:
+        """Read, in small steps, the events that may hold the reports of a sound, given their receipts."""
+        return chain.from_iterable(map(self._published.prepare, times_to_recall_s(received_s, time_s)))
 
     def release(self, proposals: Iterable[Proposal]) -> None:
         """Forget which events these tracks have, so that their withdrawal retracts nothing."""
@@ -133,16 +137,23 @@ class Arbiter:
         while tracks and next(iter(tracks.values())).event not in self._published.events:
             tracks.popitem(last=False)
 
-    def _recall(self, proposal: Proposal) -> bool:
-        """Make sure of the events that may hold its reports. That fails unless all arrays are followed."""
-        published, ids = self._published, proposal.report_ids
-        if not ids or ids[0] >= published.followed.steady_from_id:
-            published.recall(proposal.time_s, thoroughly=False)
+    def _recall(self, proposal: Proposal, *, is_live: bool = False) -> bool:
+        """Make sure of the events that may hold its reports. That fails unless all arrays are followed.
+
+        The live locator takes only prompt reports, whose receipts lead to no other time than their sound's.
+        """
+        published, ids, labels = self._published, proposal.report_ids, self._feed_writer.labels
+        thoroughly = bool(ids) and ids[0] < published.followed.steady_from_id
+        if thoroughly:
+            if NEVER in (from_ids := published.followed.from_ids(labels.arrays(ids)).tolist()):
+                return False
+            thoroughly = any(map(int.__lt__, ids, from_ids))
+        if is_live:
+            published.recall(proposal.time_s, thoroughly=thoroughly)
             return True
-        from_ids = published.followed.from_ids(self._feed_writer.labels.arrays(ids)).tolist()
-        if NEVER not in from_ids:
-            published.recall(proposal.time_s, thoroughly=any(map(int.__lt__, ids, from_ids)))
-        return NEVER not in from_ids
+        for time_s in times_to_recall_s(labels.reports(ids)["received_s"], proposal.time_s):
+            published.recall(time_s, thoroughly=thoroughly)
+        return True
 
     def _event_of(self, track: int) -> Revision | None:
         line = self._track_lines.get(track)

@@ -22,6 +22,7 @@ from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.bursts.search import WINDOW_S, Burst, are_near
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
+from soundfix.site.feed.anchors import are_anchored, times_to_recall_s
 from soundfix.site.feed.earshot import EARSHOT_M
 from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
 from soundfix.site.feed.followed import NEVER
@@ -124,8 +125,8 @@ class Unplaced:
                 lost_sounds.prove(line.report_ids[-1], set(arrays.tolist()))
 
     def _judge(self, burst: Burst, places: Places, epoch: Epoch) -> None:
-        self._published.recall(time_s := burst.heard_s - _FLIGHT_S)
-        if not len(free := self._free_reports(burst)):
+        time_s = burst.heard_s - _FLIGHT_S
+        if not len(free := self._free_reports(burst, epoch)):
             return
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
         if self._kinds[burst.kind] != SAW:
@@ -133,7 +134,7 @@ class Unplaced:
         bangs = [event for event in holders if event.location.ellipse and not event.location.sort]
         if all(map(is_unplaced, holders)):
             if self._weigh(burst, free, epoch) != Origin.FAR:
-                self._write(burst, free, time_s, places)
+                self._write(burst, free, time_s, places, epoch)
         elif (
             0 < len({each.location.incident for each in bangs}) <= _MOST_SOURCES
             and self._kinds[burst.kind] != SAW
@@ -150,7 +151,7 @@ class Unplaced:
         if len(np.unique(unread["array"])) >= _FEWEST_DISSENTING and all(
             heard_apart(own, unread) for _, own in lines
         ):
-            self._write(burst._replace(hearers=unread["array"]), unread, time_s, places)
+            self._write(burst._replace(hearers=unread["array"]), unread, time_s, places, epoch)
             free = free[~np.isin(free["id"], unread["id"])]
         found = dissent(lines, free, epoch, self._feed_writer.now_s)
         others = np.union1d(found.within, found.beyond)
@@ -158,21 +159,17 @@ class Unplaced:
             if self._weigh(burst, theirs := free[np.isin(free["array"], others)], epoch) == Origin.FAR:
                 return
             if len(found.beyond) > 2 * len(found.within):
-                self._write(burst._replace(hearers=theirs["array"]), theirs, time_s, places)
+                self._write(burst._replace(hearers=theirs["array"]), theirs, time_s, places, epoch)
                 return
             for event in filter(labels.is_home, bangs):
                 self._feed_writer.widen(event)
         if len(found.repeating) >= max(_FEWEST_REPEATING, _REPEATING_SHARE * len(found.agreeing)):
-            self._write(burst, free, time_s, places, bangs[0].location.incident)
+            self._write(burst, free, time_s, places, epoch, bangs[0].location.incident)
 
     def _judge_late(self, burst: Burst, places: Places, epoch: Epoch) -> None:
-        """The arbiter seeks a report's event near its receipt, and near its time by the calibration.
-
-        So the line must have one of those times, even if the burst's own is more likely.
-        """
+        """The line must have the time of one of its reports' anchors, even if the burst's is more likely."""
         time_s = burst.heard_s - _FLIGHT_S
-        self._are_held(epoch, self._feed_writer.labels.reports(burst.report_ids), burst.heard_s)
-        if not len(free := self._free_reports(burst)):
+        if not len(free := self._free_reports(burst, epoch)):
             return
         read_s = epoch.clock_index.read(free)[1]
         times_s = np.unique(np.append(read_s[np.isfinite(read_s)], burst.heard_s).round())
@@ -182,11 +179,11 @@ class Unplaced:
             return
         is_read = np.abs(read_s - burst.heard_s) < 2 * WINDOW_S
         if is_read.mean() > 1 / 2 and time_s > self._feed_writer.now_s - UNPLACED_WAIT_S / 2:
-            self._write(burst, free[is_read], time_s, places)
+            self._write(burst, free[is_read], time_s, places, epoch)
         else:
             received_s = float(free["received_s"][len(free) // 2])
             free = free[np.abs(free["received_s"] - received_s) < WINDOW_S]
-            self._write(burst, free, received_s - _FLIGHT_S, places)
+            self._write(burst, free, received_s - _FLIGHT_S, places, epoch)
 
     def _has_event(self, burst: Burst, heard_s: float, places: Places) -> bool:
         """Return whether neighbours' reports have given an event to a late burst, if it was heard then."""
@@ -200,13 +197,13 @@ class Unplaced:
         return bool(near.take(arrays, mode="clip").any())
 
     def _are_held(self, epoch: Epoch, reports: Table, made_s: float) -> Mask:
-        """Return which of some late reports, made at about this time, belong to events."""
-        times_s = np.concatenate([[made_s], reports["received_s"], epoch.clock_index.read(reports)[1]])
-        for step in np.unique(np.round(times_s[np.isfinite(times_s)] / WINDOW_S)).tolist():
-            self._published.recall(step * WINDOW_S)
+        """Return which of some reports, made at about this time, belong to events."""
+        anchors_s = np.append(reports["received_s"], epoch.clock_index.read(reports)[1])
+        for time_s in times_to_recall_s(anchors_s, made_s - _FLIGHT_S):
+            self._published.recall(time_s)
         return np.array([each in self._published.owners for each in reports["id"].tolist()], np.bool_)
 
-    def _free_reports(self, burst: Burst) -> Table:
+    def _free_reports(self, burst: Burst, epoch: Epoch) -> Table:
         """Return a burst's `REPORT` rows that no event holds, or none if it is no business of this part's."""
         labels, ids = self._feed_writer.labels, burst.report_ids
         counts = (
@@ -215,7 +212,8 @@ class Unplaced:
             and NEVER not in self._published.followed.from_ids(labels.arrays(ids))
             and self._withdrawals.kept(ids) == ids
         )
-        return labels.reports([each for each in ids if counts and each not in self._published.owners])
+        reports = labels.reports(ids if counts else [])
+        return reports.compress(~self._are_held(epoch, reports, burst.heard_s))
 
     def _weigh(self, burst: Burst, free: Table, epoch: Epoch) -> Origin:
         """Return where a burst is from, and count it as lost if the map should have located it.
@@ -232,23 +230,31 @@ class Unplaced:
         return origin
 
     def _write(
-        self, burst: Burst, free: Table, time_s: float, places: Places, incident: str | None = None
+        self,
+        burst: Burst,
+        free: Table,
+        time_s: float,
+        places: Places,
+        epoch: Epoch,
+        incident: str | None = None,
     ) -> None:
         if not self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
             return
         kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst.hearers)
         earliest_s = burst.heard_s - _FLIGHT_S - _TIME_DOUBT_S
-        sound = Unlocated(free["id"].tolist(), kind, time_s, _TIME_DOUBT_S, area, earliest_s)
         earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
         event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
         if event and (line := event.location).time is not None and self._reads_all(event):
-            if abs(time_s - line.time) < LONGEST_WAY_S:
-                more, area = sorted([*event.report_ids, *sound.report_ids]), line.region_bbox or area
+            if abs(time_s - line.time) < LONGEST_WAY_S and (more := _anchored_ids(free, line.time, epoch)):
+                more, area = sorted([*event.report_ids, *more]), line.region_bbox or area
                 sound = Unlocated(
                     more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s
                 )
                 self._feed_writer.write_unlocated(sound, event, line.incident)
-        elif self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S:
+        elif self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S and (
+            ids := _anchored_ids(free, time_s, epoch)
+        ):
+            sound = Unlocated(ids, kind, time_s, _TIME_DOUBT_S, area, earliest_s)
             self._paid_until_s = max(self._paid_until_s, self._feed_writer.now_s) + _EVENT_GAP_S
             incident = incident or self._resting_saw(sound, free) or self._incident_of(sound)
             self._feed_writer.write_unlocated(sound, None, incident)
@@ -280,6 +286,13 @@ class Unplaced:
 def is_unplaced(event: Revision) -> bool:
     """Return whether an event's newest line is one of these."""
     return event.location.status == "delayed" and event.location.region == UNPLACED
+
+
+def _anchored_ids(reports: Table, time_s: float, epoch: Epoch) -> list[int]:
+    """Return the ids of those reports that a line of this time may list."""
+    read_s = epoch.clock_index.read(reports)[1]
+    kept = are_anchored(reports["received_s"], time_s) | are_anchored(read_s, time_s)
+    return list(map(int, reports["id"][kept]))
 
 
 def _are_close(one: Box | None, other: Box | None) -> bool:
