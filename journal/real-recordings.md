@@ -38,3 +38,25 @@ in jumps of 1 to 3 ms, mostly at two arrays, which look like a later peak of the
 
 We had guessed at noise in a regressor, with too small a stated sigma. Stating 0.15 to 2 ms gave 1.26 to 1.22, and a Cauchy law 1.19. So the solver
 is not biased, and there is nothing in it to cure. The lesson is that of [the unseen scale](unseen-scale.md): a delay that grows with range passes for distance.
+
+## Pittsburgh's FP8: echoes that taught a hurricane
+
+Release 0.7.0 found 25 of FP8's 36 shots, with a median semi-major of 139 m, where 0.6.0 found all with 17.5 m. Its epochs showed why: the wind's sigma
+went from 2.4 to 25 m/s at the seventh shot, and on to 75.
+
+A lesson ended between a shot and its echoes. In the next one nothing explained those, so they made a sound 120 m away, which was kept. That was
+harmless until eb575016 gave a sound's wind a prior with heavy tails. Such sounds then took winds of 30 to 320 m/s, and the site's spread of winds followed.
+
+| Change | FP8: found | Median semi-major |
+|---|---|---|
+| None | 25 | 139 m |
+| A lesson takes the unmatched reports that follow its sounds at the same arrays, alone | 36 | 17.2 m |
+| A sound that needs a wind over 25 m/s says nothing of the air, alone | 36 | 18.6 m |
+
+Both are kept, since the first removes one source of false sounds and the second bounds the harm of any. Neither has a constant that was set on these shots.
+
+To see what else other places might meet, each point was replayed three more times, without three of its sensors and from a later start. FP8 then had
+medians of 41 and 89 m. A first line of six reports is widened for echoes, and was revised only if the fit's own variance fell by a quarter, which far arrays
+seldom achieve. A fix on times alone is now revised when its published ellipse would shrink. All 21 replays then have 13 to 23 m, and find 593 of 595 shots.
+
+We had guessed at the guards against volleys and tails, since most of 0.7.0's changes were there. Reading the epochs took less time than one step of a bisection.

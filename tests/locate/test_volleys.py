@@ -7,7 +7,7 @@ import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Sort
-from soundfix.model.location import SIGMAS_95
+from soundfix.model.location import SIGMAS_95, Ellipse
 from tests.support.locate.forest import (
     CHAINSAW,
     GUNSHOT,
@@ -77,3 +77,12 @@ def test_a_running_source_that_is_heard_with_vague_clocks_is_still_one(kind):
     true, known = after_a_silence(np.random.default_rng(0), 0.4)
     lines = standing(play(Locator(known), drone(true, np.array([100.0, 50.0, 0.0]), 0, 60, kind=kind)))
     assert len(lines) > 5 and all(line.sort == Sort.LASTING for line in lines)
+
+
+def test_a_line_that_was_widened_for_echoes_is_revised_once_more_arrays_agree():
+    majors_m = []
+    for rng in map(np.random.default_rng, range(150)):
+        reports = volley(rng, rng.uniform(-600, 600, 2), 0.0)
+        for line in standing(play(Locator(TOWN), reports)):
+            majors_m.append(Ellipse.from_covariance(*line.fix.covariance_m2).semi_major_m)
+    assert np.quantile(majors_m, 0.75) < 40

@@ -36,7 +36,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.flights import is_of_flight
 from soundfix.locate.sources.images import is_image
 from soundfix.locate.sources.mimics import find_cracks_event, may_be_mimic
-from soundfix.locate.sources.onsets import allow_for_run, is_in_beams
+from soundfix.locate.sources.onsets import FEWEST_AIMED, allow_for_run, is_in_beams
 from soundfix.locate.sources.readings import allow_for_cracks, weigh_readings
 from soundfix.locate.sources.sky import may_be_sky
 from soundfix.locate.sources.tails import is_tail
@@ -59,6 +59,7 @@ _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
 _CROWDED, _CROWDED_SHIFT = 0.4, 2.0
 # Where clocks rest on receipts, the last reports earn a revision if they leave this share of the variance.
 _VAGUE_SHRINK = 0.9
+_DOUBTFUL_WIDENING = 16.0  # A published variance is seldom so many times the fit's own, but for some doubt.
 # A first line waits for an orphan this near, as in a camp, where such twins would be common. Elsewhere they
 # are rare, and the wait would be among the longest.
 _PATIENCE_M = 200.0
@@ -120,9 +121,24 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     if fading and scene.regions[track["region"]]["by_receipts"]:
         # Each report sharpens so vague a fix, and a quiet site has room for the revisions.
         return bool(count > shown and (shown <= _FEW or shrunk < _VAGUE_SHRINK))
+    if fading and count > shown and _has_shed_doubts(scene, memory, track, event):
+        return True
     if fading:
         return bool(prompted and count > shown and shrunk < options["final_shrink"])
     return bool(prompted and count >= 2 * shown and shrunk < options["revise_shrink"])
+
+
+@kernel
+def _has_shed_doubts(scene: Scene, memory: Memory, track: Record, event: Record) -> bool:
+    """Return whether a fix on times alone was widened, as for echoes, and further reports have undone that.
+
+    The nearest arrays give most of the fit's own precision, so that alone would never call for a revision.
+    """
+    shown_m2 = event["xx"] + event["yy"]
+    if count_aimed(memory, track) >= FEWEST_AIMED or shown_m2 < _DOUBTFUL_WIDENING * event["spread"]:
+        return False
+    xx, _, yy = published_covariance(scene, memory, track)
+    return bool(xx + yy < scene.options["revise_shrink"] * shown_m2)
 
 
 @kernel

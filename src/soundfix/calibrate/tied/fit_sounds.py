@@ -12,6 +12,8 @@ _DAMPING_S = 2.0
 _LONGEST_STEP_M = 60.0  # Directions are far from linear over a longer step.
 _NEAR_M = 80.0  # Stations within about this distance of a sound say equally much of its height.
 _WIND_DOF = 4.0  # The wind's law has heavy tails. Otherwise the map would bend to suit a gale.
+# Nothing is heard in a stronger wind. A sound that needs one is made of echoes, and says nothing of the air.
+_STORM_MPS = 25.0
 _MOST_LEVERAGE = 1 - 1e-6
 _LEAST_KNOWN = 1e-3  # the share of a prior's variance that the sightings are taken to remove
 
@@ -42,6 +44,7 @@ def fit_sounds(evidence: Evidence, sounds: Ints) -> Ints:
     known = (1 - np.diagonal(covariances, axis1=1, axis2=2) / sigmas**2)[:, 4:].clip(_LEAST_KNOWN)
     table["air_seen_mps"] = evidence.spreads.air_mps + (misfits + steps)[:, 4:] / known
     table["air_precision"] = known / (1 - known) / sigmas[:, 4:] ** 2
+    table["air_precision"][np.linalg.norm(table["air_mps"][:, 1:], axis=1) > _STORM_MPS] = 0.0
     evidence.sounds[sounds] = table
     errors += np.matvec(slopes, steps[sound])
     spreads = np.vecdot(slopes @ covariances[sound], slopes)

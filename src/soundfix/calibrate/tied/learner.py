@@ -111,7 +111,7 @@ class Learner:
         unaimed = 1 - float(has_heading(working_map.placements).mean())
         effort.spend(Task.ASSOCIATE_REPORT, UNAIMED_COST * len(self.unsettled) * unaimed)
         association = Association.of(self.unsettled, working_map, effort)
-        done = association.settled(now_s - self.settling_s())
+        done = lessons.with_echoes(association, association.settled(now_s - self.settling_s()))
         around = joined(
             self._unmatched, association.reports[~done & (association.matches["sound"] == NO_ROW)]
         )

@@ -9,6 +9,7 @@ from soundfix.calibrate.tied.evidence import SEEN, SOUND, SPOT_M, Evidence
 from soundfix.calibrate.tied.stations import present
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s, has_heading
+from soundfix.model.noise import LONGEST_DEAD_S
 from soundfix.model.tables import recast, renumbering
 
 LEAST_SUPPORT = 4
@@ -27,6 +28,21 @@ _EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough
 _REACH_HALF_RANGES = 2.0  # No report comes from farther away.
 _MOST_CHANCE = 0.1  # An array's chance of a stray while a sound travels, beyond which none is guessed at.
 _SETTLED_SIGHTINGS = 3  # A station that so many bear out is taken to have heard only what was in reach.
+
+
+def with_echoes(heard: Association, done: Mask) -> Mask:
+    """Add to some reports the unmatched ones that may be echoes of their sounds.
+
+    Left for the next lesson, where nothing explains them, a wall's echoes would make a sound of their own.
+    """
+    arrays, times_s, is_free = (
+        heard.reports["array"],
+        heard.matches["site_time_s"],
+        heard.matches["sound"] < 0,
+    )
+    last_s = np.full(arrays.max() + 1, -np.inf)
+    np.maximum.at(last_s, arrays[done & ~is_free], times_s[done & ~is_free])
+    return np.asarray(done | (is_free & (times_s < last_s[arrays] + LONGEST_DEAD_S)))
 
 
 def disputes_m(heard: Association, trusted: Mask, calibration: Calibration) -> Floats:
