@@ -43,6 +43,12 @@ def parse_arguments():
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--calm-days", type=float, nargs="+", default=[0, 7], help="before the onset")
     parser.add_argument("--days", type=float, default=3, help="after the onset")
+    parser.add_argument(
+        "--way",
+        choices=("tied", "estimator", "alone"),
+        default="tied",
+        help="the default map, the estimator's map, or the estimator's own solutions of shots",
+    )
     parser.add_argument("--each", action="store_true", help="print a row for each seed too")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, help="keep the worlds and results in this folder")
@@ -54,7 +60,7 @@ def parse_arguments():
 
 def run_world(parent, condition, calm_days, seed, args):
     folder = parent / f"{condition}-{calm_days:g}-{seed}"
-    tally = run_trial(folder, condition, seed, calm_days, args.days)
+    tally = run_trial(folder, condition, seed, calm_days, args.days, args.way)
     if not args.keep:
         shutil.rmtree(folder)
     return tally

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from bench.quiet_conditions.alone import locate_alone
 from bench.quiet_conditions.worlds import FIRST_ONSET_S, generate, settled
 from bench.scenarios import SOUNDFIX, call
 from bench.second_world.folder import write_world
@@ -48,12 +49,26 @@ class Tally:
         return [name for name, (_, most) in LIMITS.items() if self.share(name) > most]
 
 
-def run_trial(folder, condition, seed, calm_days, days):
+def run_trial(folder, condition, seed, calm_days, days, way="tied"):
     names = settled(condition, seed)
     write_world(generate(names, seed, calm_days, days), folder)
     options = "--out", folder / "result", "--ties", folder / "ties.csv", "--workers=1"
-    call(*SOUNDFIX, "replay", folder / "reports.jsonl", *options)
-    return tally(folder, calm_days, is_locatable="swapped" not in names, is_mirrored="mirrored" in names)
+    if way == "alone":
+        locate_alone(folder, folder / "result")
+    else:
+        call(
+            *SOUNDFIX,
+            "replay",
+            folder / "reports.jsonl",
+            *options,
+            *["--one-estimator"] * (way == "estimator"),
+        )
+    return tally(
+        folder,
+        calm_days,
+        is_locatable="swapped" not in names,
+        is_mirrored="mirrored" in names and way != "alone",
+    )
 
 
 def tally(folder, calm_days, is_locatable=True, is_mirrored=False):

@@ -34,6 +34,12 @@ class CalibratorOptions:
     """Receipts were measured. Those of a recording without `received` are made up, and show no clock."""
     shares_cores: bool = False
     """It is one of several districts, and may have so little of a core that any solve would hold it up."""
+    one_estimator: bool = False
+    """The map from ties is kept by `calibrate.estimator`, and not by `calibrate.tied`.
+
+    It is off because the estimator has yet to match that map under every fault. Turn it on to compare the two
+    on a recording of a quiet site. journal/one-estimator.md has what it gains, and what it still lacks.
+    """
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:

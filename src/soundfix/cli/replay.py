@@ -71,6 +71,7 @@ class _Logged(core.Inline):
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
 @click.option("--true-clocks", is_flag=True, help="The arrays' clocks are right, as from GPS.")
 @click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
+@click.option("--one-estimator", is_flag=True, help="Keep the map from ties with the experimental estimator.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
 def replay(
     reports: Path,
@@ -82,6 +83,7 @@ def replay(
     humidity: float,
     true_clocks: bool,
     left_handed: bool,
+    one_estimator: bool,
     workers: int | None,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
@@ -91,6 +93,7 @@ def replay(
         true_clocks=true_clocks,
         left_handed=left_handed,
         thermometer_error_c=thermometer_error,
+        one_estimator=one_estimator,
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
     sounds = parse_known_sounds(test_sounds.read_bytes()) if test_sounds else []

@@ -19,8 +19,9 @@ _BEAT_S, _ROUND_S = 600.0, 1800.0
 class Woods(Plain):
     """Time runs on as shots are fired. A live locator reads the reports by the epochs of the moment."""
 
-    def __init__(self, seed, untied=(), wrong_m=None, columns=6):
+    def __init__(self, seed, untied=(), wrong_m=None, columns=6, options=None):
         super().__init__(seed)
+        self.options = options or CalibratorOptions()
         count = 6 * columns
         self.put(range(count), self.grid(columns, 6))
         self.drifts = self.rng.uniform(-20e-6, 20e-6, count)
@@ -36,7 +37,7 @@ class Woods(Plain):
 
     def restart(self):
         """Begin a calibrator from the last epoch, and give it the reports that a node would."""
-        self.calibrator = SiteCalibrator(self.roster, self.last, CalibratorOptions())
+        self.calibrator = SiteCalibrator(self.roster, self.last, self.options)
         self.calibrator.set_ties(self.ties)
         since_s = START_S + self.now_s - SiteCalibrator.memory_s(self.last, START_S + self.now_s)
         for reports in self.log:

@@ -19,6 +19,8 @@ class Task(Enum):
     ASSESS_OBSERVATION = 1.2e-5
     FIT_REPORT = 2.3e-5
     VOTE = 1.2e-8
+    INVERT = 6e-11  # for each cube of a dense matrix's size
+    SEARCH_PAIR = 6e-8  # one report against one cell or one other report
 
 
 # The share of each task that workers do side by side.

@@ -16,6 +16,7 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.clocks.receipts.torn_times import TornTimes, without_tears
+from soundfix.calibrate.estimator.estimated_map import EstimatedMap
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort
@@ -62,7 +63,10 @@ class SiteCalibrator:
             Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
         )
         self._calibrator = Calibrator(roster, self._from_sounds, options, workers)
-        self._tied_map = TiedMap(roster, previous, options, afresh=afresh) if is_from_ties(previous) else None
+        self._new_map = EstimatedMap if options.one_estimator else TiedMap
+        self._tied_map = (
+            self._new_map(roster, previous, options, (), afresh) if is_from_ties(previous) else None
+        )
         """None unless it is the one that is published."""
         self._traffic, self._contest = Traffic(previous), Contest()
         self._test_sounds: Sequence[KnownSound] = ()
@@ -209,7 +213,7 @@ class SiteCalibrator:
 
     def _start_from_ties(self) -> None:
         refuted = self._refuted() - self._moved_unheard()
-        self._tied_map = TiedMap(self._roster, self._published, self._options, refuted)
+        self._tied_map = self._new_map(self._roster, self._published, self._options, refuted)
         self._tied_map.set_ties(self._ties)
         self._tied_map.set_test_sounds(self._test_sounds)
         self._tied_map.observe(self._traffic.recent)

@@ -1,0 +1,215 @@
+"""What the estimator keeps: placements, sounds with their candidate reports, and the site's learned laws.
+
+Only priors and observations are evidence. The estimates beside them are where the next fit starts, and what
+is published until then. Times are array times less their clocks' leads: see `tied.receipts`.
+"""
+
+import math
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+from scipy.spatial.distance import cdist
+
+from soundfix.calibrate.estimator.options import EstimatorOptions
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.tables import joined
+
+TERMS = 7
+"""The unknowns of a placement, and of a sound. Both begin with x, y and z."""
+HEIGHT = 2
+TILT_X, TILT_Y, HEADING, LAG = 3, 4, 5, 6
+"""An array is turned by its heading, and then tilted about y and about x. Its lag is its link's."""
+ORIGIN, SPEED, WIND_X, WIND_Y = 3, 4, 5, 6
+"""A sound's time, and its air."""
+TIME, AZIMUTH, ELEVATION = 0, 1, 2
+"""What a report measures."""
+MOST_SHOTS = 12
+
+_GROUND_BLUR_M = 100.0
+
+PLACED = np.dtype(
+    [
+        ("array", "i8"),
+        ("from_s", "f8"),
+        ("until_s", "f8"),
+        ("sensing", "i4"),
+        # The prior.
+        ("tie", "i8"),  # the row of the survey at which it stands, or NO_ROW
+        ("prior_m", "f8", 3),  # the height is NaN without an altitude
+        ("prior_sigma_m", "f8"),
+        ("compass_rad", "f8"),  # NaN without one
+        ("spot", "i8"),  # placements with one number here stand in one place,
+        ("link", "i8"),  # and those with one number here have one lag
+        ("usual_lag_s", "f8"),
+        # The estimate.
+        ("state", "f8", TERMS),
+        ("variance", "f8", TERMS),
+        ("own_variance", "f8", TERMS),  # against its neighbours
+        ("shared_m2", "f8", (2, 2)),  # what a fix beside it inherits beyond the arrays' own variances
+        ("sighted_array_time_s", "f8"),  # of its newest direct report, or NaN
+        ("sighted_boot", "i8"),
+        ("sighted_offset_s", "f8"),  # its lead then, with that lead's error and its lag
+        ("lag_offset_covariance_s2", "f8", (2, 2)),  # of the lag and that offset, against its neighbours
+        ("num_direct", "i8"),
+        ("num_aimed", "i8"),
+        ("is_stale", "?"),  # no fit has had its present prior
+    ],
+    align=True,
+)
+
+CANDIDATE = np.dtype(
+    [
+        ("array", "i4"),
+        ("boot", "i8"),
+        ("id", "i8"),  # of its first report
+        ("array_time_s", "f8"),  # these two are taken back to the sound's first shot
+        ("received_s", "f8"),
+        ("lead_s", "f8"),
+        ("lead_sigma_s", "f8"),
+        ("azimuth_rad", "f8"),  # these two are in the array's frame, and NaN if they were not measured
+        ("elevation_rad", "f8"),
+        ("reliability", "f8"),
+        ("shot_ids", "i8", MOST_SHOTS),  # the report of each shot, or NO_ROW
+        ("count", "i8"),
+        ("log_gain", "f8"),  # the likelihood of its labels and gaps, over their density as clutter
+        ("chance", "f8"),  # that it is the direct sound; 0 for all but its array's likeliest
+        ("aimed", "f8"),  # that its azimuth is right too
+        ("weight", "f8", 3),  # its precisions in the fit
+    ],
+    align=True,
+)
+"""One way in which an array's reports could be a sound's shots."""
+
+
+@dataclass(eq=False, slots=True)
+class Sound:
+    """One bang, or a volley from one spot."""
+
+    number: int
+    kind: int
+    state: Floats
+    told_speed_mps: float
+    half_range_m: float
+    candidates: Table
+    listening: Ints
+    """The arrays round it that were working."""
+    gaps_s: Floats = field(default_factory=lambda: np.zeros(1))
+    """Each shot's time after the first."""
+    noted_m: Floats | None = None
+    """A test sound's x and y, and their sigma."""
+    log_rate: float = 0.0
+    """The prior density of such sounds, for each square metre and second."""
+    log_odds: float = 0.0
+    place_m: Floats = field(default_factory=lambda: np.zeros(2))
+    covariance_m2: Floats = field(default_factory=lambda: np.eye(2))
+    """These two are the moments of the mixture over associations."""
+
+    @property
+    def time_s(self) -> float:
+        return float(self.state[ORIGIN])
+
+    @property
+    def last_s(self) -> float:
+        return float(self.state[ORIGIN] + self.gaps_s[-1])
+
+    @property
+    def direct(self) -> Table:
+        """The candidates that are more likely direct than not."""
+        return np.asarray(self.candidates[self.candidates["chance"] > 0.5])
+
+    def shift(self, by_s: float) -> None:
+        """Count from another first shot, which came so much later."""
+        self.state[ORIGIN] += by_s
+        self.candidates["array_time_s"] += by_s
+        self.candidates["received_s"] += by_s
+
+    def copy(self) -> "Sound":
+        return replace(self, state=self.state.copy(), candidates=self.candidates.copy())
+
+
+@dataclass(slots=True)
+class Learned:
+    """What the site's sounds have shown of its laws."""
+
+    onset_sigma_s: float
+    azimuth_sigma_rad: float
+    half_range_m: float
+    shares: dict[str, Floats] = field(default_factory=dict)
+    """By the name of a prior with several sizes: the posterior chance of each."""
+    retriggers_s: dict[int, float] = field(default_factory=dict)
+    """By sound: the delay after which its hearers' detectors fired again."""
+    thunder_s: float = -math.inf
+
+
+@dataclass(eq=False, slots=True)
+class Belief:
+    """A site's, or a working copy of one patch of it."""
+
+    options: EstimatorOptions
+    true_clocks: bool
+    learned: Learned
+    placements: Table = field(default_factory=lambda: np.zeros(0, PLACED))
+    """Those of one array never overlap."""
+    sounds: list[Sound] = field(default_factory=list)
+    """Oldest first."""
+    ties: Table = field(default_factory=lambda: np.zeros(0, PLACED))
+    """A placement at each tie, in the survey's order. Its array is NO_ROW until that has reported."""
+    told_sigma_mps: float = 1.0
+    """By how much all the sounds' `told_speed_mps` may be wrong alike."""
+
+    @classmethod
+    def first(cls, options: EstimatorOptions, true_clocks: bool) -> "Belief":
+        laws = options.reports
+        return cls(
+            options, true_clocks, Learned(laws.onset_sigma_s, laws.azimuth_sigma_rad, laws.half_range_m)
+        )
+
+    def standing(self, time_s: float) -> Mask:
+        """Return the placements that hold at a time, which may be infinite."""
+        until_s = self.placements["until_s"]
+        return np.asarray((self.placements["from_s"] <= time_s) & ((time_s < until_s) | (until_s == np.inf)))
+
+    def rows_at(self, arrays: Ints, time_s: float) -> Ints:
+        """Return each array's placement at a time, or NO_ROW."""
+        rows = np.flatnonzero(self.standing(time_s))
+        owners = self.placements["array"][rows]
+        by_array = np.full(max(int(owners.max(initial=0)), int(arrays.max(initial=0))) + 1, NO_ROW)
+        by_array[owners] = rows
+        return np.asarray(by_array[arrays])
+
+    def add(self, placements: Table) -> None:
+        self.placements = joined(self.placements, placements)
+
+    def ground_m(self, xy_m: Floats) -> Floats:
+        """Return a first guess of an array's height at each of (n, 2) points."""
+        places_m = self.placements["state"][:, :3]
+        if not len(places_m):
+            return np.zeros(len(xy_m))
+        weights = (cdist(xy_m, places_m[:, :2], "sqeuclidean") + _GROUND_BLUR_M**2) ** -2
+        return np.asarray(weights @ places_m[:, 2] / weights.sum(axis=1))
+
+    def wind_variance_mps2(self) -> float:
+        priors = self.options.priors
+        return float(
+            np.dot(self.learned.shares.get("wind", priors.wind_shares), np.square(priors.wind_sigmas_mps))
+        )
+
+
+def new_label(placements: Table, column: str, array: int) -> int:
+    """Return a `spot` or `link` that no placement has, given all those of the array."""
+    labels = placements[column]
+    return int(labels[labels >> 32 == array].max(initial=int(array) << 32)) + 1
+
+
+def stand_at(placements: Table, ties: Table) -> None:
+    """Give placements the priors of some ties' spots. A compass is its own array's, so it is left out."""
+    for name in ("tie", "prior_m", "prior_sigma_m", "spot"):
+        placements[name] = ties[name]
+
+
+def stand_free(placement: Table, belief: Belief) -> None:
+    """Give one placement a spot of its own, with hardly any prior, where its state has it."""
+    placement["tie"], placement["prior_sigma_m"] = NO_ROW, belief.options.priors.untied_sigma_m
+    placement["prior_m"], placement["compass_rad"] = (*placement["state"][0, :2], np.nan), np.nan
+    placement["spot"] = new_label(belief.placements, "spot", int(placement["array"][0]))

@@ -1,0 +1,205 @@
+"""Examines the reports as they settle, and keeps the belief up to date with the sounds that they show."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.estimator import faults, volleys
+from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.detections import Detections, Window
+from soundfix.calibrate.estimator.fit import Fit, learn_laws, solve
+from soundfix.calibrate.estimator.marginals import summarise
+from soundfix.calibrate.estimator.patches import Patch
+from soundfix.calibrate.estimator.reboots import reboots_of
+from soundfix.calibrate.estimator.rivals import rival_log_odds
+from soundfix.calibrate.estimator.search import Search
+from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.tied.known_sounds import NOTED
+from soundfix.calibrate.tied.receipts import Receipts
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+
+_MOST_AT_ONCE = 3  # So many sounds may be found in one window of one patch.
+_TOGETHER_HALF_RANGES = 1.6  # Arrays within so many half ranges of each other may have heard one sound.
+_OPEN_BEFORE_S, _OPEN_AFTER_S = 4.0, 8.0  # A report within these times of a sound's shots may be of it.
+_NOTED_SIGMAS = 4.0
+_LEARNING_FITS = 3  # After a restart, so many find the site's laws again.
+
+
+class Estimator:
+    """Its owner gives reports to `receipts` and `detections`, fits the former, and lays out the belief."""
+
+    def __init__(self, belief: Belief, receipts: Receipts) -> None:
+        self.belief, self.receipts, self.detections = belief, receipts, Detections(belief.options)
+        self.told_speed_mps = 340.0
+        self.is_mirrored = False
+        """The directions have shown the ties to be the site's mirror image."""
+        self._tests, self._search = np.zeros(0, NOTED), Search(receipts)
+        self._last_number = max((sound.number for sound in belief.sounds), default=0)
+
+    def set_test_sounds(self, tests: Table) -> None:
+        """Take `NOTED` rows. Each is a prior on the sound that it is, and is sought if that is not known."""
+        for test in tests[~np.isin(tests, self._tests)]:
+            self.detections.examine_again(test["from_s"], test["until_s"] + _OPEN_AFTER_S)
+        if len(tests) or len(self._tests):
+            self._tests, self.belief.placements["is_stale"] = tests, True
+            for sound in self.belief.sounds:
+                self._pin(sound)
+
+    def examine(self, now_s: float, effort: Effort) -> bool:
+        """Examine the reports that are due, until the round's budget is spent. Return whether it learned."""
+        detections, options, has_learned = self.detections, self.belief.options.schedule, False
+        detections.date(self.receipts)
+        due = detections.due(now_s)
+        times_s, first = detections.rows["time_s"][due], 0
+        while first < len(due) and effort.spent_s < options.round_budget_s and not self.is_mirrored:
+            stop = int(times_s.searchsorted(times_s[first] + options.group_s))
+            detections.mark_examined(due[first:stop])
+            for centre_m, span_s in self._neighbourhoods(detections.rows[due[first:stop]]):
+                self.refresh(effort)
+                has_learned |= self._examine(centre_m, span_s, now_s, effort)
+            first = stop
+        return has_learned
+
+    def refresh(self, effort: Effort) -> None:
+        """Fit every placement whose prior has changed since its last fit."""
+        while (stale := self.belief.placements[self.belief.placements["is_stale"]]).size:
+            patch = self._patch(stale["state"][0, :2])
+            for _ in range(_LEARNING_FITS if patch.belief.sounds else 0):
+                learn_laws(patch.belief, solve(patch.belief, self.receipts, [(), ()], effort))
+            self._commit(patch, solve(patch.belief, self.receipts, [patch.belief.sounds], effort))
+
+    def _patch(self, centre_m: Floats) -> Patch:
+        placements = self.belief.placements
+        unplaced = np.setdiff1d(
+            list(self.receipts.heard), placements["array"][placements["until_s"] == np.inf]
+        )
+        return Patch(self.belief, centre_m, unplaced.astype(np.int64))
+
+    def _neighbourhoods(self, seeds: Table) -> Iterator[tuple[Floats, tuple[float, float]]]:
+        """Yield the middle of each crowd of reporting arrays that holds a seed, and its seeds' times."""
+        belief, options = self.belief, self.belief.options
+        first_s, last_s = seeds["time_s"][[0, -1]].tolist()
+        around = self.detections.between(first_s - options.search.latest_s, last_s + options.search.latest_s)
+        if len(arrays := np.unique(around["array"])) < options.association.fewest_hearers:
+            return
+        rows = belief.rows_at(arrays, first_s)
+        arrays, places_m = arrays[rows != NO_ROW], belief.placements["state"][rows[rows != NO_ROW], :2]
+        radius_m = _TOGETHER_HALF_RANGES * belief.learned.half_range_m
+        crowds = KDTree(places_m).query_ball_point(places_m, radius_m)
+        sizes = np.array([len(crowd) for crowd in crowds]) * np.isin(arrays, seeds["array"])
+        is_one_patch = len(np.unique(belief.placements["array"])) <= options.patch.most_arrays
+        while sizes.max(initial=0) >= options.association.fewest_hearers:
+            crowd = np.array(crowds[sizes.argmax()])
+            own_s = seeds["time_s"][is_one_patch | np.isin(seeds["array"], arrays[crowd])]
+            yield places_m[crowd].mean(axis=0), (float(own_s[0]), float(own_s[-1]))
+            sizes[slice(None) if is_one_patch else crowd] = 0
+
+    def _examine(self, centre_m: Floats, span_s: tuple[float, float], now_s: float, effort: Effort) -> bool:
+        """Give the reports of a span to the sounds that they may be of, and then seek new sounds in them."""
+        patch, has_learned, options = self._patch(centre_m), False, self.belief.options
+        reopened = [
+            sound
+            for sound in patch.belief.sounds
+            if span_s[1] > sound.time_s - _OPEN_BEFORE_S and span_s[0] < sound.last_s + _OPEN_AFTER_S
+        ]
+        num_hearers = {sound.number: len(sound.direct) for sound in reopened}
+        if reopened := [sound for sound in reopened if self._reopen(patch, sound, now_s)]:
+            fit = solve(patch.belief, self.receipts, [reopened, reopened], effort)
+            if any(abs(len(sound.direct) - num_hearers[sound.number]) > 1 for sound in reopened):
+                self._settle(patch, reopened, effort)
+            else:
+                self._commit(patch, fit)
+            patch, has_learned = self._patch(centre_m), True
+        search = options.search
+        window = self.detections.window(
+            patch.arrays, span_s[0] - search.earliest_s, span_s[1] + search.latest_s, sum(span_s) / 2, now_s
+        )
+        tests = self._tests[
+            (self._tests["from_s"] < span_s[1]) & (self._tests["until_s"] > span_s[0] - search.earliest_s)
+        ]
+        for _ in range(_MOST_AT_ONCE):
+            found = self._search.propose(patch, window, span_s, self.told_speed_mps, tests, effort)
+            if not found or rival_log_odds(found.sound, found.reports, patch.belief) > 0:
+                break
+            if not self._try(patch, found.sound, now_s, effort):
+                break
+            self._settle(patch, [found.sound], effort)
+            patch, has_learned = self._patch(centre_m), True
+        self.belief.learned.thunder_s = patch.belief.learned.thunder_s
+        return has_learned
+
+    def _try(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> bool:
+        """Fit a proposed sound with the patch, and return whether it is believed."""
+        belief = patch.belief
+        sound.number = self._last_number = self._last_number + 1
+        belief.sounds = sorted([*belief.sounds, sound], key=lambda each: each.time_s)
+        self._pin(sound)
+        self._reopen(patch, sound, now_s)
+        fit = solve(belief, self.receipts, [(), [sound], [sound]], effort)
+        if sound.log_odds > 0 and self._reopen(patch, sound, now_s):
+            fit = solve(belief, self.receipts, [[sound], [sound]], effort)
+        if sound.log_odds < belief.options.association.accepted_log_odds or self._is_foreign(
+            patch, sound, now_s
+        ):
+            return False
+        learn_laws(belief, fit)
+        return True
+
+    def _settle(self, patch: Patch, fresh: list[Sound], effort: Effort) -> None:
+        """Mend the arrays that the fresh sounds misfit, associate every sound again, and commit the patch."""
+        belief = patch.belief
+        self.is_mirrored = faults.looks_mirrored(belief)
+        if faults.mend(belief, fresh, reboots_of(self.receipts.runs), effort):
+            solve(belief, self.receipts, [(), ()], effort)
+        self._commit(patch, solve(belief, self.receipts, [(), belief.sounds, ()], effort))
+
+    def _commit(self, patch: Patch, fit: Fit) -> None:
+        summarise(patch.belief, fit)
+        fewest = self.belief.options.association.fewest_hearers
+        patch.belief.sounds = [
+            each for each in patch.belief.sounds if each.log_odds >= 0 and len(each.direct) >= fewest
+        ]
+        patch.commit()
+
+    def _window(self, arrays: Ints, sound: Sound, now_s: float) -> Window:
+        from_s, until_s = sound.time_s - _OPEN_BEFORE_S, sound.last_s + _OPEN_AFTER_S
+        return self.detections.window(arrays, from_s, until_s, sound.time_s + 1, now_s)
+
+    def _reopen(self, patch: Patch, sound: Sound, now_s: float) -> bool:
+        """Seek further shots of a sound, and list its candidates again. Return whether there is news."""
+        others, before = [each for each in patch.belief.sounds if each is not sound], sound.candidates
+        has_shots, arrays = False, np.union1d(patch.arrays, sound.listening)
+        while True:
+            window = self._window(arrays, sound, now_s)
+            gains_s = window.gains_s(sound.kind, others)
+            if not volleys.add_shots(sound, window, gains_s, patch.belief):
+                break
+            has_shots = True
+        volleys.renew_candidates(sound, window, gains_s, patch.belief)
+        if has_shots or not volleys.are_alike(before, sound.candidates):
+            return True
+        sound.candidates = before
+        return False
+
+    def _is_foreign(self, patch: Patch, sound: Sound, now_s: float) -> bool:
+        rows = self._window(patch.arrays, sound, now_s).rows
+        return rival_log_odds(sound, rows[np.isin(rows["id"], sound.direct["id"])], patch.belief) > 0
+
+    def _pin(self, sound: Sound) -> None:
+        """Give a sound the noted place of the test sound that it is, if any."""
+        tests = self._tests[(self._tests["from_s"] < sound.time_s) & (sound.time_s < self._tests["until_s"])]
+        blur_m = max(math.sqrt(np.trace(sound.covariance_m2) / 2), self.belief.options.search.cell_m / 2)
+        sigmas = np.linalg.norm(tests["fix_m"] - sound.state[:2], axis=1) / np.hypot(
+            tests["fix_sigma_m"], blur_m
+        )
+        if sigmas.min(initial=np.inf) < _NOTED_SIGMAS:
+            test = tests[sigmas.argmin()]
+            sound.noted_m = np.append(test["fix_m"], test["fix_sigma_m"])
+            sound.log_rate = -math.log(
+                math.tau * test["fix_sigma_m"] ** 2 * (test["until_s"] - test["from_s"])
+            )
+        elif sound.noted_m is not None:
+            sound.noted_m, sound.log_rate = None, self.belief.options.search.log_rate(sound.kind)

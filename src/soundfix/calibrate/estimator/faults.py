@@ -1,0 +1,93 @@
+"""Finds the arrays whose reports a fit does not explain, and tries a change on each.
+
+Faults come in groups, as when a crew rehangs a district. So the prior chance of a change rises with the
+share of the neighbours whose newest reports misfit, or that have lately changed.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.spatial.distance import cdist
+
+from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.changes import Trial
+from soundfix.calibrate.estimator.laws import bearing_ratio
+from soundfix.calibrate.state.effort import Effort
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.tables import equal_pairs
+
+_RECENT_SOUNDS = 4
+_MISFITS_TO_MOVE = 2
+_FITS, _POINTS = 0.6, 0.3  # A report fits if it has these chances of being direct, and rightly aimed.
+_FIRST_NEIGHBOURS = 3.0  # So many neighbours that fit are added to each share.
+_LATELY_S = 86_400.0
+_MIRROR_VARIANCE = 0.15**2
+
+
+def mend(belief: Belief, fresh: Sequence[Sound], reboots: Table, effort: Effort) -> bool:
+    """Try a change on each of the fresh sounds' hearers that misfits. Return whether any was made."""
+    if not fresh:
+        return False
+    arrays = np.unique(np.concatenate([sound.candidates["array"] for sound in fresh])).astype(np.int64)
+    misfits, newest = _misfits(belief, arrays)
+    rows = belief.rows_at(arrays, np.inf)
+    chances = belief.options.faults.change_chance + change_shares(belief, rows, newest, fresh[-1].time_s)
+    has_changed = False
+    for array, row, count, chance in zip(arrays.tolist(), rows, misfits, chances, strict=True):
+        if (count or row == NO_ROW) and (trial := Trial(belief, array)).is_possible:
+            reboots_s = reboots["on_s"][reboots["array"] == array]
+            has_changed |= trial.make_move(
+                row == NO_ROW or count >= _MISFITS_TO_MOVE, chance, reboots_s, effort
+            )
+    return has_changed
+
+
+def change_shares(belief: Belief, rows: Ints, misfits: Floats, now_s: float) -> Floats:
+    """Return, for some placements, the share of their neighbours that have changed, beyond chance.
+
+    `misfits` is 1 where a placement's newest report misfits, 0 where it fits, and NaN if it is untested.
+    """
+    placements = belief.placements[rows]
+    changed = np.where(placements["from_s"] > now_s - _LATELY_S, 1.0, misfits)
+    is_near = cdist(placements["state"][:, :2], placements["state"][:, :2]) < 2 * belief.learned.half_range_m
+    is_near &= (rows != NO_ROW) & ~np.isnan(changed) & ~np.eye(len(rows), dtype=bool)
+    shares = is_near @ np.nan_to_num(changed) / (is_near.sum(axis=1) + _FIRST_NEIGHBOURS)
+    return np.asarray((shares - belief.options.faults.usual_misfit_share).clip(0))
+
+
+def looks_mirrored(belief: Belief) -> bool:
+    """Return whether directions turn against the bearings of their sounds, which times cannot show."""
+    rows, headings_rad = [np.zeros(0, np.int64)], [np.zeros((2, 0))]
+    for sound in belief.sounds:
+        own = sound.direct[~np.isnan(sound.direct["azimuth_rad"])]
+        rows.append(belief.rows_at(own["array"], sound.time_s))
+        paths_m = sound.state[:2] - belief.placements["state"][rows[-1], :2]
+        headings_rad.append(np.arctan2(paths_m[:, 1], paths_m[:, 0]) + np.outer([-1, 1], own["azimuth_rad"]))
+    placement, heading_rad = np.concatenate(rows), np.hstack(headings_rad)
+    one, other = equal_pairs(placement, placement)
+    is_pair = (one < other) & (placement[one] != NO_ROW)
+    one, other = one[is_pair], other[is_pair]
+    # An array's k reports give k (k - 1) / 2 pairs, but only k - 1 independent checks.
+    weights = 2 / np.bincount(placement + 1)[placement[one] + 1]
+    plain, mirrored = (
+        np.log(bearing_ratio(heading_rad[:, one] - heading_rad[:, other], _MIRROR_VARIANCE)) @ weights
+    )
+    return bool(mirrored - plain > belief.options.faults.mirror_log_odds)
+
+
+def _misfits(belief: Belief, arrays: Ints) -> tuple[Ints, Floats]:
+    """Return how many of each array's last few sounds it misfits, and `change_shares`'s `misfits`."""
+    counts, num_seen, newest = np.zeros(len(arrays), np.int64), np.zeros(len(arrays)), np.zeros(len(arrays))
+    for sound in reversed(belief.sounds):
+        own = sound.candidates
+        fitting = own["array"][
+            (own["chance"] > _FITS) & ((own["aimed"] > _POINTS) | np.isnan(own["azimuth_rad"]))
+        ]
+        is_seen = np.isin(arrays, own["array"]) & (num_seen < _RECENT_SOUNDS)
+        misfits = is_seen & ~np.isin(arrays, fitting)
+        # An array that gave only an echo has not been tested.
+        is_tested = (num_seen == 0) & np.isin(arrays, own["array"][own["chance"] > _FITS])
+        newest = np.where(num_seen == 0, np.where(is_tested, misfits, np.nan), newest)
+        counts, num_seen = counts + misfits, num_seen + is_seen
+    return counts, np.where(num_seen > 1, newest, np.nan)

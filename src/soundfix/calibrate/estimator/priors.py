@@ -1,0 +1,200 @@
+"""The Gaussian prior of a patch: ties, the ground, lags and the air.
+
+Where a prior has several sizes, a fit uses their mean covariance, and their marginal likelihoods weigh them.
+That is all that adapts the estimator to slopes, mountains, gales and lags that grow across a site.
+"""
+
+from collections.abc import Iterator
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import softmax
+
+from soundfix.calibrate.estimator.belief import (
+    HEADING,
+    HEIGHT,
+    LAG,
+    ORIGIN,
+    SPEED,
+    TERMS,
+    TILT_X,
+    TILT_Y,
+    WIND_X,
+    WIND_Y,
+    Belief,
+)
+from soundfix.calibrate.estimator.gaussians import correlation, inverse
+from soundfix.calibrate.estimator.laws import wrapped
+from soundfix.model.arrays import Floats, Ints
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
+
+_SAME_SPOT_SIGMA_M = 0.3  # An array that is hung again on its own tree is not exactly where it was.
+_SAME_LINK_SHARE = 1e-3  # of a lag's variance, which differs between placements with one link
+_UNKNOWN_LEVEL_M = 300.0  # Altitudes give the ground's level, so with them it has no prior of its own.
+
+
+class _Block(NamedTuple):
+    """Unknowns that are correlated with each other, and with no others."""
+
+    unknowns: Ints
+    mean: Floats
+    covariances: list[Floats]
+    name: str = ""
+    shares: tuple[float, ...] = (1.0,)
+
+
+class Prior:
+    """Over the placements' states, the sounds' states and then so many clock terms of unit variance."""
+
+    def __init__(self, patch: Belief, num_clock_terms: int) -> None:
+        self._patch, options, placements = patch, patch.options.priors, patch.placements
+        by_placement = np.zeros((len(placements), TERMS))
+        by_placement[:, [TILT_X, TILT_Y]] = options.tilt_sigma_rad**-2
+        has_compass = ~np.isnan(placements["compass_rad"])
+        sigmas_rad = np.where(has_compass, options.compass_sigma_rad, options.free_heading_sigma_rad)
+        # A compass may be far out beside iron, so its error has heavy tails like a tie's.
+        off_rad = np.nan_to_num(wrapped(placements["state"][:, HEADING] - placements["compass_rad"]))
+        by_placement[:, HEADING] = (options.tie_dof + 1) / (options.tie_dof * sigmas_rad**2 + off_rad**2)
+        by_sound = np.zeros((len(patch.sounds), TERMS))
+        by_sound[:, :2], by_sound[:, ORIGIN] = options.free_place_sigma_m**-2, options.free_time_sigma_s**-2
+        self._mean = np.zeros(by_placement.size + by_sound.size + num_clock_terms)
+        self._is_free = np.zeros(len(self._mean), bool)
+        sounds = self._sound_index()
+        self._is_free[np.add.outer(sounds, [0, 1, ORIGIN])] = True
+        for row, sound in enumerate(patch.sounds):
+            if sound.noted_m is not None:
+                by_sound[row, :2], place = sound.noted_m[2] ** -2, slice(sounds[row], sounds[row] + 2)
+                self._mean[place], self._is_free[place] = sound.noted_m[:2], False
+        self.information = np.diag(np.concatenate([by_placement, by_sound, np.ones(num_clock_terms)], None))
+        self._blocks = [*self._places(), self._ground(), self._lags(), *self._air()]
+        self._informations = [inverse(self._covariance(block)) for block in self._blocks]
+        for block, information in zip(self._blocks, self._informations, strict=True):
+            self.information[np.ix_(block.unknowns, block.unknowns)] = information
+            self._mean[block.unknowns] = block.mean
+        self._altitudes = self._add_altitudes()
+
+    def gradient(self, state: Floats) -> Floats:
+        """Return the gradient of the log prior. An unknown with no prior is only held near where it is."""
+        off = np.where(self._is_free, 0.0, self._mean - state)
+        headings = self._placement_index() + HEADING
+        off[headings] = np.nan_to_num(wrapped(self._patch.placements["compass_rad"] - state[headings]))
+        gradient = self.information @ off
+        index, precisions, altitudes_m = self._altitudes
+        gradient[index] += precisions * (altitudes_m - self._mean[index])
+        return np.asarray(gradient)
+
+    def reweighed(self, state: Floats, covariance: Floats) -> dict[str, Floats]:
+        """Return the posterior chances of each block's sizes, given the posterior under this prior."""
+        shares = {}
+        for block, prior in zip(self._blocks, self._informations, strict=True):
+            if len(block.shares) > 1:
+                posterior = inverse(covariance[np.ix_(block.unknowns, block.unknowns)])
+                data, pull = posterior - prior, posterior @ (state[block.unknowns] - block.mean)
+                sizes = np.array(block.covariances)
+                spreads = np.eye(len(pull)) + sizes @ data
+                fits = np.linalg.solve(spreads, (sizes @ pull)[..., None])[..., 0] @ pull
+                shares[block.name] = softmax(
+                    np.log(block.shares) + (fits - np.linalg.slogdet(spreads)[1]) / 2
+                )
+        return shares
+
+    def _placement_index(self) -> Ints:
+        return TERMS * np.arange(len(self._patch.placements))
+
+    def _sound_index(self) -> Ints:
+        return TERMS * (len(self._patch.placements) + np.arange(len(self._patch.sounds)))
+
+    def _sound_states(self) -> Floats:
+        return np.reshape([sound.state for sound in self._patch.sounds], (-1, TERMS))
+
+    def _covariance(self, block: _Block) -> Floats:
+        return np.tensordot(self._patch.learned.shares.get(block.name, block.shares), block.covariances, 1)
+
+    def _places(self) -> Iterator[_Block]:
+        """A tie's error is Student's, so its variance is the one expected from where its array stands."""
+        options, placements = self._patch.options.priors, self._patch.placements
+        ties_m, is_tied = placements["prior_m"][:, :2], placements["tie"] != NO_ROW
+        misses_m2 = (np.square(placements["state"][:, :2] - ties_m) + placements["own_variance"][:, :2]).sum(
+            1
+        )
+        stated_m2 = (options.tie_margin * placements["prior_sigma_m"]) ** 2
+        sigmas_m = np.sqrt((options.tie_dof * stated_m2 + misses_m2) / (options.tie_dof + 2))
+        own = np.equal.outer(placements["spot"], placements["spot"]) * np.outer(sigmas_m, sigmas_m)
+        bias_m = is_tied * bias_sigma_m(SIGMAS_68 * placements["prior_sigma_m"])
+        field_m, scale_m = options.tie_field
+        shared = 1 + (field_m / bias_sigma_m(np.inf)) ** 2 * correlation(ties_m, scale_m)
+        covariance = own + _SAME_SPOT_SIGMA_M**2 * np.eye(len(own)) + shared * np.outer(bias_m, bias_m)
+        for axis in range(2):
+            yield _Block(self._placement_index() + axis, ties_m[:, axis], [covariance])
+
+    def _ground(self) -> _Block:
+        options, placements = self._patch.options.priors, self._patch.placements
+        xy_m = np.vstack([placements["state"][:, :2], self._sound_states()[:, :2]])
+        xy_m -= placements["state"][:, :2].mean(axis=0)
+        hills, mountains = (
+            sum(sigma_m**2 * correlation(xy_m, scale_m) for sigma_m, scale_m in fields)
+            for fields in (options.hills, options.mountains)
+        )
+        altitudes_m = placements["prior_m"][~np.isnan(placements["prior_m"][:, HEIGHT]), HEIGHT]
+        level = (
+            hills
+            + options.height_sigma_m**2 * np.eye(len(xy_m))
+            + _UNKNOWN_LEVEL_M**2 * bool(len(altitudes_m))
+        )
+        sloping = level + options.slope_sigma**2 * xy_m @ xy_m.T
+        # With no altitudes the level is arbitrary, so it stays where the patch's arrays have it.
+        mean_m = np.full(
+            len(xy_m), np.mean(altitudes_m if len(altitudes_m) else placements["state"][:, HEIGHT])
+        )
+        mean_m[len(placements) :] -= options.hanging_m
+        index = np.append(self._placement_index(), self._sound_index()) + HEIGHT
+        return _Block(index, mean_m, [level, sloping, sloping + mountains], "ground", options.ground_shares)
+
+    def _add_altitudes(self) -> tuple[Ints, Floats, Floats]:
+        """An altitude measures its spot's height once, however many placements stand there."""
+        options, placements = self._patch.options.priors, self._patch.placements
+        rows = np.unique(placements["spot"], return_index=True)[1]
+        rows = rows[~np.isnan(placements["prior_m"][rows, HEIGHT])]
+        altitudes_m = placements["prior_m"][rows, HEIGHT]
+        stated_m2 = (options.altitude_per_horizontal * placements["prior_sigma_m"][rows]) ** 2
+        misses_m2 = (placements["state"][rows, HEIGHT] - altitudes_m) ** 2
+        index, precisions = (
+            TERMS * rows + HEIGHT,
+            (options.tie_dof + 1) / (options.tie_dof * stated_m2 + misses_m2),
+        )
+        self.information[index, index] += precisions
+        return index, precisions, altitudes_m
+
+    def _lags(self) -> _Block:
+        options, placements = self._patch.options.priors, self._patch.placements
+        index, mean_s = self._placement_index() + LAG, placements["usual_lag_s"]
+        own = np.equal.outer(placements["link"], placements["link"]) + _SAME_LINK_SHARE * np.eye(len(index))
+        if self._patch.true_clocks:
+            return _Block(index, mean_s, [options.true_lag_sigma_s**2 * own])
+        near, far = (correlation(placements["prior_m"][:, :2], scale) for scale in options.lag_field_scales_m)
+        covariances = [
+            own_s**2 * own + near_s**2 * near + far_s**2 * far
+            for own_s, (near_s, far_s) in product(options.own_lag_sigmas_s, options.lag_field_sigmas_s)
+        ]
+        shares = np.outer(options.own_lag_shares, options.lag_field_shares).ravel()
+        return _Block(index, mean_s, covariances, "lag", tuple(shares))
+
+    def _air(self) -> Iterator[_Block]:
+        if not (sounds := self._patch.sounds):
+            return
+        options, index = self._patch.options.priors, self._sound_index()
+        weather, own = correlation(self._sound_states()[:, ORIGIN], options.weather_s), np.eye(len(sounds))
+        speeds = self._patch.told_sigma_mps**2 + options.speed_swing_mps**2 * weather
+        told_mps = np.array([sound.told_speed_mps for sound in sounds])
+        yield _Block(index + SPEED, told_mps, [speeds + options.speed_sigma_mps**2 * own])
+        prevailing, changing, gusts = options.wind_parts
+        winds = np.kron(np.eye(2), prevailing + changing * weather + gusts * own)
+        yield _Block(
+            np.append(index + WIND_X, index + WIND_Y),
+            np.zeros(len(winds)),
+            [sigma_mps**2 * winds for sigma_mps in options.wind_sigmas_mps],
+            "wind",
+            options.wind_shares,
+        )

@@ -1,0 +1,195 @@
+"""What the ties say of a site: its frame, its first placements, and the prior of each placement."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from soundfix.calibrate.estimator.belief import (
+    HEADING,
+    HEIGHT,
+    LAG,
+    PLACED,
+    Belief,
+    new_label,
+    stand_at,
+    stand_free,
+)
+from soundfix.calibrate.estimator.laws import wrapped
+from soundfix.calibrate.estimator.prediction import angles_of
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.tied.exchanges import EXCHANGED
+from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
+from soundfix.calibrate.tied.plan import REFUTED, is_from_ties
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, has_heading, last_numbers
+from soundfix.model.fix_error import own_sigma_m
+from soundfix.model.report import Roster
+from soundfix.model.tables import joined
+from soundfix.model.tie import Tie, judged
+
+_AIR_LASTS_S = 86_400.0  # The air's spread is learned over days, so it does not grow within one.
+_OWN_TIE_M, _OWN_TIE_SIGMAS = 50.0, 4.0  # A placement that is farther from its array's tie is not at it.
+_OTHER_TIE_M = 30.0
+_COMPASS_SIGMAS = 4.0
+
+
+class Survey:
+    """Carries on the frame of a map from ties, or follows any other map with a new one."""
+
+    def __init__(
+        self, roster: Roster, previous: Calibration, options: CalibratorOptions, refuted: Iterable[int]
+    ) -> None:
+        """The `refuted` arrays are not at their ties, so they get no placement until sounds give them one."""
+        self._roster, self._options, self._refuted = roster, options, set(refuted)
+        self.numbers, self.frames = last_numbers(previous), previous.frames if is_from_ties(previous) else ()
+        stored = previous.ties if self.frames and len(previous.placements) else previous.ties[:0]
+        self._used = set(stored[["array", "lat", "lon"]].tolist())
+        """The ties that have been given a placement, whatever has become of it since."""
+        self._ties: Sequence[Tie] = ()
+        self._stays, self._causes = list[Stay](), dict[Tie, str]()
+        self._heard, self._has_changed = set[int](), False
+        self.regions = np.zeros(0, np.int64)
+        """By tie: the index of its region."""
+
+    def set_ties(self, ties: Sequence[Tie]) -> None:
+        """Replace the ties. An array whose tie was refuted gets another chance with a new one."""
+        self._refuted = set() if self._ties else self._refuted
+        self._ties, (self._stays, self._causes), self._has_changed = ties, read_survey(ties), True
+
+    def lay_out(self, belief: Belief, heard: set[int]) -> bool:
+        """Bring the placements up to date with the ties and the arrays. Return whether the frame is new."""
+        if not self._stays or not (self._has_changed or heard != self._heard):
+            return False
+        index, is_new_frame = self._roster.arrays.index, False
+        arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self._stays])
+        arrays[~np.isin(arrays, list(heard))] = NO_ROW
+        if self._has_changed:
+            is_new_frame = self._read_ties(belief, arrays)
+        belief.ties["array"] = arrays
+        keys = [
+            (array, stay.tie.lat, stay.tie.lon)
+            for array, stay in zip(arrays.tolist(), self._stays, strict=True)
+        ]
+        for row, key in enumerate(keys):
+            if key[0] != NO_ROW and key not in self._used and key[0] not in self._refuted:
+                _take_tie(belief, belief.ties[row : row + 1].copy())
+        placements = belief.placements
+        belief.placements = placements[np.lexsort((placements["from_s"], placements["array"]))]
+        if self._has_changed:
+            _attach(belief)
+        self._used, self._heard, self._has_changed = set(keys), set(heard), False
+        return is_new_frame
+
+    def verdicts(self, belief: Belief) -> tuple[Table, tuple[tuple[int, str], ...]]:
+        """Return a calibration's `ties` and `rejected_ties`."""
+        index, causes, placements = self._roster.arrays.index, dict(self._causes), belief.placements
+        standing = set(placements[["array", "tie"]].tolist())
+        exchanged = set(placements["array"][placements["tie"] != NO_ROW].tolist())
+        for row, (array, stay) in enumerate(zip(belief.ties["array"].tolist(), self._stays, strict=False)):
+            if (array, row) not in standing:
+                causes[stay.tie] = EXCHANGED if array in exchanged else REFUTED
+        ties = (tie for tie in self._ties if index.get(tie.array) in self._heard)
+        return judged((index[tie.array], tie, causes.get(tie, "")) for tie in ties)
+
+    def _read_ties(self, belief: Belief, arrays: Ints) -> bool:
+        """Begin a new frame, with nothing learned, if the origin or most first placements have moved."""
+        before = self.frames[0].origin_lat_lon if self.frames else None
+        origin = origin_of([stay.tie for stay in self._stays], before)
+        belief.ties, self.regions = _placements_at(self._stays, origin)
+        ties, firsts = belief.ties, belief.placements[belief.placements["from_s"] == -np.inf]
+        is_known = [
+            (array, stay.tie.lat, stay.tie.lon) in self._used
+            for array, stay in zip(arrays, self._stays, strict=True)
+        ]
+        rows = np.flatnonzero(ties["from_s"] == -np.inf)
+        _, old, new = np.intersect1d(firsts["array"], arrays[rows], return_indices=True)
+        has_moved = _distances_m(firsts[old], ties[rows[new]]) > _OWN_TIE_M
+        if origin == before and 2 * (has_moved & ~np.array(is_known)[rows[new]]).sum() <= len(old):
+            return False
+        self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
+        name = f"{SURVEY_LETTER}{self.numbers[SURVEY_LETTER]}"
+        self.frames = (
+            Frame(name, origin, air_lasts_s=_AIR_LASTS_S, by_receipts=not self._options.true_clocks),
+        )
+        belief.placements, belief.sounds, self._used = belief.placements[:0], [], set()
+        return True
+
+
+def _placements_at(stays: Sequence[Stay], origin: tuple[float, float]) -> tuple[Table, Ints]:
+    """Return a `PLACED` row for each stay, without its array, and each one's region."""
+    given, has_altitude = lay_out(stays, origin)
+    rows, numbers = np.zeros(len(stays), PLACED), np.arange(len(stays))
+    rows["from_s"], rows["until_s"], rows["tie"], rows["spot"] = (
+        given["from_s"],
+        given["until_s"],
+        numbers,
+        -1 - numbers,
+    )
+    rows["state"][:, :3] = rows["prior_m"] = given["position_m"]
+    rows["prior_m"][~has_altitude, HEIGHT] = np.nan
+    rows["prior_sigma_m"] = own_sigma_m([stay.tie.accuracy_m for stay in stays])
+    rows["state"][:, HEADING] = angles_of(given["frame_from_array"])[:, 2]
+    rows["compass_rad"] = np.where(has_heading(given), rows["state"][:, HEADING], np.nan)
+    rows["own_variance"][:, :2] = rows["prior_sigma_m"][:, None] ** 2
+    rows["sighted_array_time_s"], rows["is_stale"] = np.nan, True
+    return rows, given["region"].astype(np.int64)
+
+
+def _distances_m(placements: Table, ties: Table) -> Floats:
+    return np.asarray(np.linalg.norm(placements["state"][:, :2] - ties["prior_m"][:, :2], axis=1))
+
+
+def _is_at(placements: Table, ties: Table) -> Floats:
+    return np.asarray(
+        _distances_m(placements, ties) < np.maximum(_OWN_TIE_M, _OWN_TIE_SIGMAS * ties["prior_sigma_m"])
+    )
+
+
+def _take_tie(belief: Belief, tie: Table) -> None:
+    """Give a new tie's span a placement at it, unless sounds have already put its array there."""
+    placements, (array, from_s, until_s) = belief.placements, tie[["array", "from_s", "until_s"]].item()
+    overlaps = (
+        (placements["array"] == array) & (placements["until_s"] > from_s) & (placements["from_s"] < until_s)
+    )
+    is_there = overlaps & _is_at(placements, tie) & (placements["num_direct"] > 0)
+    if (is_there & ((placements["from_s"] > -np.inf) | (from_s == -math.inf))).any():
+        return
+    if np.isnan(tie["prior_m"][0, HEIGHT]) and (placements["num_direct"] > 0).any():
+        tie["state"][:, HEIGHT] = belief.ground_m(tie["state"][:, :2])
+    earlier = placements[(placements["array"] == array) & (placements["from_s"] <= from_s)]
+    tie["link"] = earlier["link"][-1] if len(earlier) else new_label(placements, "link", array)
+    tie["state"][:, LAG] = earlier["state"][-1, LAG] if len(earlier) else 0.0
+    began_before = overlaps & (placements["from_s"] < from_s)
+    placements["until_s"][began_before] = from_s
+    belief.placements = joined(placements[began_before | ~overlaps], tie)
+
+
+def _attach(belief: Belief) -> None:
+    """Give each placement the prior of the tie that it stands at: its own array's, another's, or none."""
+    placements, ties = belief.placements, belief.ties
+    apart_m, nearest = KDTree(ties["prior_m"][:, :2]).query(placements["state"][:, :2])
+    old_spots, tied_arrays = placements["spot"].copy(), set(ties["array"].tolist())
+    for row in range(len(placements)):
+        placement = placements[row : row + 1]
+        own = ties[ties["array"] == placement["array"]]
+        own = own[_is_at(placement, own)]
+        own = own[np.argsort(own["from_s"] > placement["from_s"] + 1, kind="stable")]
+        own = (
+            own[own["until_s"] > placement["from_s"]] if (own["until_s"] > placement["from_s"]).any() else own
+        )
+        has_moved = placement["from_s"][0] > -np.inf or placement["array"][0] in tied_arrays
+        if len(own):
+            stand_at(placement, own[:1])
+            turned_rad = abs(wrapped(placement["state"][0, HEADING] - own["compass_rad"][0]))
+            is_alike = turned_rad < _COMPASS_SIGMAS * belief.options.priors.compass_sigma_rad
+            placement["compass_rad"] = own["compass_rad"][0] if is_alike else np.nan
+        elif has_moved and apart_m[row] < _OTHER_TIE_M:
+            stand_at(placement, ties[nearest[row]])
+            placement["compass_rad"] = np.nan
+        elif row and old_spots[row - 1] == old_spots[row] and placements["tie"][row - 1] == NO_ROW:
+            stand_at(placement, placements[row - 1])
+        else:
+            stand_free(placement, belief)
+    placements["is_stale"] = True
