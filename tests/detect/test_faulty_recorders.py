@@ -1,5 +1,6 @@
 """Recordings that were never closed, are old, or come from an array with a dead microphone."""
 
+import contextlib
 import json
 import os
 import time
@@ -9,6 +10,8 @@ import numpy as np
 import pytest
 import soundfile
 
+from soundfix.detect.audio_files import open_audio
+from soundfix.model.errors import InputError
 from tests.support.detect.detect_command import audio, run  # noqa: F401
 from tests.support.web.scripted import Node
 
@@ -82,3 +85,14 @@ def test_an_old_recording_needs_a_boot_that_the_site_may_know_and_states_its_age
         words = "shot.wav", "--start", str(time.time() - 86_400), "--to", node.url, "--token", "device"
         assert "cannot learn its clock" in run(*words).stderr and run(*words, "--boot", "7").exit_code == 0
         assert json.loads(node.ask("GET", "/v1/reports").body)["age_s"] == pytest.approx(86_400, abs=300)
+
+
+@pytest.mark.parametrize("is_triggered", [False, True])
+def test_a_recording_that_leaves_out_its_quiet_stretches_is_refused(tmp_path, is_triggered):
+    noise = np.random.default_rng(1).normal(0, 1, 4096).round()
+    marks = [1 if 640 >> bit & 1 else -1 for bit in range(32)] if is_triggered else [0] * 28 + [-1] * 4
+    samples = np.concatenate([noise, marks, np.zeros(224), noise]).astype(np.int16)
+    soundfile.write(path := tmp_path / "one.wav", samples, 16_000, "PCM_16")
+    refusal = pytest.raises(InputError, match="triggered") if is_triggered else contextlib.nullcontext()
+    with refusal, open_audio(path, None, None, 1, print) as (_, length_s):
+        assert length_s == len(samples) / 16_000

@@ -9,7 +9,9 @@ import pytest
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
+from soundfix.model.errors import InputError
 from soundfix.simulator.laws import FALSE
+from soundfix.simulator.scoring.feed import load_feed
 from soundfix.simulator.truth import make_world
 from tests.support.simulator.perfect import EPOCH_S, WAIT_S, cite, perfect_result
 
@@ -276,3 +278,10 @@ def test_lines_that_cite_two_districts_are_scored_apart(result, score):
     figures = score(result)
     assert (figures["border.median_m"], figures["inside.median_m"]) == pytest.approx((100, 0), abs=0.01)
     assert (figures["border.misses"], figures["inside.misses"]) == (1, 0)
+
+
+def test_a_viewer_s_record_is_refused_since_its_lines_name_no_reports(world, tmp_path):
+    line = {"event": "e1", "revision": 1, "epoch": 1, "status": "delayed", "published": 1.0, "cursor": "1"}
+    (path := tmp_path / "locations.jsonl").write_text(json.dumps(line | {"heard_by": 4}) + "\n")
+    with pytest.raises(InputError, match="admin's token"):
+        load_feed(path, world)

@@ -28,6 +28,22 @@ def test_a_burst_of_heartbeats_at_boot_is_outgrown(first_gap_s):
     assert not reachability.judge(beat_s + 4 * 3600, 1, epoch)[0]
 
 
+@pytest.mark.parametrize("count", [60, 5000])
+def test_arrays_that_say_hello_and_then_beat_at_any_phase_are_not_called_silent(count):
+    reachability, epoch = Reachability(), Epoch(0, Calibration())
+    phases_s = np.random.default_rng(count).integers(1, 301, count)
+    for now_s in range(2400):
+        is_due = ((now_s - phases_s) % 300 == 0) | (now_s == 0)
+        is_due[0] &= now_s < 1200
+        if len(beats := np.zeros(is_due.sum(), REPORT)):
+            beats["array"], beats["kind"] = np.flatnonzero(is_due), HEARTBEAT_KIND
+            beats["array_time_s"] = beats["received_s"] = now_s
+            reachability.hear(beats)
+        reachable = reachability.judge(now_s, count, epoch)
+        assert reachable[1:].all() and not reachability.overdue.any()
+    assert not reachable[0]
+
+
 def test_a_heartbeat_from_before_the_clock_was_set_does_not_hide_an_outage():
     beats = heartbeats(np.arange(1, 30, 2.0))
     beats["array_time_s"][:49] = 5.0

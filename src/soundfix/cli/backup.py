@@ -4,13 +4,14 @@ from pathlib import Path
 
 import click
 
+from soundfix.cli.options import LocalPath
 from soundfix.cluster.backup.backups import back_up, held_by
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.store.archive_files import count_reports
 
 
 @click.command()
-@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("file", type=LocalPath(dir_okay=False))
 @click.option(
     "--dir",
     "site_dir",

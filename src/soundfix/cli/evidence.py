@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from soundfix.cli.export import whole_or_nothing
+from soundfix.cli.options import LocalPath
 from soundfix.cli.remote import with_client
 from soundfix.client import Client
 from soundfix.model.ids import is_id
@@ -16,7 +17,7 @@ _WORKING_S = 120.0  # a saw that ran for hours has thousands of sounds
 @click.argument("incident", required=False)
 @click.option(
     "--out",
-    type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
+    type=LocalPath(dir_okay=False, allow_dash=True),
     help="The file. By default evidence-INCIDENT.html.",
 )
 @click.option("--show-key", is_flag=True, help="Print the site's public key instead, for publishing.")

@@ -10,6 +10,7 @@ from typing import IO
 
 import click
 
+from soundfix.cli.options import LocalPath
 from soundfix.cli.remote import filter_options, with_client
 from soundfix.cli.waiting import waiting
 from soundfix.client import Client
@@ -36,7 +37,7 @@ _PAGE_S = 120.0
 @click.argument("what", type=click.Choice(list(_FILTERS)))
 @click.option(
     "--out",
-    type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
+    type=LocalPath(dir_okay=False, allow_dash=True),
     default=_STANDARD_OUTPUT,
     help="The file. By default, standard output.",
 )

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from soundfix.cli import options
+from soundfix.cli.options import LocalPath
 from soundfix.cluster.files import site_folder
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import (
@@ -20,7 +21,7 @@ _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.command()
-@click.argument("site_dir", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("site_dir", metavar="DIR", type=LocalPath(file_okay=False))
 @click.argument("hosts", metavar="[HOST]...", nargs=-1)
 @click.option("--replicas", type=click.Choice([3, 5]), help="By default 5 if there are that many hosts.")
 @click.option("--listen", default=LOOPBACK, show_default=True, help="Where nodes answer clients.")

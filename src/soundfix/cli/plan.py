@@ -7,6 +7,7 @@ import click
 import msgspec
 import numpy as np
 
+from soundfix.cli.options import LocalPath
 from soundfix.formats.exports import FORMATS, gpx_waypoint
 from soundfix.formats.outlines import read_polygons
 from soundfix.formats.plans import Plan
@@ -60,7 +61,7 @@ _DUTY_CYCLE = 0.01
 )
 @click.option(
     "--out",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     default="plan",
     show_default=True,
     help="Folder for the plan.",

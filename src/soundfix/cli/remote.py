@@ -11,6 +11,7 @@ import click
 import msgspec
 from click.core import ParameterSource
 
+from soundfix.cli.options import LocalPath
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
 from soundfix.cluster.files.tls import client_context
@@ -41,7 +42,7 @@ _OPTIONS = (
     click.option(
         "--dir",
         "folder",
-        type=click.Path(file_okay=False, path_type=Path),
+        type=LocalPath(file_okay=False),
         envvar="SOUNDFIX_DIR",
         show_envvar=True,
         help="The folder of `soundfix up`, whose cluster.json gives the URLs and a token.",

@@ -19,11 +19,12 @@ from soundfix.calibrate.options import THERMOMETER_ERROR_C, CalibratorOptions
 from soundfix.calibrate.unfit import describe_unfit
 from soundfix.cli.ignored import print_ignored
 from soundfix.cli.large_replay import Spool, is_worth_sharing, replay_alone, replay_shared
+from soundfix.cli.options import LocalPath
 from soundfix.cli.result_folder import ResultFolder
 from soundfix.cluster.compiling import compile_locator
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.options import DistrictOptions
-from soundfix.formats.fix_files import ignored_columns
+from soundfix.formats.fix_files import ignored_columns, refuse_other_epochs
 from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.recordings import write_recording
 from soundfix.formats.text import utf8_lines
@@ -56,9 +57,7 @@ class _Logged(core.Inline):
 
 @click.command()
 @click.argument("reports", type=_FILE)
-@click.option(
-    "--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the result."
-)
+@click.option("--out", required=True, type=LocalPath(file_okay=False), help="Folder for the result.")
 @click.option("--ties", type=_FILE, help="CSV or GPX of phone fixes, which put the map on the Earth.")
 @click.option("--test-sounds", type=_FILE, help="CSV or GPX of sounds made at known places and times.")
 @click.option("--temperature", type=float, help="Air temperature in °C, if no array has a thermometer.")
@@ -114,6 +113,11 @@ def replay(
         compile_locator(bars.console.print)
         spool = Spool(Path(file.name), rest)
         recording = spool.recording
+        if rest.has_receipts:
+            refuse_other_epochs(
+                [each.time for each in fixes] + [each.time for each in sounds],
+                recording.reports["received_s"][-1],
+            )
         planner = SitePlanner if len(rest.roster.arrays) > DistrictOptions().most_uncut else None
         if is_worth_sharing(recording) if workers is None else workers > 1:
             outputs = replay_shared(spool, fixes, options, _Logged(), workers, sounds, planner)

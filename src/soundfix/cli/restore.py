@@ -7,6 +7,7 @@ from typing import Any
 
 import click
 
+from soundfix.cli.options import LocalPath
 from soundfix.cli.remote import print_table
 from soundfix.cli.token import id_of
 from soundfix.cluster.backup import restoring
@@ -26,7 +27,7 @@ from soundfix.store.settings import Token
     "--dir",
     "site_dir",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     help="The site's folder. It may be new.",
 )
 @click.option("--real", is_flag=True, help="This is the real site: it gets the backup's brokers and alerts.")

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from soundfix.cli.options import LocalPath
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.targets import render
 from soundfix.simulator.world import load_world
@@ -18,9 +19,7 @@ _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 @click.option(
     "--json", "as_json", is_flag=True, help="Print every figure as one JSON object; null means never."
 )
-@click.option(
-    "--plot", type=click.Path(dir_okay=False, path_type=Path), help="Also draw the score to this image."
-)
+@click.option("--plot", type=LocalPath(dir_okay=False), help="Also draw the score to this image.")
 def score(world_dir: Path, result_dir: Path, as_json: bool, plot: Path | None) -> None:
     """Score RESULT, which `replay` wrote, against the WORLD that `simulate` wrote."""
     world = load_world(world_dir)

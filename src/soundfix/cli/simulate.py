@@ -10,6 +10,7 @@ import click
 import msgspec
 import uvloop
 
+from soundfix.cli.options import LocalPath
 from soundfix.cli.remote import ca_option, trusting
 from soundfix.formats.plans import parse_plan
 from soundfix.simulator.districts import Districts
@@ -37,9 +38,7 @@ def _parse_shard(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option(
     "--seed", type=click.IntRange(0), default=1, show_default=True, help="Draws the site and its noise."
 )
-@click.option(
-    "--out", type=click.Path(file_okay=False, path_type=Path), help="Write the world to this folder."
-)
+@click.option("--out", type=LocalPath(file_okay=False), help="Write the world to this folder.")
 @click.option(
     "--to", "urls", metavar="URL...", multiple=True, help="Play the world to these nodes in real time."
 )

@@ -9,6 +9,7 @@ from zoneinfo import ZoneInfo
 
 import click
 
+from soundfix.cli.options import LocalPath
 from soundfix.cli.remote import filter_options, print_table, with_client
 from soundfix.cli.waiting import waiting
 from soundfix.client import Client
@@ -30,7 +31,7 @@ _PICTURES = (".png", ".svg", ".pdf")
 @click.option(
     "--map",
     "picture",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     help="Draw the hot spots to this PNG, SVG or PDF file.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print the service's own answer.")

@@ -8,6 +8,7 @@ import click
 
 from soundfix.cli import options
 from soundfix.cli.logs import log_to_stderr
+from soundfix.cli.options import LocalPath
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.cluster.launcher import Plan, site_running
@@ -22,7 +23,7 @@ _MAX_NODES = 64
     "--dir",
     "site_dir",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     help="The site's folder. A site that is already there is resumed.",
 )
 @click.option("--nodes", type=click.IntRange(1, _MAX_NODES), help="1 (the default), or 3 or more with etcd.")

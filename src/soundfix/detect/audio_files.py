@@ -7,6 +7,7 @@ short. A WAV's length wraps round at 4 GiB, and a FLAC that was written to a pip
 import contextlib
 import io
 import itertools
+import mmap
 import struct
 import sys
 from collections.abc import Callable, Iterator
@@ -26,6 +27,10 @@ _MOST_TAG_BYTES = 1024  # Some programs append a tag that is no chunk. Audio thi
 _MOST_METADATA_BYTES = 1 << 20
 _JOINT_FRAMES = 32  # A sound seldom begins within so few.
 _MOST_LEAP = 8.0
+# An AudioMoth puts 32 samples of +1 or -1 and 224 zeros in the place of each quiet stretch. They count its
+# length, lowest bit first, so the last of the 32 are -1.
+_SKIP_END = struct.pack("<228h", *[-1] * 4, *[0] * 224)
+_SKIP_START = struct.Struct("<28h")
 _COUNTED_FRAMES = 1 << 16  # So many are read at a time.
 
 
@@ -67,6 +72,7 @@ def open_audio(
         elif audio.frames == _UNKNOWN_FRAMES:
             yield stack.enter_context(_Unseekable(path)), _count_frames(path) / audio.samplerate
         else:
+            _refuse_triggered(path, audio)
             if start := _start_if_unfinished(path, audio, say):
                 audio = stack.enter_context(_open_from(path, start, audio))
             yield audio, audio.frames / audio.samplerate
@@ -81,6 +87,19 @@ def _open(path: Path, layout: tuple[Any, ...]) -> soundfile.SoundFile:
         ) from None
     except TypeError:
         raise InputError(f"{path} has no header: give --raw and --rate") from None
+
+
+def _refuse_triggered(path: Path, audio: soundfile.SoundFile) -> None:
+    if (audio.format, audio.subtype, audio.channels) != ("WAV", "PCM_16", 1):
+        return
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        at = _SKIP_START.size
+        while (at := data.find(_SKIP_END, at + 1)) > 0:
+            if set(_SKIP_START.unpack_from(data, at - _SKIP_START.size)) == {-1, 1}:
+                raise InputError(
+                    f"{path} is a triggered recording, which leaves out its quiet stretches, so its sounds "
+                    "would get wrong times: first expand it with the AudioMoth Configuration App"
+                )
 
 
 def _count_frames(path: Path) -> int:

@@ -11,11 +11,12 @@ import json
 import math
 import re
 import unicodedata
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
-from soundfix.formats.degrees import is_angle, parse_place
-from soundfix.formats.times import parse_time
+from soundfix.formats.datums import refuse_other_datums
+from soundfix.formats.degrees import is_angle, last_digit_deg, parse_place
+from soundfix.formats.times import format_time, parse_time
 from soundfix.formats.waypoints import read_waypoints
 from soundfix.formats.xml_text import decode_xml, is_xml
 from soundfix.model.errors import InputError
@@ -62,6 +63,16 @@ _MAX_TITLE_LINES = 20
 _SAMPLED_ROWS = 1000
 _MAX_ACCURACY_M = 10_000.0
 _ALTITUDES_M = (-1000.0, 9000.0)
+_METRES_PER_DEGREE = 111_000.0
+# Digits that were cut off move every fix the same way, by half of the last that is left, and no stated
+# accuracy covers an error that all share. Whole seconds of arc pass, and three decimals of a degree do not.
+_COARSEST_DIGIT_M = 32.0
+_FEWEST_CUT_ROWS = 5  # Fewer fixes may end in zeros that were not written, and give wide ellipses anyway.
+_MOST_FIX_AGE_S = 2 * 365 * 86_400.0
+_OTHER_EPOCHS = (
+    (315_964_800.0, "if its times are GPS seconds, add 315964782 to make them Unix seconds"),
+    (1024 * 7 * 86_400.0, "its receiver's count of weeks has rolled over, so add 7,168 days to its times"),
+)
 
 _Row = TypeVar("_Row")
 
@@ -97,18 +108,22 @@ def read_fixes(data: bytes, kind: Columns, make: Callable[[Fix, dict[str, str]],
     """Return what `make` gives for each row and its cells, by the row's place, such as "line 3"."""
     text = decode_text(data, kind)
     is_gpx = is_xml(data)
-    rows, all_cells = dict[str, _Row](), []
+    rows, all_cells, fixes = dict[str, _Row](), [], []
     for place, cells in read_waypoints(text) if is_gpx else csv_rows(text, kind):
         try:
             if len(rows) == MAX_FIXES:
                 raise InputError(f"more than {MAX_FIXES} {kind.noun}s")
             if empty := [name for name in kind.required if not cells.get(name)]:
                 raise InputError(f"`{'name' if is_gpx and empty[0] == 'array' else empty[0]}` is empty")
-            rows[place] = make(_fix(cells), cells)
+            fixes.append(_fix(cells))
+            rows[place] = make(fixes[-1], cells)
         except InputError as error:
             raise InputError(f"{place}: {error}") from None
         all_cells.append(cells)
     _check_hemispheres(all_cells, kind)
+    _check_digits(all_cells, fixes)
+    if fixes and not is_gpx:
+        _check_datum(text, kind, all_cells, fixes[0])
     return rows
 
 
@@ -117,7 +132,7 @@ def ignored_columns(data: bytes, kind: Columns) -> list[str]:
     if is_xml(data):
         return []
     text, known = decode_text(data, kind), {*kind.required, *kind.optional, "lat_ref", "lon_ref"}
-    header = _find_header(list(itertools.islice(io.StringIO(text, newline=""), 2 * _MAX_TITLE_LINES)), kind)
+    header = _find_header(_first_lines(text), kind)
     rows = [cells for _, cells in itertools.islice(csv_rows(text, kind), _SAMPLED_ROWS)]
     for name, columns in _MAY_BE_HEMISPHERES.items():
         known.update(
@@ -128,6 +143,14 @@ def ignored_columns(data: bytes, kind: Columns) -> list[str]:
         for number, (heading, name) in enumerate(zip(header.headings, header.columns, strict=True), 1)
         if name not in known and (heading or any(row.get(name) for row in rows))
     ]
+
+
+def refuse_other_epochs(times_s: Iterable[float | None], now_s: float) -> None:
+    """Refuse fixes that are dated by a receiver's own count of time, given when the site was running."""
+    for time_s in filter(None, times_s):
+        for behind_s, cause in _OTHER_EPOCHS:
+            if abs(now_s - behind_s - time_s) < _MOST_FIX_AGE_S:
+                raise InputError(f"a fix is dated {format_time(time_s)}: {cause}")
 
 
 def decode_text(data: bytes, kind: Columns) -> str:
@@ -180,6 +203,10 @@ def csv_rows(text: str, kind: Columns) -> Iterator[tuple[str, dict[str, str]]]:
             line = end + 1
     except csv.Error as error:
         raise InputError(f'line {line}: {error}. Does this line have a stray " in it?') from None
+
+
+def _first_lines(text: str) -> list[str]:
+    return list(itertools.islice(io.StringIO(text, newline=""), 2 * _MAX_TITLE_LINES))
 
 
 def _reader(lines: list[str], delimiter: str) -> "Reader":
@@ -258,6 +285,32 @@ def _check_hemispheres(rows: list[dict[str, str]], kind: Columns) -> None:
                         f"if `{column}` is the hemisphere of `{name}`, head it `{name}_ref`. "
                         "If it is not, remove it"
                     )
+
+
+def _check_digits(rows: list[dict[str, str]], fixes: list[Fix]) -> None:
+    """Spreadsheets drop zeros at the end, so a column is as fine as its finest cell."""
+    if len(rows) < _FEWEST_CUT_ROWS:
+        return
+    for name, scale in (("lat", 1.0), ("lon", math.cos(math.radians(fixes[0].lat)))):
+        most_deg = _COARSEST_DIGIT_M / (_METRES_PER_DEGREE * scale)
+        cells = {row[name] for row in rows}
+        if len(cells) > 1 and all(last_digit_deg(cell) > most_deg for cell in cells):
+            step_m = min(map(last_digit_deg, cells)) * _METRES_PER_DEGREE * scale
+            raise InputError(
+                f"`{name}` has too few decimals, since its last digit is {step_m:,.0f} m: "
+                "export the file again with five or more"
+            )
+
+
+def _check_datum(text: str, kind: Columns, rows: list[dict[str, str]], fix: Fix) -> None:
+    header = _find_header(lines := _first_lines(text), kind)
+    others = {
+        heading: {row.get(name, "") for row in rows}
+        for heading, name in zip(header.headings, header.columns, strict=True)
+        if name not in (*kind.required, *kind.optional)
+    }
+    titles = [line.strip() for line in lines[: header.end - 1]]
+    refuse_other_datums(titles + header.headings, others, fix.lat, fix.lon)
 
 
 def _column(heading: str) -> str:

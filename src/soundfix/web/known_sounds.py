@@ -8,7 +8,7 @@ from aiohttp import web
 
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.fixes import FixSet
-from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns
+from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns, refuse_other_epochs
 from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
@@ -76,6 +76,7 @@ async def add_test_sounds(request: web.Request) -> web.Response:
     service, body = request.app[SERVICE], await read_body(request)
     if not (sounds := await asyncio.to_thread(parse_known_sounds, body)):
         raise InputError("the file has no test sounds")
+    refuse_other_epochs((sound.time for sound in sounds), service.now_s())
     if (
         last_s := max(sound.time - sound.time_accuracy_s for sound in sounds)
     ) > service.now_s() + _FAST_WATCH_S:

@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import hdrs, web
 
 from soundfix.cluster.serving.fixes import FixSet
-from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES, ignored_columns
+from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES, ignored_columns, refuse_other_epochs
 from soundfix.formats.ties import TIE_COLUMNS, parse_ties
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, as_moved, merged
@@ -192,6 +192,7 @@ async def _read_ties(request: web.Request) -> tuple[list[Tie], list[str]]:
     """Return the ties of a request's file, and the columns that were passed over."""
     body, heard = await read_body(request), request.app[SERVICE].roster.arrays.index
     ties = await asyncio.to_thread(lambda: [_as_reported(tie, heard) for tie in parse_ties(body)])
+    await asyncio.to_thread(refuse_other_epochs, (tie.time for tie in ties), request.app[SERVICE].now_s())
     return ties, await asyncio.to_thread(ignored_columns, body, TIE_COLUMNS)
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.errors import InputError
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Names
 from soundfix.simulator.world import NO_EVENT, World, read_batches
@@ -80,6 +81,11 @@ def load_feed(path: Path, world: World) -> Feed:
     events, incidents, cursors, frames = Names(), Names(), Names(), Names()
     rows, cited = [np.zeros(0, LINE)], [np.zeros(0, _CITATION)]
     for batch in read_batches(path, SeenLocation):
+        if any(line.heard_by and line.reports is None for line in batch):
+            raise InputError(
+                f"the lines in {path} do not name their reports, so they cannot be scored: "
+                "record them with an admin's token"
+            )
         cited.append(_citations(batch, sum(map(len, rows)), world))
         rows.append(np.array([_row(line, world, events, incidents, cursors, frames) for line in batch], LINE))
     lines, citations = np.concatenate(rows), np.concatenate(cited)

@@ -67,7 +67,12 @@ class OwnRegions:
         own = [state for state in judged if state.region in kept]
         lost = [state for state in published.get(self._part, ()) if state.region not in kept and state.frame]
         self._lost_s = {state.region: self._lost_s.get(state.region, now_s) for state in lost}
-        own += [state for state in lost if now_s < self._lost_s[state.region] + _HANDOVER_S]
+        # The arrays of a region that the epoch no longer has are counted in the regions that replace it.
+        own += [
+            state if state.region in names else msgspec.structs.replace(state, arrays=0)
+            for state in lost
+            if now_s < self._lost_s[state.region] + _HANDOVER_S
+        ]
         if self._part == 0:
             own += _unplaced(judged, merged_regions({**published, 0: own}), num_present, now_s)
         return own, [told.get(state.region, state) for state in judged]

@@ -31,6 +31,9 @@ _MISSED_BEATS = 2.5  # one lost heartbeat is normal on a lossy radio; two in a r
 _BEAT_SLACK_S = 2.0  # for the radio's delay
 _WRONG_BEATS = 10.0  # a gap this much longer doubles the estimate, which may have come from a burst at boot
 _FIRST_BEATS = 3  # so many gaps may cut the estimate at once, as the first may have spanned an outage
+# An array may say hello when it starts, and then beat at any phase. So its first gap only bounds its period,
+# which is taken to be this quantile of all the arrays' gaps until it has shown a second.
+_FLEET_QUANTILE = 0.9
 # A gap counts if the array's clock and the receipts agree on it to this share, and the radio's delay.
 _BEAT_DISAGREEMENT = 0.5
 _CODES_AN_OCTAVE = 12  # a gap is stored in one byte, by its logarithm
@@ -104,7 +107,7 @@ class Survey(NamedTuple):
 
 
 @compiled
-def _take_beats(reports: Table, rows: Table) -> None:
+def _take_beats(reports: Table, rows: Table, fleet_gap_s: float) -> None:
     """A clock that has been set gives a false gap, and so do the receipts of a backlog."""
     for report in reports:
         if report["kind"] != HEARTBEAT_KIND:
@@ -117,6 +120,8 @@ def _take_beats(reports: Table, rows: Table) -> None:
             # The estimate usually moves a tenth at most, as a gap may span lost heartbeats.
             shortest_s = 0.9 * usual_s if row["num_beat_gaps"] >= _FIRST_BEATS else 0.0
             longest_s = max(2 * usual_s, 1.0) if gap_s > _WRONG_BEATS * usual_s else 1.1 * usual_s
+            if row["num_beat_gaps"] < _FIRST_BEATS:
+                longest_s = max(longest_s, fleet_gap_s)
             row["beat_gap_s"] = gap_s if np.isnan(usual_s) else min(max(gap_s, shortest_s), longest_s)
             row["num_beat_gaps"] += 1
 
@@ -130,6 +135,7 @@ class Reachability:
         """One row for all the arrays' reports together, whose end shows far sooner than any one array's."""
         self.overdue = np.zeros(0, np.bool_)
         """By array, as of the last `judge`."""
+        self._fleet_gap_s = 0.0
         self._believed: list[tuple[Ints, Verdicts]] = []
         self._reports: list[Table] = []
         self._sounds: list[tuple[float, float, float, float]] = []
@@ -169,7 +175,7 @@ class Reachability:
         return Verdicts(
             np.flatnonzero(rows["unreachable"]).tolist(),
             next_report_id,
-            _encode(rows["beat_gap_s"]),
+            _encode(self._beat_gaps_s()),
             _encode(np.where(unusual, patience_s, np.nan)),
             np.packbits(self.overdue).tobytes().rstrip(b"\0"),
         )
@@ -221,6 +227,7 @@ class Reachability:
             self._reports = []
         while self._believed:
             self._adopt(*self._believed.pop(0))
+        self._learn_fleet_gap(now_s)
         rows = self._rows
         rows["unreachable"] |= now_s > self._missed_s()
         rows["overdue"] |= now_s - rows["heard_s"] > _patience_s(rows)
@@ -238,7 +245,20 @@ class Reachability:
 
     def _missed_s(self) -> Floats:
         """Return, by array, when it will have missed its heartbeats; NaN if it sends none."""
-        return np.asarray(self._rows["heard_s"] + _MISSED_BEATS * self._rows["beat_gap_s"] + _BEAT_SLACK_S)
+        return np.asarray(self._rows["heard_s"] + _MISSED_BEATS * self._beat_gaps_s() + _BEAT_SLACK_S)
+
+    def _beat_gaps_s(self) -> Floats:
+        gaps_s = self._rows["beat_gap_s"]
+        return np.where(self._rows["num_beat_gaps"] == 1, np.maximum(gaps_s, self._fleet_gap_s), gaps_s)
+
+    def _learn_fleet_gap(self, now_s: float) -> None:
+        """An array that has beaten only once has a gap at least as long as its silence since."""
+        rows = self._rows
+        if ((rows["num_beat_gaps"] > 0) & (rows["num_beat_gaps"] < _FIRST_BEATS)).any():
+            gaps_s = np.where(
+                np.isnan(rows["beat_gap_s"]), now_s - rows["beat_received_s"], rows["beat_gap_s"]
+            )
+            self._fleet_gap_s = float(np.nanquantile(gaps_s, _FLEET_QUANTILE))
 
     def _grow(self, now_s: float, num_arrays: int) -> None:
         if num_arrays > len(self._rows):
@@ -265,7 +285,7 @@ class Reachability:
         rows["last_id"][reports["array"]] = reports["id"]
         rows["missed_nats"][reports["array"]] = 0.0
         rows["unreachable"][reports["array"]] = rows["overdue"][reports["array"]] = False
-        _take_beats(reports, rows)
+        _take_beats(reports, rows, self._fleet_gap_s)
 
     def _count_misses(self, now_s: float, epoch: Epoch, tree: cKDTree) -> None:
         sounds = np.array([sound for sound in self._sounds if sound[0] <= now_s - _GRACE_S]).reshape(-1, 4)

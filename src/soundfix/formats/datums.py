@@ -1,0 +1,83 @@
+"""Refuses a file of fixes that says it is not in WGS 84.
+
+Every fix of such a file has the same error, often of hundreds of metres, so no sound can show it. They are
+not converted, because most conversions are themselves good only to some tens of metres.
+"""
+
+import contextlib
+import functools
+import re
+import warnings
+from collections.abc import Iterable, Mapping
+
+import pyproj
+from pyproj.enums import PJType
+from pyproj.transformer import TransformerGroup
+
+from soundfix.model.errors import InputError
+
+# Datums that follow a tectonic plate, such as ETRS89, NAD83 and GDA94, are this near. Phones are no better.
+_NEAR_M = 4.0
+_LABEL = r"datum|\b(?:crs|srs|srid|epsg)\b|coord\w* (?:ref\w* )?sys\w*|spatial ref\w*|reference sys\w*"
+_CODE = re.compile(r"epsg\W*(\d{4,6})")
+_WGS_84 = re.compile(r"wgs\W*(19)?84|world geodetic system\W*(19)?84|crs\W*84|\bitr[fs]")
+# `Datum` is also a date in German, Dutch and Swedish. Nothing that has no letters is a datum's name.
+_NO_DATUM = re.compile(
+    r"\d[./-]\d|\b\d\d?\W+[^\W\d]+\W+\d\d|[^\W\d]+\W+\d\d?\W+\d{4}|^[\W\d]*$|^n/?a$|^none$"
+)
+_MONTH = re.compile(r"^(jan|feb|m[aä]+r|apr|ma[ijy]|mei|ju[nl]|aug|sep|o[ck]t|nov|de[cz])\w*\W+(20\d\d)$")
+_MOST_WORDS = 4
+_MOST_VALUES = 20  # A column with more different values than this is no list of datums.
+
+
+def refuse_other_datums(
+    titles: Iterable[str], columns: Mapping[str, set[str]], lat: float, lon: float
+) -> None:
+    """Take the file's titles and headings, the values of the columns that it passes over, and one fix."""
+    statements = [(title, "") for title in titles]
+    for heading, values in columns.items():
+        if len(values) <= _MOST_VALUES:
+            statements += [(value, heading) for value in sorted(values)]
+    for text, heading in statements:
+        if _names_another(text.lower().replace("_", " "), heading.lower().replace("_", " "), lat, lon):
+            raise InputError(
+                f"the file names a datum other than WGS 84 ({text.strip(' ,;')[:60]!r}), so its places may "
+                "be hundreds of metres out: export it in WGS 84"
+            )
+
+
+def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
+    label = re.search(rf"(?:{_LABEL})\s*[:=,;\t]+([^,;\t]*)", text)
+    stated = label[1] if label else text if re.search(_LABEL, heading) else ""
+    stated = stated.strip(" \"'")
+    if re.fullmatch(r"\d{4,5}", stated) and "datum" not in (label[0] if label else heading):
+        text = f"epsg {stated}"
+    if code := _CODE.search(text):
+        return not _is_near_wgs_84(code[1], lat, lon)
+    if _WGS_84.search(text):
+        return False
+    words = re.findall(r"[a-z]+|\d+", text)
+    runs = (words[at : at + n] for n in range(_MOST_WORDS, 0, -1) for at in range(len(words) - n + 1))
+    # Many datums are named after a town, so such a name counts only where a datum is being stated.
+    names = ("".join(run) for run in runs if stated or (run[0].isalpha() and run[-1].isdigit()))
+    if known := next((each for name in names if (each := _codes_by_name().get(name))), None):
+        return not _is_near_wgs_84(known, lat, lon)
+    return not (_NO_DATUM.search(stated) or _MONTH.search(stated))
+
+
+@functools.cache
+def _codes_by_name() -> dict[str, str]:
+    found = pyproj.database.query_crs_info("EPSG", [PJType.GEOGRAPHIC_2D_CRS])
+    return {re.sub(r"[^a-z\d]", "", each.name.lower()): each.code for each in found}
+
+
+def _is_near_wgs_84(code: str, lat: float, lon: float) -> bool:
+    # PROJ warns if a better conversion would need a grid, which makes no difference here.
+    with contextlib.suppress(pyproj.exceptions.ProjError), warnings.catch_warnings(action="ignore"):
+        datum = pyproj.CRS.from_epsg(code).geodetic_crs
+        for way in TransformerGroup(datum, "EPSG:4326", always_xy=True, allow_ballpark=False).transformers[
+            :1
+        ]:
+            shift_m = pyproj.Geod(ellps="WGS84").inv(lon, lat, *way.transform(lon, lat))[2]
+            return bool(shift_m <= _NEAR_M and way.accuracy <= _NEAR_M)
+    return False

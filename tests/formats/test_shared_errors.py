@@ -1,0 +1,87 @@
+"""Files whose fixes are all wrong in the same way, which no sound could show."""
+
+import pytest
+
+from soundfix.formats.fix_files import refuse_other_epochs
+from soundfix.formats.ties import parse_ties
+from soundfix.model.errors import InputError
+
+NOW_S = 1.8e9
+
+
+def tie_file(title="", heading="note", value="", place="-2.33310,34.83320"):
+    return f"{title}\narray,lat,lon,{heading}\na1,{place},{value}\n".encode()
+
+
+@pytest.mark.parametrize(
+    "saying",
+    [
+        {"heading": "datum", "value": "Arc 1960"},
+        {"heading": "geodeticDatum", "value": "NAD27 CONUS"},
+        {"heading": "Map Datum", "value": "Cape"},
+        {"heading": "datum", "value": "Ord Srvy Grt Britn"},
+        {"heading": "crs", "value": "EPSG:4210"},
+        {"heading": "srid", "value": "21036"},
+        {"heading": "epsg", "value": "99999"},
+        {"heading": "system", "value": "ED50"},
+        {"heading": "height (Arc 1960)"},
+        {"title": "Map datum: Arc 1960"},
+        {"title": "Datum,European 1950,,"},
+        {"title": "# Survey of the north ridge in OSGB36"},
+        {"title": "crs=urn:ogc:def:crs:EPSG::4277"},
+    ],
+    ids=str,
+)
+def test_a_file_that_names_another_datum_is_refused(saying):
+    with pytest.raises(InputError, match="datum other than WGS 84"):
+        parse_ties(tie_file(**saying))
+
+
+@pytest.mark.parametrize(
+    "saying",
+    [
+        *({"heading": "datum", "value": each} for each in ("WGS 84", "wgs84", "WGS-1984", "ITRF2014", "")),
+        *({"heading": "Datum", "value": each} for each in ("05.01.2027", "5 januari 2027", "46392")),
+        {"heading": "crs", "value": "EPSG:4326"},
+        {"heading": "crs", "value": "EPSG:32736"},
+        {"heading": "datum", "value": "ETRS89", "place": "54.31204,-2.47133"},
+        {"heading": "datum", "value": "NAD83", "place": "40.44061,-79.99589"},
+        {"heading": "datum", "value": "GDA2020", "place": "-35.28092,149.13001"},
+        {"heading": "datum", "value": "Hartebeesthoek94", "place": "-24.01102,31.48531"},
+        {"value": "near the Cape road"},
+        {"title": "Datum: Januar 2027"},
+        {"title": "Tokyo ridge, crew 12"},
+        {"title": "Datum: WGS 84"},
+    ],
+    ids=str,
+)
+def test_wgs_84_its_near_neighbours_and_dates_are_taken(saying):
+    assert len(parse_ties(tie_file(**saying))) == 1
+
+
+def survey(form):
+    rows = (f"a{n},{form(-2.3331047 + n * 0.0021371)},{form(34.8332019 + n * 0.0017713)}" for n in range(8))
+    return "\n".join(["array,lat,lon", *rows]).encode()
+
+
+def in_minutes(angle, digits):
+    return f"{int(angle)} {abs(angle) % 1 * 60:.{digits}f}"
+
+
+@pytest.mark.parametrize("form", ["{:.3f}".format, "{:.2f}".format, lambda angle: in_minutes(angle, 1)])
+def test_a_survey_whose_digits_were_cut_off_is_refused(form):
+    with pytest.raises(InputError, match="too few decimals"):
+        parse_ties(survey(form))
+
+
+@pytest.mark.parametrize("form", ["{:.4f}".format, "{:.6e}".format, lambda angle: in_minutes(angle, 2)])
+def test_a_survey_with_digits_enough_is_taken(form):
+    assert len(parse_ties(survey(form))) == 8
+
+
+def test_times_by_a_receiver_s_own_count_are_refused():
+    refuse_other_epochs([None, NOW_S, NOW_S - 4 * 365 * 86_400], NOW_S)
+    with pytest.raises(InputError, match="GPS seconds"):
+        refuse_other_epochs([NOW_S - 315_964_782 - 86_400], NOW_S)
+    with pytest.raises(InputError, match="rolled over"):
+        refuse_other_epochs([NOW_S - 7169 * 86_400], NOW_S)
