@@ -5,7 +5,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 # These depend on etcd's files and protocols, so they run again on its next minor version.
 ETCD_TESTS := tests/store/test_log.py $(patsubst %,tests/cluster/test_%.py,etcd_damage etcd_peers going_on members stopped_replicas voter)
 
-.PHONY: bench demo install lint test lock
+.PHONY: bench check demo install lint test lock
 
 demo: .venv/installed
 	$(BIN)/soundfix demo
@@ -24,6 +24,11 @@ lint: .venv/installed
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+
+check: lint install
+	scripts/get-etcd
+	scripts/get-mosquitto
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -m "not slow" --numprocesses=auto --maxprocesses=8 --dist=loadfile
 
 # A test that imports NumPy before soundfix would get threaded BLAS, which spins and rounds differently.
 test: lint install
