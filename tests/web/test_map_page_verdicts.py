@@ -45,7 +45,9 @@ def random_history(rng):
             cursor = rng.choice([None, "0", str(rng.randint(1, now)), str(now), str(now)])
             keeps = verdict == "seen" and cursor is not None and rng.random() < 0.6
             made_on = rng.choice(["i1", "i1", "i0"]) if now <= loaded_at else "i1"
-            marks.append(Mark(made_on, verdict, "", "ranger", now, cursor, keeps))
+            is_new_take_back = verdict == "seen" and cursor not in (None, "0") and not keeps
+            ends = rng.choice([None, rng.randrange(now), now - 1]) if is_new_take_back else None
+            marks.append(Mark(made_on, verdict, "", rng.choice(["Ada", "Ben"]), now, cursor, keeps, ends))
             # Marks are polled, so they come in any order among the lines.
             steps.insert(rng.randint(0, len(steps)), ("addMark", msgspec.to_builtins(marks[-1])))
         state = {

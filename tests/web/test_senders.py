@@ -144,8 +144,9 @@ def test_a_region_is_healthy_again_once_its_removed_arrays_are_retired(tmp_path)
         return [(each["state"], each["arrays"]) for each in node.ask("GET", "/v1/regions").json["regions"]]
 
     with LocatingNode(tmp_path) as node:
-        # Two heartbeats close together make them due again at once.
-        node.send(heartbeats(NAMES[:14], 0.1))
+        # Three heartbeats close together make them due again at once. The first could be a hello.
+        for _ in range(2):
+            node.send(heartbeats(NAMES[:14], 0.1))
         wait_for(lambda: regions() == [("degraded", 24)])
         refused = node.ask("POST", "/v1/retired", '{"arrays":["a00","a0l"]}')
         assert (refused.status, "'a0l'" in refused.json["error"]) == (400, True)

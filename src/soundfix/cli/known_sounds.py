@@ -60,7 +60,7 @@ async def test_sounds(
         )
         for sound in unwanted:
             click.echo(f"Removed the test sound at {sound['lat']}, {sound['lon']}.", err=True)
-    _print_sounds(stored["test_sounds"])
+    _print_sounds(stored["test_sounds"], await client.call("GET", f"{_PATH}/unused"))
 
 
 def _made_at(sounds: list[dict[str, Any]], text: str) -> list[dict[str, Any]]:
@@ -70,12 +70,20 @@ def _made_at(sounds: list[dict[str, Any]], text: str) -> list[dict[str, Any]]:
     return found
 
 
-def _print_sounds(sounds: list[dict[str, Any]]) -> None:
+def _print_sounds(sounds: list[dict[str, Any]], judged: dict[str, Any]) -> None:
+    words = {str(each["test_sound"]): each["words"] for each in judged["heard"]}
+    words |= {str(each["test_sound"]): f"not used: {each['cause']}" for each in judged["unused"]}
     rows = [
-        [format_time(each["time"]), round(each["lat"], 8), round(each["lon"], 8), each["accuracy_m"]]
+        [
+            format_time(each["time"]),
+            round(each["lat"], 8),
+            round(each["lon"], 8),
+            each["accuracy_m"],
+            words.get(str(each), ""),
+        ]
         for each in sounds
     ]
     if rows:
-        print_table(["TIME", "LAT", "LON", "ACCURACY_M"], rows)
+        print_table(["TIME", "LAT", "LON", "ACCURACY_M", "HEARD"], rows)
     else:
         click.echo("There are no test sounds.")

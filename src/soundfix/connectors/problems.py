@@ -39,13 +39,22 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
         1800.0,
         "Nothing shows that sounds are heard{where}: {count} unconfirmed ({cause})",
     ),
+    "unchecked": ("regions", 1800.0, "Positions may be wrong{where}: {count} unconfirmed ({cause})"),
     "crowded": ("regions", 1800.0, "Faint sounds may be missed among so many{where}: {count} crowded"),
     "silent": ("arrays", 900.0, "{count} silent{where}"),
     "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
-_KEYS_BY_REASON = {"unreachable": "degraded", "quiet": "unconfirmed", "crowded": "crowded"}
+_KEYS_BY_REASON = {
+    "unreachable": "degraded",
+    "quiet": "unconfirmed",
+    "crowded": "crowded",
+    "ties": "unchecked",
+    "rebooted": "unchecked",
+}
 _CAUSES = {
+    "ties": "the ties disagree, or most arrays were rehung",
+    "rebooted": "most arrays were switched off, and no sound has shown that they still stand there",
     "unlocated": "shots were heard that could not be located, so positions there may be wrong",
 }
 _LOSSES: dict[Cause, str] = {

@@ -107,10 +107,14 @@ def flatten(record: msgspec.Struct, columns: Sequence[str]) -> Row:
 
 def mark_words(marks: Sequence[Mapping[str, Any]]) -> list[str]:
     """Return what each of an incident's marks did, such as "confirmed", "note" or "false taken back"."""
-    words, last = [], "seen"
+    words, last, verdicts = [], "seen", dict[float | None, str]()
     for mark in marks:
         word = "note" if mark.get("cursor") == "0" else mark["verdict"]
         if word != "note" and not mark.get("keeps_verdict"):
+            last, verdicts[mark["time"]] = (
+                verdicts.get(mark["ends"], "seen") if "ends" in mark else last,
+                word,
+            )
             word, last = f"{last} taken back" if word == "seen" != last else word, word
         words.append(word)
     return words

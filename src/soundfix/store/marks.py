@@ -35,6 +35,8 @@ class Mark(msgspec.Struct, frozen=True, omit_defaults=True):
     """The incident's, as the ranger saw it. The mark covers the sounds that were on the feed by then."""
     keeps_verdict: bool = False
     """Whether it is a `seen` that leaves a `confirmed` or a `false` in force. Any other takes that back."""
+    ends: float | None = None
+    """The `time` of the verdict that it takes back. Those of releases up to 0.7.0 lack it, and end all."""
 
     @property
     def decides(self) -> bool:
@@ -103,16 +105,39 @@ def marks_since(settings: Mapping[str, Setting], since_s: float) -> list[Mark]:
     return [mark for mark in marks if mark.time >= since_s]
 
 
+def in_effect(marks: Sequence[Mark]) -> list[Mark]:
+    """Return the marks less the verdicts that were taken back, so that another ranger's counts again.
+
+    A ranger's verdict had replaced his own earlier ones, so those end with it.
+    """
+    kept: list[Mark] = []
+    for mark in marks:
+        if mark.ends is not None:
+            authors = {each.by for each in kept if each.time == mark.ends and _is_verdict(each)}
+            kept = [
+                each
+                for each in kept
+                if not (_is_verdict(each) and each.by in authors and each.time <= mark.ends)
+            ]
+            mark = msgspec.structs.replace(mark, keeps_verdict=True, ends=None)
+        kept.append(mark)
+    return kept
+
+
+def _is_verdict(mark: Mark) -> bool:
+    return mark.decides and mark.verdict != "seen"
+
+
 def standing_mark(marks: Sequence[Mark], incident: StoredIncident) -> Mark | None:
     """Return the newest of the incident's own verdicts that covers all of its sounds, or else such a `seen`.
 
     One with no cursor also covers sounds that were located late, so it stands only until another is made.
     """
-    own = [mark for mark in marks if mark.incident == incident.incident and not mark.is_note]
+    own = [mark for mark in in_effect(marks) if mark.incident == incident.incident and not mark.is_note]
     deciding = [mark for mark in own if mark.decides]
     current = [mark for mark in own if mark.cursor is not None or mark is deciding[-1]]
     covering = [mark for mark in current if mark.covers(incident)]
-    return _newest_verdict(covering) or next(reversed(covering), None)
+    return newest_verdict(covering) or next(reversed(covering), None)
 
 
 def verdict_of(marks: Sequence[Mark], incident: StoredIncident) -> Verdict | None:
@@ -120,13 +145,14 @@ def verdict_of(marks: Sequence[Mark], incident: StoredIncident) -> Verdict | Non
 
     More sounds do not undo a ranger's having seen or confirmed it, but they may be true ones after false.
     """
-    standing, words = standing_mark(marks, incident), [mark for mark in marks if not mark.is_note]
-    newest = (standing and _newest_verdict([standing])) or _newest_verdict(words)
+    standing, words = standing_mark(marks, incident), [mark for mark in in_effect(marks) if not mark.is_note]
+    newest = (standing and newest_verdict([standing])) or newest_verdict(words)
     if newest and (newest.verdict == "confirmed" or newest is standing):
         return newest.verdict
     return "seen" if standing or (words and words[-1].verdict == "seen") else None
 
 
-def _newest_verdict(marks: Sequence[Mark]) -> Mark | None:
+def newest_verdict(marks: Sequence[Mark]) -> Mark | None:
+    """Return the last `confirmed` or `false` among some marks that are `in_effect`, unless it was ended."""
     newest = next((mark for mark in reversed(marks) if mark.decides), None)
     return newest if newest and newest.verdict != "seen" else None

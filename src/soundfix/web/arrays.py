@@ -14,12 +14,12 @@ from aiohttp import web
 from soundfix.cluster.service import Service
 from soundfix.districts.overview import Overview
 from soundfix.formats.exports import ARRAY_COLUMNS, FORMATS, Format
-from soundfix.model.arrays import Floats, Mask
+from soundfix.model.arrays import Floats
 from soundfix.model.calibration import NO_ROW, State
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, newest_by_array
 from soundfix.site.epochs.calibration_lines import ArrayLine
-from soundfix.site.epochs.live_lines import Chosen, LiveArrays, Present
+from soundfix.site.epochs.live_lines import Chosen, LiveArrays, Present, may_have_moved
 from soundfix.store.archive import Archive
 from soundfix.store.areas import Area
 from soundfix.store.array_lines import in_pieces, live_lines, live_text
@@ -33,7 +33,8 @@ _STATES = tuple(state.name.lower() for state in State)
 _QUERY = {
     "search": "Only names that contain this, in any case.",
     "state": f"Only these, separated by commas: {', '.join(_STATES)}.",
-    "to_visit": "`true` for only those that are suspect or silent, or that `/v1/condition` calls silent.",
+    "to_visit": "`true` for only those that are suspect, may have moved, or have a tie and have never "
+    "reported, and those that are silent here or in `/v1/condition`.",
     "gateway": "Only the arrays of this gateway.",
     **params.AREA,
     "limit": params.PAGING["limit"],
@@ -67,7 +68,7 @@ async def get_arrays(request: web.Request) -> web.StreamResponse:
     arrays, area = await live_arrays(service), params.area_of(request)
     names = await asyncio.to_thread(arrays.find, query.get("search", ""), wanted, query.get("gateway"))
     if params.choice_of(request, "to_visit", ("false", "true")) == "true":
-        names = await asyncio.to_thread(_to_visit, arrays, silent_arrays(service, arrays.overview), names)
+        names = await _to_visit(service, arrays, names)
     names = await within(service, area, arrays.overview, names)
     if suffix != "json":
         pieces = _export(FORMATS[suffix], live_texts(service, arrays, sorted(names), suffix))
@@ -79,8 +80,12 @@ async def get_arrays(request: web.Request) -> web.StreamResponse:
     return reply(Arrays(lines, len(names), first[limit - 1] if len(first) > limit else None))
 
 
-def _to_visit(arrays: LiveArrays, silent: Mask, names: list[str]) -> list[str]:
-    chosen = set(arrays.find(states=(State.SUSPECT, State.SILENT)))
+async def _to_visit(service: Service, arrays: LiveArrays, names: list[str]) -> list[str]:
+    chosen = set(await asyncio.to_thread(arrays.find, states=(State.SUSPECT, State.SILENT)))
+    unsettled = await asyncio.to_thread(arrays.find, states=(State.CALIBRATING, State.UNCONFIRMED))
+    async for lines in _in_pieces(service, arrays, unsettled, live_lines):
+        chosen.update(line.array for line in lines if line.reason == "unheard" or may_have_moved(line))
+    silent = silent_arrays(service, arrays.overview)
     chosen.update(itertools.compress(arrays.now.roster.arrays.names, silent.tolist()))
     return [name for name in names if name in chosen]
 

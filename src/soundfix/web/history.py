@@ -143,7 +143,7 @@ async def put_mark(request: web.Request) -> web.Response:
     time_s, keeps_verdict = round(service.now_s(), 3), wish.verdict == "seen" and not wish.take_back
     mark = Mark(incident.incident, wish.verdict, wish.note, by, time_s, str(cursor), keeps_verdict)
     choice = _choice_of(request)
-    earlier = (await service.marks.of([incident]))[0] if choice else []
+    earlier = (await service.marks.of([incident]))[0] if choice or wish.take_back else []
     inherited = [each for each in earlier if each.incident != incident.incident]
     return reply(await service.marks.add(mark, request[CALLER], choice, inherited))
 

@@ -6,15 +6,15 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from soundfix.cluster.service import Service
 from soundfix.cluster.serving.fixes import FixSet
 from soundfix.formats.fix_files import MAX_FILE_BYTES, ignored_columns, refuse_other_epochs
 from soundfix.formats.known_sounds import SOUND_COLUMNS, parse_known_sounds
 from soundfix.formats.times import format_time
+from soundfix.model.arrays import Floats
 from soundfix.model.errors import InputError
 from soundfix.model.known_sound import KnownSound
 from soundfix.site.health.needs import places_of
-from soundfix.site.health.unused_sounds import why_unused
+from soundfix.site.health.unused_sounds import LATEST_RECEIPT_S, count_hearers, travel_times_s, why_unused
 from soundfix.store.archive import Archive
 from soundfix.store.fix_sets import without
 from soundfix.store.segments.directory import END
@@ -22,6 +22,11 @@ from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 
 _FAST_WATCH_S = 300.0  # A time further ahead than this was given in the wrong zone, or on the wrong day.
+_MOST_COUNTED = 100
+_MOST_UNPLACED = (
+    5000  # With more arrays that have no place, to read all of their reports would take too long.
+)
+_FEWEST_HEARERS = 2
 
 
 class KnownSounds(msgspec.Struct, forbid_unknown_fields=True):
@@ -44,10 +49,20 @@ class UnusedSound(msgspec.Struct):
     cause: str
 
 
+class HeardSound(msgspec.Struct):
+    """A test sound, and how many arrays near it reported a sound together at its time."""
+
+    test_sound: KnownSound
+    heard_by: int
+    words: str
+    """The same for a person, with whether that is enough."""
+
+
 class UnusedSounds(msgspec.Struct):
-    """Those that their places or their times rule out. No array need have heard the others."""
+    """Those that their places or their times rule out, and how the newest of the others were heard."""
 
     unused: list[UnusedSound]
+    heard: list[HeardSound]
 
 
 calls = Calls()
@@ -61,11 +76,24 @@ async def get_test_sounds(request: web.Request) -> web.Response:
 
 @calls.add("GET /v1/test-sounds/unused", "admin", gives=UnusedSounds)
 async def get_unused_test_sounds(request: web.Request) -> web.Response:
-    """List the test sounds that no array can have heard, each with the cause."""
+    """List the test sounds that no array can have heard, with the cause, and how many heard the others."""
     service = request.app[SERVICE]
     sounds = (await service.test_sounds.in_force()).rows
-    judged = zip(sounds, await _causes(service, sounds) if sounds else (), strict=True)
-    return reply(UnusedSounds([UnusedSound(sound, cause) for sound, cause in judged if cause]))
+    if not sounds:
+        return reply(UnusedSounds([], []))
+    overview, ties, roster = await service.epochs.overview(), await newest_ties(service), service.roster
+    places = await asyncio.to_thread(places_of, overview, roster, ties, len(roster.arrays))
+    await service.until_archived()
+    began_s = await service.epochs.read(_first_receipt_s) or service.now_s()
+    causes = await asyncio.to_thread(why_unused, sounds, places[~np.isnan(places[:, 0])], began_s)
+    judged = list(zip(sounds, causes, strict=True))
+    heard = [
+        _describe(sound, await service.epochs.read(_hearers, sound, places), service.now_s())
+        for sound, cause in judged[-_MOST_COUNTED:]
+        if not cause
+    ]
+    unused = [UnusedSound(sound, cause) for sound, cause in judged if cause]
+    return reply(UnusedSounds(unused, [each for each in heard if each]))
 
 
 @calls.add(
@@ -97,11 +125,27 @@ async def remove_test_sounds(request: web.Request) -> web.Response:
     )
 
 
-async def _causes(service: Service, sounds: list[KnownSound]) -> list[str | None]:
-    overview, ties, roster = await service.epochs.overview(), await newest_ties(service), service.roster
-    places = await asyncio.to_thread(places_of, overview, roster, ties, len(roster.arrays))
-    began_s = await service.epochs.read(_first_receipt_s) or service.now_s()
-    return await asyncio.to_thread(why_unused, sounds, places[~np.isnan(places[:, 0])], began_s)
+def _hearers(archive: Archive, sound: KnownSound, places: Floats) -> int | None:
+    """Return None if retention has deleted the reports of its time."""
+    travel_s = travel_times_s(sound, places, np.isnan(places[:, 0]).sum() <= _MOST_UNPLACED)
+    first_s, last_s = sound.time - sound.time_accuracy_s, sound.time + sound.time_accuracy_s
+    with archive.snapshot():
+        if first_s < archive.horizon().time_s:
+            return None
+        stop_id = archive.state().next_report_id
+        span = (archive.first_id_since(each, stop_id) for each in (first_s, last_s + LATEST_RECEIPT_S))
+        return count_hearers(sound, archive.reports_of(np.flatnonzero(~np.isnan(travel_s)), *span), travel_s)
+
+
+def _describe(sound: KnownSound, count: int | None, now_s: float) -> HeardSound | None:
+    if count is None:
+        return None
+    if count >= _FEWEST_HEARERS:
+        return HeardSound(sound, count, f"heard by {count} arrays")
+    who = "only one array" if count else "no array"
+    if now_s < sound.time + sound.time_accuracy_s + LATEST_RECEIPT_S:
+        return HeardSound(sound, count, f"{who} has reported it yet")
+    return HeardSound(sound, count, f"not used: {who} near it reported a sound at that time")
 
 
 def _first_receipt_s(archive: Archive) -> float | None:

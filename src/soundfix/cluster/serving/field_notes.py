@@ -19,10 +19,12 @@ from soundfix.store.marks import (
     MAX_MARKS,
     Mark,
     decode_mark,
+    in_effect,
     keyed_marks,
     marked_incidents,
     marks_of,
     marks_since,
+    newest_verdict,
     next_mark_key,
 )
 from soundfix.store.queries import StoredIncident
@@ -41,9 +43,13 @@ class Choice(NamedTuple):
     own_s: Sequence[float]
     """The times of his own marks that have been stored since."""
 
+    def knew_of(self, mark: Mark) -> bool:
+        """Return whether he had been shown a mark, or had made it."""
+        return mark.time <= self.shown_s or mark.time in self.own_s
+
     def rival(self, marks: Sequence[Mark]) -> Mark | None:
         """Return the last verdict of others, unless he knew of it."""
-        verdicts = [mark for mark in marks if mark.decides and mark.time not in self.own_s]
+        verdicts = [mark for mark in in_effect(marks) if mark.decides and mark.time not in self.own_s]
         last = verdicts[-1] if verdicts else None
         return last if last and last.verdict != "seen" and last.time > self.shown_s else None
 
@@ -86,28 +92,31 @@ class Marks:
     ) -> Mark:
         """Return the mark as it is stored. One that only repeats the last adds none.
 
-        A note that comes under a new idempotency key is no repeat, as it was typed again.
+        A note or a taking back that comes under a new idempotency key is no repeat, as it was made again.
+        A taking back ends the verdict that the ranger saw in force.
         A `choice` raises `Overrules` if it would overrule a verdict that it did not know of. That may be
         among the marks that are `inherited` from incidents that this one has taken over from.
         """
 
         def decide() -> Change | str:
             marks = keyed_marks(self._settings, mark.incident)
+            earlier = list(heapq.merge((each for _, each in marks), inherited, key=lambda each: each.time))
+            seen = newest_verdict(in_effect([each for each in earlier if not choice or choice.knew_of(each)]))
+            ends = (seen.time if seen else 0.0) if mark.decides and mark.verdict == "seen" else None
             for key, last in marks[-1:]:
-                if msgspec.structs.replace(last, time=mark.time) == mark and not (
-                    mark.note and caller.request
+                if msgspec.structs.replace(last, time=mark.time, ends=None) == mark and not (
+                    (mark.note or ends) and caller.request
                 ):
                     return key
             if choice and mark.decides:
-                own = (each for _, each in marks)
-                rival = choice.rival(list(heapq.merge(own, inherited, key=lambda each: each.time)))
+                rival = choice.rival(earlier)
                 if rival and rival.verdict != mark.verdict:
                     raise Overrules(rival)
             if len(marks) >= MAX_MARKS:
                 raise InputError(f"this incident has {MAX_MARKS} marks, which is the limit")
             # Times rise in the order of storing, so that one of them can say how much a ranger was shown.
             time_s = max([mark.time, *(round(last.time + _MARK_STEP_S, 3) for _, last in marks[-1:])])
-            timed = msgspec.structs.replace(mark, time=time_s)
+            timed = msgspec.structs.replace(mark, time=time_s, ends=ends)
             return Change(next_mark_key(self._settings, mark.incident), _encode(timed))
 
         receipt = await write(self._replica, caller, decide)

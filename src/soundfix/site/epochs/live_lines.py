@@ -75,7 +75,7 @@ class Chosen(NamedTuple):
 
     def _bring_up_to_date(self, line: ArrayLine, row: int, state_since_s: float) -> None:
         heard = self.heard[row]
-        if _may_have_moved(line):
+        if may_have_moved(line):
             line.ellipse = None
         line.state = State(self.states.item(row)).name.lower()
         line.last_heard = _rounded(heard["received_s"], 1)
@@ -148,7 +148,7 @@ class LiveArrays:
         return number if number < len(self._states) else UNNUMBERED
 
 
-def _may_have_moved(line: ArrayLine) -> bool:
+def may_have_moved(line: ArrayLine) -> bool:
     """A rebooted array may have, if sounds refute its place or its reports have fitted no clock there."""
     is_unfit = line.state == "suspect" or line.refusal in ("no_match", "unheard")
     return line.reason in _MAY_HAVE_MOVED or (line.reason == "rebooted" and is_unfit)

@@ -1,16 +1,45 @@
-"""Why a test sound cannot be of use, as far as its place and its time alone show."""
+"""Why a test sound cannot be of use, and how many arrays heard it. Neither needs the arrays' clocks."""
 
 from collections.abc import Sequence
 
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.model.arrays import Floats
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.known_sound import KnownSound
+from soundfix.model.report import HEARTBEAT_KIND
 
 _EARSHOT_M = 5000.0  # No horn or shot is heard from farther, even over open ground.
 _HELD_S = 86400.0  # Arrays may have held their first reports for so long, until their gateway was up.
+_SPEED_MPS = 340.0
+_AGREEING_S = 3.0  # The reports of one sound come within this time, once each has had its travel taken off.
+_USUAL_TRAVEL_S = 1.0  # This stands for that of an array with no place.
+_NEAREST = 100
+LATEST_RECEIPT_S = _EARSHOT_M / _SPEED_MPS + _AGREEING_S
+"""A report that comes straight from its array is received within this time of its sound."""
+
+
+def travel_times_s(sound: KnownSound, arrays_lat_lon: Floats, with_unplaced: bool) -> Floats:
+    """Return by array when the sound would reach it, or NaN if it is not among the nearest."""
+    away_m = np.linalg.norm(
+        _in_space_m(arrays_lat_lon) - _in_space_m(np.array([(sound.lat, sound.lon)])), axis=1
+    )
+    reach_m = np.sort(away_m[away_m <= _EARSHOT_M])[:_NEAREST].max(initial=0.0)
+    others_s = np.where(np.isnan(away_m) & with_unplaced, _USUAL_TRAVEL_S, np.nan)
+    return np.where(away_m <= reach_m, away_m / _SPEED_MPS, others_s)
+
+
+def count_hearers(sound: KnownSound, reports: Table, travel_s: Floats) -> int:
+    """Return the most arrays whose reports agree on one moment at which the sound may have been made."""
+    made_s = reports["received_s"] - travel_s[reports["array"]]
+    fits = (reports["kind"] != HEARTBEAT_KIND) & (
+        abs(made_s - sound.time) <= sound.time_accuracy_s + _AGREEING_S
+    )
+    order = np.argsort(made_s[fits])
+    made_s, arrays = made_s[fits][order], reports["array"][fits][order].tolist()
+    stops = np.searchsorted(made_s, made_s + _AGREEING_S, "right").tolist()
+    return max((len(set(arrays[start:stop])) for start, stop in enumerate(stops)), default=0)
 
 
 def why_unused(sounds: Sequence[KnownSound], arrays_lat_lon: Floats, began_s: float) -> list[str | None]:

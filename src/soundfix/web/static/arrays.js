@@ -53,7 +53,7 @@ export class ArrayList {
     byId("array-export").onchange = ({ target }) => {
       const [format, which] = target.value.split(" ");
       target.value = "";
-      page.report(save("arrays", { format, search: searched(), to_visit: which && true }));
+      page.report(save("arrays", { format, ...(which ? { to_visit: true } : { search: searched() }) }));
     };
   }
 

@@ -7,6 +7,8 @@ import { csvOf, Edits, ownPosition, Removals, withoutLine } from "./fixes.js";
 const MOST_LISTED = 100;
 // The causes change with the map too, and take a large site a moment to work out.
 const CAUSES_EVERY_S = 30;
+// A crew waits to learn whether its sound was heard.
+const FRESH_EVERY_S = 4;
 // The site allows a minute for a sound's time, so until then the time of a failed tap suits the next sound too.
 const TAP_TIME_KEPT_MS = 60000;
 
@@ -14,7 +16,7 @@ export class KnownSounds {
   /** The newest first. */
   #sounds = [];
   /** Why some sounds are of no use, by the text of each. */
-  #unused = { causes: new Map(), atS: -Infinity, listed: "[]" };
+  #unused = { causes: new Map(), heard: new Map(), atS: -Infinity, listed: "[]" };
   #removals = new Removals();
   #edits;
   #page;
@@ -55,9 +57,11 @@ export class KnownSounds {
     // The answer may arrive after that of a later edit.
     if (this.#sounds === before) this.#take(answer);
     const listed = JSON.stringify(this.#sounds);
-    if (listed === this.#unused.listed && nowS() < this.#unused.atS + CAUSES_EVERY_S) return;
-    const { unused } = await get("test-sounds/unused");
-    this.#unused = { causes: new Map(unused.map((each) => [JSON.stringify(each.test_sound), each.cause])), atS: nowS(), listed };
+    const isFresh = this.#sounds.some(({ time, time_accuracy_s }) => nowS() < time + time_accuracy_s + CAUSES_EVERY_S);
+    if (listed === this.#unused.listed && nowS() < this.#unused.atS + (isFresh ? FRESH_EVERY_S : CAUSES_EVERY_S)) return;
+    const { unused, heard } = await get("test-sounds/unused");
+    const bySound = (rows) => new Map(rows.map((each) => [JSON.stringify(each.test_sound), each]));
+    this.#unused = { causes: bySound(unused), heard: bySound(heard), atS: nowS(), listed };
   }
 
   render() {
@@ -65,10 +69,11 @@ export class KnownSounds {
       const remove = element("button", "quiet", isGoing ? "Removed" : "Remove");
       remove.disabled = isGoing;
       remove.onclick = () => this.#remove(index, JSON.stringify(sound));
-      const cause = this.#unused.causes.get(JSON.stringify(sound));
-      const text = `${coordinates(sound)} ±${sound.accuracy_m} m${cause ? ` · not used: ${cause}` : ""}`;
-      // None is green, since the page cannot tell that any array heard it.
-      return item({ tone: isGoing ? "silent" : cause ? "bad" : "other", title: moment(sound.time), aside: remove, text });
+      const [unused, heard] = [this.#unused.causes, this.#unused.heard].map((each) => each.get(JSON.stringify(sound)));
+      const words = unused ? `not used: ${unused.cause}` : heard?.words;
+      const text = `${coordinates(sound)} ±${sound.accuracy_m} m${words ? ` · ${words}` : ""}`;
+      const tone = words?.startsWith("not used") ? "bad" : words?.startsWith("heard") ? "good" : "other";
+      return item({ tone: isGoing ? "silent" : tone, title: moment(sound.time), aside: remove, text });
     });
     fill(byId("sounds"), rows);
   }

@@ -114,6 +114,11 @@ class Page {
     }
   }
 
+  /** The service's filters for the summary on show, or null. */
+  get summaryQuery() {
+    return this.#summary.query;
+  }
+
   get isLimitedToSections() {
     return this.#ranger.isLimitedToSections;
   }
@@ -128,6 +133,7 @@ class Page {
     const [ranger, operator] = [this.#ranger, this.#operator];
     const regions = this.focus.withFarRegions(this.#regions).filter((region) => region.frame);
     ranger.render();
+    this.#summary.render();
     if (operating) operator.render();
     this.#map.scene = {
       regions,

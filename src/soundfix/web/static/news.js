@@ -4,7 +4,7 @@
 import { get } from "./api.js";
 import { ALERT_KINDS, toneOf } from "./dom.js";
 import { idNumber } from "./store.js";
-import { newestVerdict } from "./verdicts.js";
+import { inEffect, newestVerdict } from "./verdicts.js";
 
 // A sound that is older than this when the site publishes it, such as a recording, is listed without an alarm.
 const NEWS_S = 3600;
@@ -73,7 +73,7 @@ export class News {
 /** Each shot is news when it is heard and when it is located. A saw is news once, and again if it outlasts False. */
 function nameOf({ kind, event, incident, status }, marks) {
   if (toneOf(kind) === "gunshot" || !incident) return `${event} ${toneOf(kind)} ${status}`;
-  const mark = newestVerdict(marks);
+  const mark = newestVerdict(inEffect(marks));
   return `${incident} ${mark?.verdict === "false" && idNumber(event) > Number(mark.cursor) ? mark.time : status}`;
 }
 

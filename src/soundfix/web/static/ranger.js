@@ -21,6 +21,8 @@ const [DUSK_HOUR, DAWN_HOUR] = [18, 6];
 const MARKS_OVERLAP_S = 60;
 // An incident that is not listed comes back with its next sound, so the marks of this long are loaded too.
 const RECENT_MARKS_S = 86400;
+// An incident that has had no sound for this long has probably ended.
+const PAUSE_S = 3;
 const VAGUE_TIME_S = 10;
 const SUMMARY = { timeoutMs: 15000 };
 const ABSENCES = {
@@ -45,6 +47,7 @@ export class Ranger {
   #isFilterNew = false;
   #isLimited = false;
   #loadedBox;
+  #loadedChoice;
   /** An incident that was opened by its id, until the service has said what it is. */
   #awaited = null;
   #marksSinceS = 0;
@@ -68,6 +71,7 @@ export class Ranger {
     this.#alarm = new Alarm(this.news.unseen, (line) => this.#openNews(line));
     for (const [id, state] of Object.entries(recall("filters") ?? {})) Object.assign(byId(id), state);
     this.#span = chosenSpan() ?? this.#span;
+    this.#loadedChoice = choiceNow();
     byId("custom").hidden = byId("span").value !== "custom";
     for (const id of ["span", "since", "until", "filters", "section"]) byId(id).onchange = () => this.#filter();
     addEventListener("popstate", ({ state }) => this.#show(state?.incident ?? null));
@@ -137,6 +141,7 @@ export class Ranger {
   /** Fetch the history that the filters ask for, and the news since `heard`. Call the result to put them on show. */
   async load(heard) {
     const [span, store, askedS] = [chosenSpan() ?? this.#span, new Store(), nowS()];
+    const choice = choiceNow();
     const query = { ...timesOf(span), ...this.kinds, ...this.ground, order: "newest", limit: PAGE };
     const [page, { events }, { marks }, takeMissed] = await Promise.all([
       get("incidents", query),
@@ -153,7 +158,7 @@ export class Ranger {
       if (takeMissed(store)) this.#alarm.ring();
       this.#rows = this.#isFilterNew ? ROWS : Math.min(this.#rows, PAGE);
       [this.#span, this.store, this.#marksSinceS] = [span, store, askedS];
-      [this.#isFilterNew, this.#loadedBox] = [false, query.bbox];
+      [this.#isFilterNew, this.#loadedBox, this.#loadedChoice] = [false, query.bbox, choice];
       this.#next = page.next && { ...query, page: page.next };
     };
   }
@@ -191,6 +196,9 @@ export class Ranger {
     const { store } = this;
     if (store.stale.size > MAX_REFRESHES) return this.#page.reload();
     if (this.selected) store.stale.add(this.selected);
+    // The service weighs all of an incident's sounds, where the page has only taken the sharpest.
+    const isUnsummed = ({ count, cursor, summary, lastS }) => count > 1 && cursor !== summary?.cursor && lastS < nowS() - PAUSE_S;
+    for (const { id } of this.shown.slice(0, this.#rows).filter(isUnsummed).slice(0, MAX_REFRESHES / 2)) store.stale.add(id);
     for (const id of [...store.stale]) {
       // A line that comes meanwhile puts it in doubt again.
       store.stale.delete(id);
@@ -250,7 +258,10 @@ export class Ranger {
   render() {
     const backward = chosenSpan() === null;
     say(byId("span-error"), backward && "From must be before Until.");
-    byId("export").disabled = byId("found").hidden = backward;
+    const isSummary = !byId("summary").hidden;
+    byId("found").hidden = backward && !isSummary;
+    byId("export").disabled = isSummary ? !this.#page.summaryQuery : backward;
+    const isAwaited = this.#isChoiceAwaited();
     const wanted = ({ id, kind, firstS }) =>
       firstS < (this.#span.until ?? Infinity) &&
       byId(toneOf(kind)).checked &&
@@ -258,24 +269,30 @@ export class Ranger {
     const bounded = this.live && this.#rows === ROWS;
     const all = this.store.newestSince(timesOf(this.#span).since ?? -Infinity, bounded, this.selected);
     const selected = this.store.incidents.get(this.selected);
-    this.shown = all.filter((incident) => (!backward && wanted(incident)) || incident === selected);
+    this.shown = all.filter((incident) => (!backward && !isAwaited && wanted(incident)) || incident === selected);
     if (selected && !this.shown.includes(selected)) this.shown.push(selected);
-    this.unlocated = [...this.store.unlocated.values()].filter((line) => byId(toneOf(line.kind)).checked);
+    this.unlocated = [...this.store.unlocated.values()].filter((line) => !isAwaited && byId(toneOf(line.kind)).checked);
     [byId("browse").hidden, byId("detail").hidden] = [this.selected !== null, this.selected === null];
     if (this.selected === null) this.#renderList();
     else this.#renderDetail();
     this.#alarm.render(byId("incidents").hidden || document.hidden ? null : this.selected, (place) => this.position.wayTo(place));
   }
 
+  /** Whether the incidents that are loaded are of other times, or another section, than are now chosen. */
+  #isChoiceAwaited() {
+    return this.#isFilterNew && this.#loadedChoice !== choiceNow();
+  }
+
   #renderList() {
     const { shown, store, unlocated } = this;
     this.#list.render(store, shown.slice(0, this.#rows), unlocated, this.live);
     const { since, until } = this.#span;
+    byId("more").hidden = this.#isFilterNew || (!this.#next && shown.length <= this.#rows);
+    if (this.#isFilterNew) return void (byId("count").textContent = "Waiting for the site to send these…");
     byId("count").textContent =
       (this.#next || store.trimmed ? "The newest " : "") +
       countOf(shown, unlocated) +
       (this.live ? "" : ` from ${moment(since)}${until === undefined ? " on" : ` to ${moment(until)}`}`);
-    byId("more").hidden = !this.#next && shown.length <= this.#rows;
   }
 
   #renderDetail() {
@@ -323,6 +340,7 @@ export class Ranger {
   async #export() {
     const format = byId("export").value;
     byId("export").value = "";
+    if (!byId("summary").hidden) return save("incidents", { ...this.#page.summaryQuery, format });
     const verdict = byId("show-false").checked ? undefined : "confirmed,seen,none";
     await save("incidents", { ...timesOf(chosenSpan() ?? this.#span), ...this.kinds, ...this.ground, verdict, format });
   }
@@ -344,6 +362,8 @@ function chosenSpan() {
   const [since, until] = [chosen("since", dusk / 1000), chosen("until", undefined)];
   return since < (until ?? nowS()) ? { since, until } : null;
 }
+
+const choiceNow = () => ["span", "since", "until", "section"].map((id) => byId(id).value).join("\n");
 
 const rowOf = (id) => [...byId("list").children].find((row) => row.dataset.id === id);
 

@@ -10,15 +10,21 @@ const DAYS = ["summary-from", "summary-to"];
 const LISTED_SPOTS = 5;
 // A large site's year has millions of incidents.
 const PATIENT = { timeoutMs: 600000 };
+const RECOUNT_S = 60;
+// A count is repeated no sooner than this many times as long as it took.
+const RECOUNT_WAITS = 30;
 const VERDICTS = { confirmed: "Confirmed", false: "False", seen: "Seen", none: "No mark" };
 
 const dateOf = (timeMs) => new Date(timeMs).toISOString().slice(0, 10);
+const dueAfter = (beganS) => beganS + Math.max(RECOUNT_S, RECOUNT_WAITS * (nowS() - beganS));
 const totalOf = (counts) => Object.values(counts).reduce((sum, count) => sum + count);
 
 export class Summary {
   /** What the service last counted, while it is on show. */
   found = null;
   #loads = 0;
+  /** When the counts on show were asked for, and when they are next due. */
+  #counted = null;
   #page;
   #filters;
 
@@ -33,6 +39,7 @@ export class Summary {
       history.pushState({ summary: true }, "");
       this.followHistory();
     };
+    byId("summary-again").onclick = () => this.load();
     addEventListener("popstate", () => this.followHistory());
     for (const id of [...DAYS, "filters", "section"]) byId(id).addEventListener("change", () => this.load());
   }
@@ -45,21 +52,48 @@ export class Summary {
     this.load();
   }
 
+  /** The service's filters for what is counted, while the summary is open and its days are in order. */
+  get query() {
+    // The service reads a bare date as that day's start in the site's time zone.
+    const [from, to] = DAYS.map((id) => byId(id).value);
+    if (byId("summary").hidden || (from && to && from > to)) return null;
+    return { since: from || undefined, until: to ? dateOf(Date.parse(to) + DAY_MS) : undefined, ...this.#filters() };
+  }
+
+  /** Say how old the counts are, and count again as often as that is cheap. */
+  render() {
+    const counted = this.found && this.#counted;
+    byId("summary-age").hidden = !counted;
+    if (!counted) return;
+    say(byId("summary-when"), `Counted ${duration(nowS() - counted.atS)} ago.`);
+    if (!document.hidden && !counted.isRenewing && nowS() > counted.dueS) this.#renew(counted);
+  }
+
+  /** The old counts stay on show meanwhile, and also if this fails. */
+  async #renew(counted) {
+    const [load, atS] = [this.#loads, nowS()];
+    counted.isRenewing = true;
+    const found = await get("summary", this.query, PATIENT).catch(() => null);
+    Object.assign(counted, { isRenewing: false, dueS: dueAfter(atS) });
+    if (found && load === this.#loads) this.#take(found, atS);
+  }
+
+  #take(found, atS) {
+    this.#counted = { atS, dueS: dueAfter(atS) };
+    this.#show(found, `${plural(totalOf(found.verdicts), "incident")}. Days and hours are in ${found.time_zone}.`);
+  }
+
   async load() {
-    const load = ++this.#loads;
+    const [load, { query }] = [++this.#loads, this];
     this.#show(null, "Counting…");
     if (byId("summary").hidden) return;
-    // The service reads a bare date as that day's start in the site's time zone.
-    const [from, to] = [byId("summary-from").value, byId("summary-to").value];
-    if (from && to && from > to) return this.#show(null, "The first day must not be after the last.");
+    if (!query) return this.#show(null, "The first day must not be after the last.");
     const beganS = nowS();
     const showWait = () => load === this.#loads && say(byId("summary-state"), `Counting… ${duration(nowS() - beganS)}`);
     const timer = setInterval(showWait, 1000);
     try {
-      const span = { since: from || undefined, until: to ? dateOf(Date.parse(to) + DAY_MS) : undefined };
-      const found = await get("summary", { ...span, ...this.#filters() }, PATIENT);
-      const text = `${plural(totalOf(found.verdicts), "incident")}. Days and hours are in ${found.time_zone}.`;
-      if (load === this.#loads) this.#show(found, text);
+      const found = await get("summary", query, PATIENT);
+      if (load === this.#loads) this.#take(found, beganS);
     } catch (error) {
       if (load === this.#loads) this.#show(null, `That did not work: ${error.message}`);
     } finally {

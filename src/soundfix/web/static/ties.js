@@ -134,10 +134,7 @@ export class Ties {
       await this.#change("ties", file, { moved })
         .catch(withoutLine)
         .finally(() => (button.disabled = false));
-      if (fields().join() === adding.typed) {
-        byId("tie-form").reset();
-        byId("tie-moved").checked = moved;
-      }
+      if (fields().join() === adding.typed) byId("tie-form").reset();
       this.#adding = null;
     });
   }
@@ -163,6 +160,8 @@ export class Ties {
 
   async #change(path, body, query = {}, options = {}) {
     this.#set = await post(path, body, { ...LISTED, ...query }, options);
+    // The word that arrays were moved holds for one change, or every later tie would claim another move.
+    if (query.moved) byId("tie-moved").checked = false;
     const { change, changed, ignored_columns: ignored = [] } = this.#set;
     if (changed) (this.#undoable ??= []).push(change);
     const done = changed ? `Saved: ${describe(change)}.` : "The ties were already so.";

@@ -11,6 +11,17 @@ export const decides = (mark) => !isNote(mark) && !mark.keeps_verdict;
 export const covers = (mark, { lastS, joined }) =>
   mark.cursor === undefined ? !(lastS > mark.time) : joined <= Number(mark.cursor);
 
+/** Return the marks less the verdicts that were taken back, each with its author's earlier ones. */
+export function inEffect(marks) {
+  const isVerdict = (mark) => decides(mark) && mark.verdict !== "seen";
+  return marks.reduce((kept, mark) => {
+    if (mark.ends === undefined) return [...kept, mark];
+    const authors = kept.filter((each) => each.time === mark.ends && isVerdict(each)).map(({ by }) => by);
+    const isEnded = (each) => isVerdict(each) && authors.includes(each.by) && each.time <= mark.ends;
+    return [...kept.filter((each) => !isEnded(each)), { ...mark, keeps_verdict: true }];
+  }, []);
+}
+
 export function newestVerdict(marks) {
   const newest = marks.findLast(decides);
   return newest?.verdict === "seen" ? undefined : newest;
@@ -21,7 +32,7 @@ export function newestVerdict(marks) {
  * More sounds do not undo a ranger's having seen or confirmed it, but they may be true ones after False.
  */
 export function rulingMark(marks, incident) {
-  const words = marks.filter((mark) => !isNote(mark));
+  const words = inEffect(marks).filter((mark) => !isNote(mark));
   const covering = words
     .filter((mark) => mark.incident === incident.id)
     .filter((mark, _, own) => mark.cursor !== undefined || mark === own.findLast(decides))
@@ -33,7 +44,8 @@ export function rulingMark(marks, incident) {
 /** Return what each mark did, such as "confirmed", "note" or "false taken back". */
 export function wordsOf(marks) {
   return marks.map((mark, index) => {
-    const ended = decides(mark) && mark.verdict === "seen" && newestVerdict(marks.slice(0, index));
+    const earlier = marks.slice(0, index).filter(({ time }) => mark.ends === undefined || time === mark.ends);
+    const ended = decides(mark) && mark.verdict === "seen" && newestVerdict(earlier);
     return isNote(mark) ? "note" : ended ? `${ended.verdict} taken back` : mark.verdict;
   });
 }
