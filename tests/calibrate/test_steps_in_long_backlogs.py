@@ -9,7 +9,6 @@ from soundfix.calibrate.validate.checker import Checker
 from soundfix.simulator.scenario import Radio
 from tests.support.calibrate.driving import Drive, central, grove, true_xy
 from tests.support.calibrate.outages import Troubles
-from tests.support.open_bugs import open_bug
 
 busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
 
@@ -74,14 +73,12 @@ def test_a_step_that_is_older_than_the_reports_held_is_dated_by_landmarks():
     assert troubles.share_right(Drive(world, troubles.reports).until(1450).last, 150, 1300) > 0.99
 
 
-@open_bug("some arrays' stretches begin after their backlogs")
 def test_a_step_early_in_an_outage_of_twenty_minutes_is_dated():
     troubles, _ = western_outage(200, 1350, 150.0)
     last = Drive(troubles.world, troubles.reports).until(1500).last
     assert troubles.share_right(last, 150, 400, 0.2) > 0.99
 
 
-@open_bug("one array's step is left late in the backlog, and its stretch no longer reaches back")
 def test_every_array_s_step_is_dated_though_they_are_found_at_different_times():
     arrays = central(world := busy_grove(duration_s=1250.0), 12)
     troubles = Troubles(world).step(200, 3.0, arrays).cut_off(150, 1100, per_s=30, arrays=arrays)

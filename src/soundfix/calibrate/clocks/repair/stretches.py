@@ -153,13 +153,15 @@ class Stretch:
             firsts = np.flatnonzero(counts[_PLAIN_REPORTS:] - counts[:-_PLAIN_REPORTS] == _PLAIN_REPORTS)[-1:]
             lead_s = old["offset_s"] - working_map.radio.usual_s
             after_s = intake.leads.last_live_s(int(step["array"]), lead_s, abs(size_s) / 2)
-            if draining[reports["received_s"] == after_s].any():
+            # That delivery may be a heartbeat, which is not among these reports.
+            if draining[reports["received_s"] <= after_s][-1:].any():
                 after_s = -np.inf
             chosen &= reports["received_s"] > after_s
             live &= chosen & (rows == step["new"])
             chosen, before_s = chosen & ~live, float(made_s[live].min(initial=before_s))
         else:
-            firsts = np.flatnonzero(prompt & (rows == step["old"]))[-_SLIGHT_REPORTS:][:1]
+            # With fewer than so many, the stretch has no start, since a backlog may precede them all.
+            firsts = np.flatnonzero(prompt & (rows == step["old"]))[::-1][_SLIGHT_REPORTS - 1 :][:1]
         for first in reports[firsts]:
             chosen &= reports["id"] >= first["id"]
             chosen &= reports["array_time_s"] >= first["array_time_s"] + min(size_s, 0.0)
