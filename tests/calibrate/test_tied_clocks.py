@@ -9,7 +9,6 @@ from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_t
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS
-from tests.support.open_bugs import open_bug
 
 
 class Unsteady(Weathered):
@@ -183,7 +182,17 @@ def test_sounds_show_that_a_link_which_was_always_slower_has_recovered_in_a_rebo
     assert woods.wait(2 * HOUR_S).shoot_between_halves().shoot_between_halves().crack_s() < 0.2
 
 
-@open_bug("journal/bugs/steady-slower-link-is-not-learned.md")
+@pytest.mark.parametrize("links_s", [(0, 0.7, 1.6), (0, 0.8, 2, 3), (0, 1.5, 1.5, 1.5)])
+def test_sounds_from_anywhere_show_any_number_of_links(links_s):
+    woods = Unsteady(3)
+    woods.links_s[:] = np.resize(links_s, NUM_ARRAYS)
+    woods.wait(6 * HOUR_S)
+    for x_m, y_m in woods.rng.uniform(-500, 500, (12, 2)):
+        woods.sound(woods.now_s + 1, complex(x_m, y_m))
+        woods.wait(20, 5).wait(HOUR_S)
+    assert np.quantile(np.abs(woods.errors_s(woods.log[-1])), 0.8) < 0.3
+
+
 def test_sounds_show_two_links_that_have_always_been_slower():
     woods = Unsteady(1)
     woods.links_s[:] = np.arange(NUM_ARRAYS) % 3 * 1.4

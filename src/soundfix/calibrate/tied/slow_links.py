@@ -1,8 +1,8 @@
 """Finds the arrays whose link has always been slower than the others', which no receipt can show.
 
-Their clocks are late by that link's delay, so the onsets of a sound that both groups heard fall into two
-clusters. An echo or a second shot can do that once. But only a link does it with the same gap, for the same
-arrays, and from several spots. Each later sound then sorts its hearers, by those of them that are sorted.
+Their clocks are late by that link's delay, so the onsets of a sound fall into one cluster for each link. An
+echo or a second shot can do that once. But only links do it with the same gaps, for the same arrays, and from
+several spots. Each later sound then sorts its hearers, by those of them that are sorted.
 """
 
 from collections import deque
@@ -26,7 +26,7 @@ _MOST_GAP_S = 4.0  # Later reports may not have come when their sound is learned
 _CLUSTER_S = 0.25  # A rough fix and the arrays' own lags put an onset this far from its cluster's middle.
 _EARSHOT_HALF_RANGES = 1.5
 _LEAST_ARRAYS = 3  # of a cluster
-_CLUSTERED_SHARE = 0.75  # Two clusters hold this share of a sound's onsets, unlike a rifle's cracks.
+_CLUSTERED_SHARE = 0.75  # Clusters hold this share of a sound's onsets, unlike a rifle's cracks.
 _SPOT_M = 150.0  # Sounds that are nearer to each other may share their echoes.
 _LEAST_WITNESSES = 2  # So many arrays show that a cluster is on one link.
 _MAJORITY = 2  # A claim needs over so many times the support of its opposite.
@@ -45,14 +45,19 @@ class _Onsets(NamedTuple):
     def near(self, late_s: float) -> Ints:
         return np.asarray(self.arrays[np.abs(self.late_s - late_s) < _CLUSTER_S])
 
-    def split_s(self) -> float:
-        """Return how much later its second cluster is, or NaN if it does not fall into two."""
-        others_s = self.late_s[np.abs(self.late_s) > _LEAST_GAP_S - _CLUSTER_S]
-        if len(others_s) < _LEAST_ARRAYS or abs(split_s := _middle_s(others_s)) < _LEAST_GAP_S:
-            return np.nan
-        sizes = len(self.near(0.0)), len(self.near(split_s))
-        is_split = min(sizes) >= _LEAST_ARRAYS and sum(sizes) >= _CLUSTERED_SHARE * len(self.arrays)
-        return split_s if is_split else np.nan
+    def clusters_s(self) -> list[float]:
+        """Return the middles of its clusters, or none if many of its onsets lie between them."""
+        middles_s, left_s, count = list[float](), self.late_s, 0
+        while len(left_s) and len(near := self.near(middle_s := _middle_s(left_s))) >= _LEAST_ARRAYS:
+            if all(abs(middle_s - each) >= _LEAST_GAP_S for each in middles_s):
+                middles_s, count = [*middles_s, middle_s], count + len(near)
+            left_s = left_s[np.abs(left_s - middle_s) > _CLUSTER_S]
+        return middles_s if count >= _CLUSTERED_SHARE * len(self.arrays) else []
+
+    def less(self, links_s: Floats) -> "_Onsets":
+        """Return it with a delay taken off each array."""
+        late_s = self.late_s - links_s[self.arrays]
+        return self._replace(late_s=late_s - _middle_s(late_s))
 
 
 class SlowLinks:
@@ -84,38 +89,37 @@ class SlowLinks:
     def sort(self) -> bool:
         """Give each array the delay of the link that it seems to be on. Return whether any has changed."""
         runs = self._unstepped()
-        was_slow = np.zeros(int(self._receipts.runs["array"].max()) + 1, bool)
-        was_slow[runs["array"]] = runs["link_s"] > _LEAST_GAP_S
-        known_s = runs["link_s"][was_slow[runs["array"]]]
-        if not (gap_s := float(np.median(known_s)) if len(known_s) else self._repeated_gap_s(len(was_slow))):
+        were_s = np.zeros(int(self._receipts.runs["array"].max()) + 1)
+        were_s[runs["array"]] = runs["link_s"] * (runs["link_s"] > _LEAST_GAP_S - _CLUSTER_S)
+        if not (links_s := self._with_new_links(were_s)).any():
             return False
-        is_slow = self._with_guesses(_are_slow(list(self._heard), gap_s, was_slow))
-        if has_recovered := self._has_recovered(is_slow):
-            is_slow[:] = False
+        links_s = self._with_guesses(_sorted_s(list(self._heard), links_s))
+        if has_recovered := self._has_recovered(links_s > 0):
+            links_s[:] = 0.0
             self._heard.clear()
-        if not len(runs := runs[(is_slow != was_slow)[runs["array"]] & ~runs["stored"]]):
+        if not len(runs := runs[(links_s != were_s)[runs["array"]] & ~runs["stored"]]):
             return False
-        slower_s = np.zeros(len(was_slow))
-        slower_s[runs["array"]] = gap_s * is_slow[runs["array"]] - runs["link_s"]
+        slower_s = np.zeros(len(were_s))
+        slower_s[runs["array"]] = links_s[runs["array"]] - runs["link_s"]
         self._redate(slower_s, runs if has_recovered else self._receipts.runs)
         return True
 
     def _has_recovered(self, is_slow: Mask) -> bool:
         """Return whether the groups agreed in the last sounds that both heard. A reboot can hide that."""
         shared = [each for each in self._heard if _are_mixed(is_slow[each.arrays])][-_AGREEING_SOUNDS:]
-        agreed = [_are_mixed(is_slow[each.near(0.0)]) and np.isnan(each.split_s()) for each in shared]
+        agreed = [_are_mixed(is_slow[each.near(0.0)]) and len(each.clusters_s()) < 2 for each in shared]
         return sum(agreed) == _AGREEING_SOUNDS
 
-    def _with_guesses(self, is_slow: Mask) -> Mask:
-        """Put each array that has heard nothing yet on the slow link, if all its nearest hearers are."""
+    def _with_guesses(self, links_s: Floats) -> Floats:
+        """Put each array that has heard nothing yet on the fastest link of its nearest hearers."""
         stations = self._standing()
         heard = np.concatenate([self._evidence.seen["array"], *(each.arrays for each in self._heard)])
         has_heard = np.isin(stations["array"], heard)
         hearers, others = stations[has_heard], stations[~has_heard]
         if len(hearers) >= _NEIGHBOURS:
             nearest = KDTree(hearers["position_m"]).query(others["position_m"], _NEIGHBOURS)[1]
-            is_slow[others["array"]] = is_slow[hearers["array"][nearest]].all(axis=1)
-        return is_slow
+            links_s[others["array"]] = links_s[hearers["array"][nearest]].min(axis=1)
+        return links_s
 
     def _standing(self) -> Table:
         """Return the present stations that have places, in order of array."""
@@ -128,26 +132,19 @@ class SlowLinks:
         runs = self._receipts.runs[rows[rows != NO_ROW]]
         return np.asarray(runs[runs["step_s"] == 0])
 
-    def _repeated_gap_s(self, num_arrays: int) -> float:
-        """Return the gap by which sounds from several spots split the same arrays alike, or 0."""
-        splits_s = np.array([each.split_s() for each in self._heard])
-        if not (are_split := np.isfinite(splits_s)).any():
-            return 0.0
-        gap_s, spots = _middle_s(np.abs(splits_s[are_split])), list[complex]()
-        counts = np.zeros((2, num_arrays), np.int64)
-        for each, split_s in zip(self._heard, splits_s.tolist(), strict=True):
-            if abs(abs(split_s) - gap_s) < _CLUSTER_S and all(abs(each.xy_m - at) > _SPOT_M for at in spots):
-                spots.append(each.xy_m)
-                counts[0, each.near(min(split_s, 0.0))] += 1
-                counts[1, each.near(max(split_s, 0.0))] += 1
-        groups = counts > counts[::-1]
-        repeats, conflicts = (groups & (counts > 1)).sum(axis=1).min(), counts.all(axis=0).sum()
-        # A sound in which the two groups agreed speaks against a link, and for a step or a volley.
-        num_joint = sum(
-            groups[:, each.near(0.0)].sum(axis=1).min() >= _LEAST_WITNESSES for each in self._heard
-        )
-        is_link = repeats >= _LEAST_WITNESSES + conflicts and len(spots) > _MAJORITY * num_joint
-        return gap_s if is_link else 0.0
+    def _with_new_links(self, links_s: Floats) -> Floats:
+        """Return each array's delay, with any that a sound shows which the known ones leave in clusters."""
+        left = [each.less(links_s) for each in self._heard]
+        for sound, rest in list(zip(self._heard, left, strict=True))[::-1]:
+            groups = [rest.near(each) for each in rest.clusters_s()]
+            if len(groups) > 1 and len(groups := _borne_out(rest, groups, left)) > 1:
+                late_s = np.array([np.median(sound.late_s[np.isin(sound.arrays, each)]) for each in groups])
+                found_s, links_s = late_s - late_s.min() + links_s[sound.arrays].min(), links_s.copy()
+                for group, link_s in zip(groups, found_s.tolist(), strict=True):
+                    known_s = min([0.0, *links_s], key=lambda each: abs(each - link_s))
+                    links_s[group] = known_s if abs(known_s - link_s) < _LEAST_GAP_S - _CLUSTER_S else link_s
+                break
+        return links_s
 
     def _redate(self, slower_s: Floats, boots: Table) -> None:
         """Add a delay to each array's link in the boots of some runs, and date the kept sounds again."""
@@ -181,19 +178,41 @@ def _middle_s(times_s: Floats) -> float:
     return float(np.median(times_s[np.abs(apart_s) <= _CLUSTER_S]))
 
 
-def _are_slow(heard: list[_Onsets], gap_s: float, was_slow: Mask) -> Mask:
-    """Return, by array, whether more sounds put it on the slow link than on the fast one."""
-    votes = was_slow / 2
-    for _ in range(_RINGS):
-        signs, votes = np.sign(votes), was_slow / 2
+def _borne_out(sound: _Onsets, groups: list[Ints], heard: list[_Onsets]) -> list[Ints]:
+    """Return those of a sound's clusters that sounds from other spots have split from its first alike."""
+    kept, middles_s = groups[:1], sound.clusters_s()
+    for group, gap_s in zip(groups[1:], np.subtract(middles_s[1:], middles_s[0]).tolist(), strict=True):
+        spots, num_joint = [sound.xy_m], 0
         for each in heard:
-            early, middle, late = (each.near(side * gap_s) for side in (-1, 0, 1))
-            for_slow = len(early) + int(np.count_nonzero(signs[middle] > 0))
-            for_fast = len(late) + int(np.count_nonzero(signs[middle] < 0))
-            if for_slow >= max(_LEAST_WITNESSES, _MAJORITY * for_fast + 1):
-                votes[early] -= 1
-                votes[middle] += 1
-            elif for_fast >= max(_LEAST_WITNESSES, _MAJORITY * for_slow + 1):
-                votes[middle] -= 1
-                votes[late] += 1
-    return np.asarray(votes > 0)
+            first_s, second_s = (each.late_s[np.isin(each.arrays, some)] for some in (groups[0], group))
+            if min(len(first_s), len(second_s)) >= _LEAST_WITNESSES:
+                # A sound in which the two groups agreed speaks against a link, and for a step or a volley.
+                num_joint += _are_one_cluster(first_s, second_s)
+                is_new = all(abs(each.xy_m - at) > _SPOT_M for at in spots)
+                spots += [each.xy_m] * (is_new and _are_one_cluster(first_s, second_s - gap_s))
+        kept += [group] * (len(spots) > max(_MAJORITY * num_joint, 1))
+    return kept
+
+
+def _are_one_cluster(first_s: Floats, second_s: Floats) -> bool:
+    middle_s = _middle_s(np.append(first_s, second_s))
+    counts = [np.count_nonzero(np.abs(each - middle_s) < _CLUSTER_S) for each in (first_s, second_s)]
+    return bool(
+        min(counts) >= _LEAST_WITNESSES and sum(counts) >= _CLUSTERED_SHARE * (len(first_s) + len(second_s))
+    )
+
+
+def _sorted_s(heard: list[_Onsets], links_s: Floats) -> Floats:
+    """Return, by array, the one of these delays that most sounds give it."""
+    levels_s = np.union1d(links_s, [0.0])
+    votes = first = (links_s[:, None] == levels_s) * (levels_s > 0) / 2
+    for _ in range(_RINGS):
+        known, votes = (votes == votes.max(axis=1, keepdims=True)) & (votes > 0), first.copy()
+        for each in heard:
+            # By the link of its largest cluster, by hearer, and by that hearer's link.
+            fits = np.abs(levels_s[:, None, None] + each.late_s[:, None] - levels_s) < _CLUSTER_S
+            is_telling = (np.abs(each.late_s) >= _CLUSTER_S) & ~known[each.arrays].any(axis=1)
+            support = (fits & (known[each.arrays] | is_telling[:, None])).sum(axis=(1, 2))
+            if support.max() >= max(_LEAST_WITNESSES, _MAJORITY * np.sort(support)[-2] + 1):
+                votes[each.arrays] += fits[support.argmax()]
+    return np.asarray(levels_s[votes.argmax(axis=1)])
