@@ -62,7 +62,6 @@ def test_a_shot_is_located_although_every_clock_runs_half_a_percent_fast():
     assert len(woods.wait(12 * HOUR_S).fire())
 
 
-@open_bug("journal/bugs/time-slots-lock-the-lags.md")
 def test_the_slots_wait_is_allowed_for_although_shots_come_from_one_spot_on_the_hour():
     woods = Slotted(1).wait(3 * HOUR_S)
     for _ in range(4):

@@ -17,9 +17,9 @@ _SOONER_S = 0.5  # A detection may be sent this much sooner than a heartbeat on 
 _OVERTAKING_SHARE = 0.15
 # Two waits that are even within a slot differ by this many of their own sigmas, from the median to 90%.
 _SIGMAS_TO_TOP = 1.9
-# An array's detections go at once if their delays differ by under this share of that sigma, in a few pairs.
-_EVEN_SHARE, _FEWEST_PAIRS = 0.3, 3
-_SAME_SOUND_S = 60.0  # Reports that are nearer than this may have waited for one slot.
+# Detections that wait for slots are later than the heartbeats as often as they are sooner. They go at once
+# if the later ones are under this share of the others.
+_LATER_SHARE = 0.3
 
 
 class Waits(NamedTuple):
@@ -56,8 +56,7 @@ def find_waits(receipts: Table, runs: Table, spread_s: float) -> Waits | None:
         or len(np.unique(array[heard][steady][overtaking])) < _LEAST_ARRAYS
     ):
         return None if overtaking.any() else Waits()
-    received_s, hearer = receipts["received_s"][order][heard][steady], array[heard][steady]
-    differences_s = np.abs(np.diff(sooner_s))[(np.diff(hearer) == 0) & (np.diff(received_s) > _SAME_SOUND_S)]
+    later_s = (np.minimum(lead_s[before], lead_s[after]) - lead_s[heard])[steady]
     sigma_s = float(np.ptp(np.quantile(sooner_s, [0.5, 0.9]))) / _SIGMAS_TO_TOP
-    go_at_once = len(differences_s) >= _FEWEST_PAIRS and np.median(differences_s) < _EVEN_SHARE * sigma_s
+    go_at_once = (later_s > _SOONER_S + spread_s).sum() < _LATER_SHARE * overtaking.sum()
     return Waits(sigma_s, 0.0 if go_at_once else math.sqrt(3) * sigma_s)
