@@ -30,7 +30,7 @@ def assert_bounds_hold(troubles, until_s, lag_s):
         # A line holds only reports whose readings fit each other.
         errors_s = read_s[own] - made_s[own]
         own = own[np.abs(errors_s - np.sort(errors_s)[len(own) // 2]) < 0.5]
-        earliest_s, latest_s, _ = Onsets(read_s[own[0]], 0.05, reports[own], read_s[own]).bounds(spans)
+        earliest_s, latest_s, *_ = Onsets(read_s[own[0]], 0.05, reports[own], read_s[own]).bounds(spans)
         assert earliest_s < WORLD.header.start + made_s[own[0]] < latest_s
         widths_s.append(latest_s - earliest_s)
     assert len(widths_s) > 10 and np.median(widths_s) < lag_s + 2.0

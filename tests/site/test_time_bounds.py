@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from soundfix.site.dating.live_spans import LiveSpans
+from soundfix.site.feed.incidents import summarise
 from tests.support.locate.forest import START_S, numbered
 from tests.support.site import stage as scripted
 from tests.support.site import troubles
@@ -135,10 +136,10 @@ def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(st
     assert abs(first.location.time - START_S - 1000) < 1 or not states_ages
 
 
-def shots_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, restart=False, **columns):
+def lines_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, restart=False, **columns):
     """Some clocks change just as their links turn slower. The calibration follows receipts if all of them do.
 
-    Every array last delivered `before_s` earlier. Return the bounds of later shots, less their true times.
+    Every array last delivered `before_s` earlier. Return the lines of later shots, and their times.
     """
     times_s = before_s + np.arange(100, 290, 15)
     beats, later = heartbeats(before_s + np.arange(0, 300, 20)), shots(*times_s, count=20)
@@ -160,7 +161,13 @@ def shots_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, 
     if restart:
         stage.restart()
     stage.until(before_s + 380)
-    return np.array(sorted(map(bounds_s, stage.standing()), key=max)) - times_s[:, None]
+    return zip(sorted(stage.standing(), key=lambda line: line.time_latest), times_s, strict=True)
+
+
+def shots_behind_a_slower_link(*history, **more):
+    """Return the bounds of those shots, less their true times."""
+    lines = lines_behind_a_slower_link(*history, **more)
+    return np.array([np.subtract(bounds_s(line), time_s) for line, time_s in lines])
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -175,28 +182,38 @@ def test_bounds_hold_behind_a_link_that_turned_slower_unseen(before_s, change_s,
     assert (latest_s - earliest_s < min(before_s + 8, 45) + CLOSE_S).all()
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/time.md#limits")
+def holds_or_says_why_not(line, time_s, states_ages):
+    """Without ages, each of these histories gives exactly the reports of a harmless one."""
+    if states_ages:
+        return bounds_s(line)[0] < time_s < bounds_s(line)[1] and not line.steady_link_assumed
+    return line.steady_link_assumed and summarise([line]).steady_link_assumed
 
 
-@UNSEEN
-def test_bounds_hold_behind_a_link_that_turns_slower_by_a_minute_at_a_reboot():
-    earliest_s, latest_s = shots_behind_a_slower_link(900, -5000.0, lag_s=60.0, boot=1).T
-    assert (earliest_s < 0).all() and (latest_s > 0).all()
+@pytest.mark.parametrize("states_ages", [False, True])
+def test_bounds_hold_or_say_what_they_assume_if_a_link_turns_slower_by_a_minute_at_a_reboot(states_ages):
+    ages = {"age_s": 60.0} if states_ages else {}
+    lines = lines_behind_a_slower_link(900, -5000.0, lag_s=60.0, boot=1, **ages)
+    assert all(holds_or_says_why_not(line, time_s, states_ages) for line, time_s in lines)
 
 
-@UNSEEN
-def test_bounds_hold_between_a_step_and_its_reversal_in_one_backlog():
-    """Its reports are exactly those of true clocks and a shot at 203 s."""
-    backlog = held_until(shots(200), 600)
-    backlog["array_time_s"] += 3.0
-    stage = Stage(heartbeats([0, 30, 60, 700]), backlog)
+@pytest.mark.parametrize("step_s", [3.0, -3.0])
+@pytest.mark.parametrize("states_ages", [False, True])
+def test_bounds_hold_or_say_what_they_assume_between_a_step_and_its_reversal(states_ages, step_s):
+    """An age that would put a report before its sound is believed only if earlier ones have proved good."""
+    beats, backlog = heartbeats([0, 30, 60, 700]), shots(200)
+    if states_ages:
+        beats["age_s"] = 8.0 * (np.abs(beats["received_s"] - START_S - 30) < 10)
+        beats["received_s"] += beats["age_s"]
+        backlog["age_s"] = START_S + 600 - backlog["received_s"]
+    backlog["array_time_s"] += step_s
+    stage = Stage(beats, held_until(backlog, 600))
     stage.until(720)
-    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
-    assert earliest_s < 200 < latest_s
+    (line,) = stage.standing()
+    assert holds_or_says_why_not(line, 200, states_ages)
 
 
 def shots_behind_a_lag_that_grows_like_drift(states_ages):
-    """Return the bounds of some shots, less their true times, after a link has lost 20 µs a second for days.
+    """Return some shots' lines and true times, after a link has lost 20 µs a second for days.
 
     The calibration follows the receipts, as it must where crystals share such a drift.
     """
@@ -214,13 +231,13 @@ def shots_behind_a_lag_that_grows_like_drift(states_ages):
         stage.until(time_s + 8, step_s=2.0)
     stage.adopt(replace(GROVE, clocks=clocks))
     stage.until(end_s + 150)
-    return np.array(sorted(map(bounds_s, stage.standing()), key=max)) - times_s[:, None]
+    return zip(sorted(stage.standing(), key=lambda line: line.time), times_s, strict=True)
 
 
-@pytest.mark.parametrize("states_ages", [True, pytest.param(False, marks=UNSEEN)])
-def test_bounds_hold_behind_a_link_whose_lag_grows_as_slowly_as_clocks_drift(states_ages):
-    earliest_s, latest_s = shots_behind_a_lag_that_grows_like_drift(states_ages).T
-    assert (earliest_s < 0).all() and (latest_s > 0).all()
+@pytest.mark.parametrize("states_ages", [True, False])
+def test_bounds_hold_or_say_what_they_assume_if_a_lag_grows_as_slowly_as_clocks_drift(states_ages):
+    lines = shots_behind_a_lag_that_grows_like_drift(states_ages)
+    assert all(holds_or_says_why_not(line, time_s, states_ages) for line, time_s in lines)
 
 
 def test_stated_ages_keep_bounds_close_through_a_reboot_of_all_arrays():

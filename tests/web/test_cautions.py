@@ -18,7 +18,8 @@ from tests.support.web.scripted import Author
 def test_no_flag_is_left_out_of_the_list():
     fields = (*msgspec.structs.fields(Location), *msgspec.structs.fields(Incident))
     flags = {field.name for field in fields if field.type in (bool, bool | None)}
-    assert flags - {name for each in CAUTIONS for name in each.fields} == {"delayed"}
+    # These two say nothing against a line's position, kind or count.
+    assert flags - {name for each in CAUTIONS for name in each.fields} == {"delayed", "steady_link_assumed"}
     assert set(MayBe) == {each.value for each in CAUTIONS if each.value}
 
 

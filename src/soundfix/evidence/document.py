@@ -40,6 +40,7 @@ _TERMS = (
     "array reported, less what the given position predicts; after it stands the error that is usual for "
     "such a report. A report with large residuals counts for little. Times that end in Z are UTC."
 )
+_STEADY_LINK = "that the radio's delay was steady, since the reports do not say how long they waited"
 
 
 def write(evidence: Evidence, secret: bytes) -> bytes:
@@ -130,6 +131,7 @@ def _facts(evidence: Evidence) -> Iterator[tuple[str, object]]:
     yield "Last sound", incident.events > 1 and local(incident.last_time)
     yield "Not before", local(incident.time_earliest)
     yield "Not after", local(incident.time_latest)
+    yield "Those bounds assume", incident.steady_link_assumed and _STEADY_LINK
     yield "Position", _place(incident)
     yield "95% ellipse", _ellipse(incident)
     for caution in cautions_of(incident):

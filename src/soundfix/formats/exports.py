@@ -25,7 +25,7 @@ Row = Mapping[str, Any]
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 _BOUNDS = ("time_earliest", "time_latest")
-_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be")
+_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be", "steady_link_assumed")
 EVENT_COLUMNS = (
     "event",
     "kind",
@@ -43,6 +43,7 @@ EVENT_COLUMNS = (
     "unconfirmed",
     "may_repeat",
     "may_be",
+    "steady_link_assumed",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -61,6 +62,7 @@ INCIDENT_COLUMNS = (
     "unconfirmed",
     "possible_repeats",
     "may_be",
+    "steady_link_assumed",
 )
 ARRAY_COLUMNS = (
     "array",

@@ -95,6 +95,9 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     """With `time_latest`, it bounds the sound's time by every reading of the clocks that is not refuted.
     A retraction has neither, nor has a line that was published by release 0.5.0 or an earlier one."""
     time_latest: float | None = None
+    steady_link_assumed: bool | None = None
+    """True if too few of its reports state their ages. Those bounds then hold only if no link has changed,
+    and no clock has been set and put back, in a way that receipts cannot show."""
     published: float
     frame: str | None = None
     region: str | None = None

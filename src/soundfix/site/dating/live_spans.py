@@ -88,6 +88,8 @@ class LiveSpans:
         self._arrays, self._rows = roster.arrays, np.zeros(0, SPANS)
         self.radio = Radio()
         self.num_deliveries = 0
+        self.ahead_s = 0.0
+        """How far the service's clock, and so every receipt, is known to be ahead of true time."""
         self._unseeded: Ints | None = None
         """The arrays whose past is still to be taken from an epoch. None stands for all."""
         self._proven_lag = -math.inf, 0.0

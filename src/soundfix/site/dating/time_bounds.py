@@ -44,6 +44,8 @@ class Bounds(NamedTuple):
     latest_s: float
     is_open: bool
     """Whether further deliveries may narrow them."""
+    assumes_steady_link: bool
+    """Whether too few of the reports state their ages, so that only receipts say how long they took."""
 
 
 class Onsets(NamedTuple):
@@ -62,7 +64,7 @@ class Onsets(NamedTuple):
         """Return the bounds by the deliveries so far. The spans learn what they say of the arrays' links."""
         radio = spans.radio.usual_s, spans.radio.tolerance_s
         times_s = float(self.time_s), float(self.error_s), float(self.lasted_s)
-        return Bounds(*_bounds(*times_s, self.reports, self.onsets_s, spans.rows, *radio))
+        return Bounds(*_bounds(*times_s, self.reports, self.onsets_s, spans.rows, *radio, spans.ahead_s))
 
 
 class Dated:
@@ -84,10 +86,11 @@ class Dated:
         clock_rows, self._onsets_s = index.read(reports)
         self._results = _date(
             self._sounds, np.array(self.edges), reports, clock_rows, self._onsets_s, calibration.clocks,
-            calibration.placements, spans.rows, spans.radio.usual_s, spans.radio.tolerance_s,
+            calibration.placements, spans.rows, spans.radio.usual_s, spans.radio.tolerance_s, spans.ahead_s,
         )  # fmt: skip
         self.bounds = [
-            Bounds(first_s, last_s, is_open > 0) for first_s, last_s, is_open, _ in self._results.tolist()
+            Bounds(first_s, last_s, is_open > 0, assumes > 0)
+            for first_s, last_s, is_open, assumes, _ in self._results.tolist()
         ]
 
     def onsets(self, row: int) -> Onsets:
@@ -117,9 +120,10 @@ def _date(
     spans: Table,
     usual_s: float,
     tolerance_s: float,
+    ahead_s: float,
 ) -> Floats:
     """Return a row for each `_sound`: its `Bounds`, and `Onsets.lasted_s`. It replaces a bang's onsets."""
-    results = np.empty((len(sounds), 4))
+    results = np.empty((len(sounds), 5))
     for report in range(len(reports)):
         fetch(spans[reports[report]["array"]], spans.itemsize // LINE_BYTES + 1)
         if clock_rows[report] != NO_ROW:
@@ -135,10 +139,12 @@ def _date(
                     onsets_s[report] = time_s + ways_s[report - first]
                 else:
                     lasted_s = np.fmax(lasted_s, time_s + ways_s[report - first] - onsets_s[report])
-        results[row, 0], results[row, 1], results[row, 2] = _bounds(
-            time_s, error_s, lasted_s, reports[first:stop], onsets_s[first:stop], spans, usual_s, tolerance_s
+        own = slice(first, stop)
+        earliest_s, latest_s, is_open, assumes = _bounds(
+            time_s, error_s, lasted_s, reports[own], onsets_s[own], spans, usual_s, tolerance_s, ahead_s
         )
-        results[row, 3] = lasted_s
+        results[row, 0], results[row, 1], results[row, 2] = earliest_s, latest_s, is_open
+        results[row, 3], results[row, 4] = assumes, lasted_s
     return results
 
 
@@ -152,11 +158,13 @@ def _bounds(
     spans: Table,
     usual_s: float,
     tolerance_s: float,
-) -> tuple[float, float, bool]:
+    ahead_s: float,
+) -> tuple[float, float, bool, bool]:
     """Return the fields of `Bounds`, from those of `Onsets`."""
-    before_s, after_s, is_open = _errors_s(reports, onsets_s, time_s, spans, usual_s, tolerance_s)
-    earliest_s = time_s - lasted_s - before_s - error_s - _HIDDEN_DELAY_S - usual_s
-    return np.floor(earliest_s * 100) / 100, np.ceil((time_s + after_s + error_s) * 100) / 100, is_open
+    before_s, after_s, is_open, num_aged = _errors_s(reports, onsets_s, time_s, spans, usual_s, tolerance_s)
+    earliest_s = time_s - lasted_s - before_s - error_s - _HIDDEN_DELAY_S - usual_s - ahead_s
+    latest_s, assumes = time_s + after_s + error_s, num_aged <= min(_STRAYS, len(reports) - 1)
+    return np.floor(earliest_s * 100) / 100, np.ceil(latest_s * 100) / 100, is_open, assumes
 
 
 @brief
@@ -177,14 +185,18 @@ def _ways_s(
 @brief
 def _errors_s(
     reports: Table, onsets_s: Floats, time_s: float, rows: Table, usual_s: float, tolerance_s: float
-) -> tuple[float, float, bool]:
-    """Return how much earlier and how much later than they are read some reports may have been made."""
-    count, num_refuting, num_in_breaks, is_open = len(reports), 0, 0, False
+) -> tuple[float, float, bool, int]:
+    """Return how much earlier and how much later than they are read some reports may have been made.
+
+    Also return `Bounds.is_open`, and the number of reports whose ages are believed.
+    """
+    count, num_refuting, num_in_breaks, num_aged, is_open = len(reports), 0, 0, 0, False
     befores_s, afters_s, delays_s, lags_s, room = np.empty((5, count))
     for i in range(count):
         report, onset_s = reports[i], time_s if np.isnan(onsets_s[i]) else onsets_s[i]
         row = rows[report["array"]]
         heard_s = _heard_s(report, -np.inf if row["has_good_ages"] else onset_s, tolerance_s)
+        num_aged += row["link"]["states_ages"] and heard_s == report["received_s"] - report["age_s"]
         read_s, delays_s[i] = onset_s + usual_s, heard_s - onset_s
         earliest_s, latest_s = made_between(row, report["array_time_s"], heard_s, read_s, tolerance_s)
         befores_s[i], afters_s[i] = max(read_s - earliest_s, 0.0), max(latest_s - onset_s, 0.0)
@@ -201,7 +213,7 @@ def _errors_s(
         link = rows[reports[i]["array"]]["link"]
         if max(link["fell_before_s"], link["raised_s"]) <= reports[i]["received_s"] <= link["heard_s"]:
             heed_sound(link, time_s, delays_s[i] - usual_s + before_s, shared_s, tolerance_s)
-    return before_s, _ranked(afters_s, rank, room), is_open
+    return before_s, _ranked(afters_s, rank, room), is_open, num_aged
 
 
 @kernel

@@ -215,6 +215,7 @@ class FeedWriter:
             time=time_s,
             time_earliest=min(bounds.earliest_s, round(sound.earliest_s, 2)),
             time_latest=bounds.latest_s,
+            steady_link_assumed=bounds.assumes_steady_link or None,
             published=self.now_s,
             region=UNPLACED,
             region_bbox=sound.area,
@@ -280,6 +281,7 @@ class FeedWriter:
         for row, ((_, line, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
             force_setattr(line.location, "time_earliest", bounds.earliest_s)
             force_setattr(line.location, "time_latest", bounds.latest_s)
+            force_setattr(line.location, "steady_link_assumed", bounds.assumes_steady_link or None)
             first, stop = dated.edges[row], dated.edges[row + 1]
             force_setattr(line, "labels", labels[first * LABEL_BYTES : stop * LABEL_BYTES])
             if _is_wide(line.location, bounds):

@@ -40,6 +40,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     time_earliest: float | None = None
     """No sound of it was made before this, or after `time_latest`. Absent if any of its events lacks them."""
     time_latest: float | None = None
+    steady_link_assumed: bool | None = None
+    """True if any of its events says so."""
     published: float
     delayed: bool = False
     frame: str | None = None
@@ -79,6 +81,7 @@ def summarise(events: Sequence[Location]) -> Incident:
         may_be=doubted.may_be if doubted else None,
         first_time=min(times),
         last_time=max(times),
+        steady_link_assumed=any(event.steady_link_assumed for event in live) or None,
         published=newest.published,
         delayed=bool(live) and all(event.delayed for event in live),
         cursor=newest.cursor,

@@ -95,6 +95,7 @@ PIECES = (
     Piece(35, ',"time":', TIME, decimals=4),
     Piece(19, ',"time_earliest":', TIME, decimals=2),
     Piece(20, ',"time_latest":', TIME, decimals=2),
+    Piece(40, ',"steady_link_assumed":true'),
     Piece(36, ',"published":', PUBLISHED),
     Piece(21, ',"frame":"', TEXT, '"'),
     Piece(22, ',"region":"', TEXT, '"'),
