@@ -1,5 +1,7 @@
 """Where a map still falls short of its targets. Each reason names the journal file that says why."""
 
+import json
+import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -10,6 +12,7 @@ from bench.third_world import Switches, write_world
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.folder import write_world as write_stage
 from soundfix.simulator.scenario import SCENARIOS
+from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.truth import make_world
 from tests.support.calibrate.driving import calibrated, grove
@@ -73,12 +76,28 @@ def test_a_clock_step_of_5_ms_is_recorded():
     assert np.isfinite(churn.relearned_s(trial, churn.calibrate(trial.world, trial.reports))[stepped]).all()
 
 
+@pytest.fixture(scope="module")
+def step_on_a_slow_radio(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("step")
+    world = make_world("quiet", 1, folder, num_arrays=60, duration_s=600, silence_s=0.0)
+    clock_steps.spoil(folder, world, clock_steps.draw_steps(world, 0.5, 1.0, []), [])
+    return replay_and_score(folder)
+
+
+def test_the_copies_that_a_step_of_a_second_makes_on_a_slow_radio_say_so(step_on_a_slow_radio):
+    trial, lines = step_on_a_slow_radio, step_on_a_slow_radio.lines("locations")
+    marked = {line["event"] for line in lines if line.get("may_repeat")}
+    assert len(marked) < 0.1 * len({line["event"] for line in lines}) and trial.figures["twins.left"] == 0
+    (folder := trial.result.with_name("unmarked")).mkdir()
+    shutil.copy(trial.result / "calibration.jsonl", folder)
+    unmarked = (json.dumps(line) + "\n" for line in lines if line["event"] not in marked)
+    (folder / "locations.jsonl").write_text("".join(unmarked))
+    assert score_result(trial.world, folder).figures["twins.ever"] <= 0.01
+
+
 @known("r16-r35-r36-slight-steps-and-quiet-time")
-def test_a_step_of_a_second_on_a_slow_radio_doubles_and_loses_no_sounds(tmp_path):
-    world = make_world("quiet", 1, tmp_path, num_arrays=60, duration_s=600, silence_s=0.0)
-    clock_steps.spoil(tmp_path, world, clock_steps.draw_steps(world, 0.5, 1.0, []), [])
-    figures = replay_and_score(tmp_path).figures
-    assert figures["twins.ever"] <= 0.01 and figures["recall.four"] >= 0.995
+def test_a_slow_radio_s_step_of_a_second_leaves_every_sound_its_position(step_on_a_slow_radio):
+    assert step_on_a_slow_radio.figures["recall.four"] >= 0.995
 
 
 @known("r39-crowd")

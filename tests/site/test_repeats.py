@@ -41,3 +41,14 @@ def test_a_live_copy_among_other_sounds_is_marked_at_once_and_then_merged():
     assert sum(bool(line.may_repeat) for line in stage.standing()) == 1
     stage.until(70)
     assert len(stage.standing()) == len(times_s) + 1 and stage.standing("retracted")[0].merged_into
+
+
+@pytest.mark.parametrize("late_s", [1.0, -1.0, 2.8])
+def test_every_copy_that_a_step_makes_in_a_volley_is_marked(late_s):
+    before = numbered(*(hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (20, 24.3)))
+    after = numbered(*(hear(GROVE, *SPOTS_M[0], time_s, count=14) for time_s in (31, 37.6, 45)))
+    after["array_time_s"][after["array"] % 2 == 0] -= late_s
+    stage = Stage(before, after)
+    stage.until(60)
+    firsts = [each.location for each in stage.feed if each.location.revision == 1]
+    assert len(firsts) == 8 and sum(not line.may_repeat for line in firsts) == 5

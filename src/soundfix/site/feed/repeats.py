@@ -3,13 +3,19 @@
 A second event of one sound can look just like a second shot. To lose a shot is worse than to count one twice,
 so such an event is published, and is marked if it has one of these signs:
 
-- No array gave a report to both events, as when some clocks have stepped.
+- No array gave a report to both events, as when some clocks have stepped or a link is slow. Any of the
+  incident's last few sounds may be the other, and any time may lie between them.
 - It is a shot of the same moment as the other, and far vaguer. The other's cracks and echoes may make it.
 - Nearly every recent shot has been followed at once by another, as when detectors fire twice.
 """
 
+from collections import deque
+
+from cachetools import LRUCache
+
 from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
 from soundfix.model.location import Location
+from soundfix.site.dating.link_lags import LONGEST_FALL_S
 from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
 from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.published import Published
@@ -25,6 +31,9 @@ _PRIOR_SINGLES = 1.0  # So many single shots are assumed at first. Three double 
 _SAME_EVENT_S = 0.04  # Revisions move an event's time by less than this, and no gun fires so fast.
 _DEAF_S = 0.5  # Two real sounds within this time may share no array, as detectors stay deaf. Both must stand.
 _SETTLED_S = 10.0  # By this time after its first line, an event has all its prompt reports.
+_HIDDEN_STEP_S = 4.0  # The receipts of even a slow radio show a longer step.
+_LOUD_REPORTS = 6
+_RECENT_SOUNDS, _RECENT_INCIDENTS = 4, 2000
 _MOST_COMPARED = 2  # Each look costs a job. A step that makes more is soon found, and swept.
 
 
@@ -37,6 +46,8 @@ class Repeats:
         """Fading counts of the shots that began an incident, and of those that followed one at once."""
         self._copies = list[Revision]()
         """The first lines that shared no array with the sound before them, oldest first."""
+        self._recent = LRUCache[str | None, deque[list[str]]](_RECENT_INCIDENTS)
+        """By incident: its newest sounds, each as the events that may be of it."""
 
     @property
     def pending(self) -> bool:
@@ -54,9 +65,9 @@ class Repeats:
                 self._num_first = _KEPT_SHARE * self._num_first + 1
                 self._num_second *= _KEPT_SHARE
             return not is_first
-        other = self._published.events.get(beside.event)
+        other, has_twin = self._published.events.get(beside.event), self._has_twin(new, beside.event)
         if beside.silence_s > _MOMENT_S or not (other and other.report_ids):
-            return False
+            return has_twin
         is_quick = line.kind == SHOT and beside.silence_s < LONGEST_GAP_S
         self._num_second += is_new_shot and is_quick and beside.span_s < _SAME_EVENT_S
         if self._arrays(new).isdisjoint(self._arrays(other)):
@@ -65,9 +76,8 @@ class Repeats:
             if is_first and is_live and beside.silence_s > _DEAF_S:
                 self._copies.append(new)
             return True
-        return _may_be_remains(line, other.location) or (
-            is_quick and self._num_second > _DOUBLED_SHARE * self._num_first
-        )
+        is_habit = is_quick and self._num_second > _DOUBLED_SHARE * self._num_first
+        return has_twin or is_habit or _may_be_remains(line, other.location)
 
     def take_copies(self, now_s: float) -> list[Revision]:
         """Return the lines that may be copies by other clocks, once they are ready to be compared."""
@@ -75,8 +85,34 @@ class Repeats:
         taken, self._copies = self._copies[:count], self._copies[count:]
         return taken[:_MOST_COMPARED]
 
+    def _has_twin(self, new: Revision, beside: str) -> bool:
+        """Note a line, and return whether it shares no array with one of its incident's recent sounds."""
+        line = new.location
+        sounds = self._recent.setdefault(line.incident, deque([[beside]], _RECENT_SOUNDS))
+        if own := next((names for names in sounds if line.event in names), None):
+            return self._is_twin(new, own[: own.index(line.event)])
+        twins = next((names for names in reversed(sounds) if self._is_twin(new, names)), None)
+        if twins is None:
+            sounds.append([line.event])
+        else:
+            twins.append(line.event)
+        return twins is not None
+
+    def _is_twin(self, new: Revision, names: list[str]) -> bool:
+        others = [each for each in map(self._published.events.get, names) if each and each.report_ids]
+        # A sound whose copies have been merged already lacks some of its arrays, as if it had another.
+        if not (others and len(others) == len(names) and _may_be_one(new, others[0])):
+            return False
+        return self._arrays(new).isdisjoint(set().union(*map(self._arrays, others)))
+
     def _arrays(self, line: Revision) -> set[int]:
         return set(line.arrays if line.labels else self._labels.arrays(line.report_ids).tolist())
+
+
+def _may_be_one(new: Revision, other: Revision) -> bool:
+    """A faint sound may share no array with its neighbours by chance, so it counts only at about one time."""
+    apart_s = abs((new.location.time or 0.0) - (other.location.time or 0.0))
+    return apart_s < _HIDDEN_STEP_S or (apart_s < LONGEST_FALL_S and len(other.report_ids) >= _LOUD_REPORTS)
 
 
 def _may_be_remains(line: Location, other: Location) -> bool:
