@@ -19,6 +19,7 @@ from soundfix.cluster.connections import Port
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.worker import WorkerEnded
+from soundfix.cluster.serving.peers import Peers
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.model.errors import InputError
 from soundfix.model.report import HEARTBEAT_KIND
@@ -32,7 +33,6 @@ from soundfix.store.marks import Mark
 from soundfix.store.records import LEADER, Feed, decode_entry
 from tests.support.cluster.service import cluster, new_cluster, stored_reports  # noqa: F401
 from tests.support.cluster.simulation import CalibratorWorker, CoreWorker
-from tests.support.open_bugs import open_bug
 from tests.support.store.ledgers import BASE, START_S, Store, name_of, report
 
 # ruff: noqa: F811
@@ -289,7 +289,6 @@ def test_a_wrong_clock_is_not_followed_when_its_node_starts_first(new_cluster):
         assert first.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
 
 
-@open_bug("The service's clock never steps back, and makes up only a millisecond a second")
 def test_a_lone_node_keeps_true_time_once_its_fast_clock_has_been_put_right(new_cluster):
     with new_cluster(num_nodes=1) as cluster:
         (node,) = cluster.nodes
@@ -298,6 +297,34 @@ def test_a_lone_node_keeps_true_time_once_its_fast_clock_has_been_put_right(new_
         node.skew_s = 0.0
         cluster.run(60)
         assert node.service.now_s() == pytest.approx(cluster.wall_s, abs=1)
+
+
+@pytest.mark.parametrize("num_nodes", [1, 3])
+def test_a_fast_clock_that_is_put_right_amid_reports_is_followed_and_never_steps_back(new_cluster, num_nodes):
+    with new_cluster(num_nodes=num_nodes) as cluster:
+        for node in cluster.nodes:
+            node.skew_s = 20.0
+        cluster.start()
+        for node in cluster.nodes:
+            node.skew_s = 0.0
+        node, times_s = cluster.nodes[0], []
+        for seq in range(100):
+            cluster.call(node, node.service.submit([report(seq=seq)]))
+            cluster.run(0.3)
+            times_s.append(node.service.now_s())
+        assert times_s == sorted(times_s)
+        for node in cluster.nodes:
+            assert node.service.now_s() == pytest.approx(cluster.wall_s, abs=0.2)
+
+
+@pytest.mark.parametrize(("skew_s", "ahead_s"), [(3600.0, 3600.0), (1e9, 0.0)])
+def test_a_clock_that_is_too_far_ahead_to_wait_for_runs_on_and_knows_its_error(skew_s, ahead_s):
+    peers = Peers("n1", 1, 0.0, 2e9)
+    for now_s, wall_s in (0.0, 2e9), (1.0, 2e9 + 1 - skew_s), (11.0, 2e9 + 11 - skew_s):
+        peers.steer_clock(now_s, wall_s, 0.0)
+        peers.clock_in_use = True
+    assert peers.clock_s(11.0) - 2e9 == pytest.approx(11, abs=0.1)
+    assert peers.ahead_s == pytest.approx(ahead_s, abs=0.1)
 
 
 def test_a_clock_that_is_behind_the_log_loses_to_one_that_is_not(cluster):

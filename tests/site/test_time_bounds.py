@@ -34,6 +34,14 @@ def test_a_prompt_shot_has_close_bounds():
     assert 70 - CLOSE_S / 2 < earliest_s < 70 < latest_s < 70 + CLOSE_S / 2
 
 
+def test_bounds_reach_back_by_as_much_as_the_service_s_clock_is_known_to_be_ahead():
+    stage = Stage(heartbeats(np.arange(0, 120, 30)), shots(70))
+    stage.site.clock_ahead_s = 3600.0
+    stage.until(120)
+    ((earliest_s, latest_s),) = map(bounds_s, stage.standing())
+    assert 70 - CLOSE_S / 2 < earliest_s + 3600 < 70 < latest_s
+
+
 def test_a_backlog_is_wide_until_its_clocks_are_seen_to_have_run_on():
     stage = Stage(heartbeats([0, 30, 60, 700]), held_until(shots(200), 600))
     stage.until(690)

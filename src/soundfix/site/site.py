@@ -103,6 +103,8 @@ class Site:
         """Whether enough other cores stand by to take over from the leader. The caller sets it."""
         self.holds_old_debts = False
         """As `Backfill.holds_old`."""
+        self.clock_ahead_s = 0.0
+        """As `LiveSpans.ahead_s`. The caller sets it."""
         self.is_shed = False
         """Whether it must be cold unless it leads, because its machine is full. The caller sets it too."""
         self._withdrawals: Sequence[Withdrawn] = ()
@@ -318,7 +320,7 @@ class Site:
 
     def decide(self, now_s: float) -> Batch | None:
         """Return what is new for the feed, if leading. `now_s` is on the clock of `received_s`."""
-        leader = self._leader
+        leader, self._spans.ahead_s = self._leader, self.clock_ahead_s
         if leader:
             leader.backfill.holds_old = self.holds_old_debts
             leader.begin(None if self._instant else now_s)

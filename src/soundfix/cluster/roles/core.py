@@ -393,6 +393,7 @@ class Core:
             self._replica.rest.is_resting,
             sheds=not self.reads_all and time.monotonic() - self._node.strained_s < _SHED_S,
             holds_old_debts=self._node.holds_old_debts(),
+            clock_ahead_s=presence.peers.ahead_s,
         )
 
 

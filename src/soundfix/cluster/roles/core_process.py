@@ -153,6 +153,7 @@ class CoreHost:
                 self._status = message
                 self._site.is_spare, self._site.is_shed = message.is_spare, message.sheds
                 self._site.holds_old_debts = message.holds_old_debts
+                self._site.clock_ahead_s = message.clock_ahead_s
             case Planned():
                 self._hear()
                 self._site.assign(message.assignment())

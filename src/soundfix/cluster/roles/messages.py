@@ -48,6 +48,8 @@ class Status(_Message):
     """Whether the node's standbys must go cold, to leave the CPU to the parts that it holds."""
     holds_old_debts: bool = False
     """Whether the backfill of the distant past must wait, to leave the CPU to the node's districts."""
+    clock_ahead_s: float = 0.0
+    """As `Peers.ahead_s`."""
 
 
 class Exclude(_Message):

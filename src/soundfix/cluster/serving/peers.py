@@ -1,7 +1,9 @@
 """What heartbeats say of the other nodes, and the clock that all of them keep by it. No I/O.
 
 The service's clock follows the median of the machines' clocks, so one that is wrong moves nothing, not
-even on its own machine. Once a node has used that clock it never steps back: it runs slightly slow.
+even on its own machine. Once a node has used that clock it never steps back. If it is ahead, it stands still
+until it is right, which the calibrator takes for one step of all arrays. If that would hold sounds up for too
+long, or is not worth it, it runs slightly slow instead.
 `now_s` here is always this machine's monotonic time; an offset is a clock less that time.
 """
 
@@ -37,6 +39,8 @@ _AGREE_S = 0.1
 # A clock that is further than this behind a time in the log is certainly wrong.
 _BEHIND_S = 1.0
 _SLEW = 0.001  # seconds a second: slow enough for the calibrator to take as drift
+_LONGEST_STANDSTILL_S = 60.0  # no sound is published meanwhile
+_UNSET_S = 86_400.0  # a clock that is further behind the log was never set, and says nothing of true time
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,7 +86,10 @@ class Peers:
 
     def __init__(self, name: str, num_replicas: int, now_s: float, wall_s: float) -> None:
         self.offset_s = wall_s - now_s
-        """Of the service's clock."""
+        """Of the service's clock, unless that is standing still."""
+        self.ahead_s = 0.0
+        """How far the service's clock is ahead of the machines' median, if that is plain."""
+        self._still_s = -math.inf
         self.clock_in_use = False
         self.asked_offsets_s: dict[str, float] = {}
         """Of other machines' clocks, as learnt outside the log. They count until the clock is in use."""
@@ -165,12 +172,24 @@ class Peers:
         """Return how many reports most nodes' cores have still to read."""
         return statistics.median_low([beat.core_lag for beat in self.beats(now_s)] or [0])
 
+    def clock_s(self, now_s: float) -> float:
+        """Return the time on the service's clock."""
+        return max(now_s + self.offset_s, self._still_s)
+
     def steer_clock(self, now_s: float, wall_s: float, floor_s: float) -> None:
         """Bring the service's clock toward the median. It is never behind `floor_s`, a time in the log."""
         target_s = self._median_offset_s(now_s, wall_s - now_s, floor_s - now_s)
-        if self.clock_in_use:
-            target_s = max(target_s, self.offset_s - _SLEW * (now_s - self._steered_s))
-        self.offset_s, self._steered_s = max(target_s, floor_s - now_s), now_s
+        least_s = max(floor_s, self.clock_s(now_s)) if self.clock_in_use else floor_s
+        ahead_s = least_s - now_s - target_s
+        self.ahead_s = ahead_s if _AGREE_S < ahead_s < _UNSET_S else 0.0
+        offset_s = self.clock_s(now_s) - now_s
+        if (0.0 if self._still_s > now_s + self.offset_s else _BEHIND_S) < ahead_s <= _LONGEST_STANDSTILL_S:
+            self._still_s = least_s
+        else:
+            slewed_s = offset_s - _SLEW * (now_s - self._steered_s) if self.clock_in_use else -math.inf
+            self._still_s = -math.inf
+            target_s = max(target_s, slewed_s, floor_s - now_s)
+        self.offset_s, self._steered_s = target_s, now_s
 
     def _median_offset_s(self, now_s: float, own_s: float, least_s: float) -> float:
         beats = [peer.beat for peer in self._others(now_s)]

@@ -136,7 +136,7 @@ class Presence:
 
     def now_s(self) -> float:
         """Return the time on the service's clock."""
-        return time.monotonic() + self.peers.offset_s
+        return self.peers.clock_s(time.monotonic())
 
     @property
     def current(self) -> bool:
