@@ -15,12 +15,14 @@ PERCHES = 3
 SHORTEST_GAP_S = 3.0
 
 
-def chorus(forest: Forest, rng: Generator) -> tuple[Spell, Heard]:
+def chorus(forest: Forest, rng: Generator, seed: int = 0) -> tuple[Spell, Heard]:
     """The chorus of a site that is switched on in it, or else one that begins once it is calibrated."""
     scenario, ground = forest.scenario, forest.ground
     span_s = scenario.duration_s
     if scenario.has("chorus"):
         spell, swell_s = Spell("birdsong", 0.0, span_s), 0.0
+    elif scenario.eventful:
+        spell, swell_s = Spell("birdsong", *scenario.spell_s(seed, "birdsong")), rng.uniform(10, 40)
     else:
         spell = Spell("birdsong", rng.uniform(0.3, 0.38) * span_s, rng.uniform(0.88, 0.97) * span_s)
         swell_s = rng.uniform(0.02, 0.12) * span_s

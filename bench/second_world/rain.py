@@ -55,7 +55,7 @@ class Shower:
 class Rain:
     """A world's showers. A dry world has none."""
 
-    def __init__(self, scenario: Scenario, ground: Ground, rng: Generator) -> None:
+    def __init__(self, scenario: Scenario, ground: Ground, rng: Generator, seed: int = 0) -> None:
         self._rng, self._span_s = rng, scenario.duration_s
         self._showers: list[Shower] = []
         if scenario.has("rain"):
@@ -66,6 +66,10 @@ class Rain:
             self._showers = [
                 Shower(burst_s, burst_s + length_s, rng.uniform(0.6, 0.95), 0.45, ground, rng),
                 Shower(*steady_s, rng.uniform(0.45, 0.6), 0.15, ground, rng),
+            ]
+        elif scenario.eventful:
+            self._showers = [
+                Shower(*scenario.spell_s(seed, "rain"), rng.uniform(0.45, 0.6), 0.3, ground, rng)
             ]
 
     @property
@@ -87,6 +91,8 @@ class Rain:
         rng, placements = self._rng, len(fleet.array)
         dry_hz = dry_false_count / (placements * self._span_s)
         reported_hz = np.array([rng.uniform(4, 6), min(rng.uniform(10, 50) * dry_hz, MOST_STEADY_HZ)])
+        if len(self._showers) == 1:
+            reported_hz = log_uniform(rng, 0.2, MOST_STEADY_HZ, 1)
         # Drops that fall in a dead time go unreported, so more must fall than are reported.
         falling_hz = reported_hz / (1 - reported_hz * np.mean(DEAD_TIME_S))
         exposure = rng.lognormal(-0.1, 0.45, placements)

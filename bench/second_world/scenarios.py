@@ -21,6 +21,7 @@ _MIXABLE = (
     ("steps", "leap"), ("mountains", "slope"), ("flat",), ("boxed",), ("strangers",), ("namesakes",),
 )  # fmt: skip
 EFFECTS = (*(effect for group in _MIXABLE for effect in group), "mirrored")
+_SPELLS = {"birdsong": (0.35, (240, 600)), "busy": (0.55, (150, 330)), "rain": (0.8, (240, 600))}
 _SLOW_STARTS_S = {"offpeak": 1500, "chorus": 1500, "islands": 900}  # these need longer to calibrate
 
 
@@ -67,6 +68,7 @@ class Scenario:
     test_sounds_per_km2: float = 0.0
     battery_days: float = 0.0
     reboot_days: float | None = None
+    eventful: bool = False  # a quiet forest has one spell at peak, one of rain and one of birdsong
     effects: frozenset[str] = frozenset()
     mixed: bool = False
 
@@ -87,6 +89,12 @@ class Scenario:
     def stream(self, seed: int, purpose: str) -> Generator:
         """Random numbers for one purpose, which no other part of the world disturbs."""
         return np.random.default_rng([seed, crc32(self.name.encode()), crc32(purpose.encode())])
+
+    def spell_s(self, seed: int, what: str) -> tuple[float, float]:
+        """When an eventful forest's spell begins and ends. Each has its own part of the run."""
+        rng, (share, lengths_s) = self.stream(seed, f"{what} spell"), _SPELLS[what]
+        from_s = rng.uniform(share, share + 0.06) * self.duration_s
+        return from_s, from_s + min(rng.uniform(*lengths_s), 0.07 * self.duration_s)
 
     def settled(self, seed: int) -> Self:
         """The scenario with this seed's choice of effects, and of how many arrays have thermometers."""
@@ -120,6 +128,7 @@ SCENARIOS = {
         _quiet("forest", 60, days=7, drop_days=0.3, battery_days=5),
         _quiet("drop", 150, days=21, drop_days=12, battery_days=17),
         _quiet("year", 60, days=365, drop_days=2, battery_days=75),
+        replace(_quiet("field", 800, days=3, drop_days=0.3, battery_days=0), eventful=True),
         *(Scenario(name, 150, _SLOW_STARTS_S.get(name, 720), effects=frozenset({name})) for name in EFFECTS),
         Scenario("mixed", 150, 1080, mixed=True),
     )

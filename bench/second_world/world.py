@@ -57,7 +57,7 @@ def generate(scenario: Scenario, seed: int) -> World:
         fleet = quiet.dropped(fleet, scenario, scenario.stream(seed, "drop"))
     fleet = faults.with_clock_steps(fleet, scenario, seed)
     fleet = faults.with_namesakes(fleet, scenario, seed)
-    rain = Rain(scenario, ground, scenario.stream(seed, "rain"))
+    rain = Rain(scenario, ground, scenario.stream(seed, "rain"), seed)
     forest = Forest(scenario, character, ground, air, fleet, rng, rain.masking_db)
     horns = quiet.horn_walk(scenario, ground, fleet, scenario.stream(seed, "horn"))
     return record(forest, *_soundscape(forest, rain, horns, seed), horns, seed)
@@ -125,8 +125,8 @@ def _soundscape(forest: Forest, rain: Rain, horns: Sounds, seed: int) -> tuple[E
     if scenario.quiet:
         false = Arrivals.join(false, quiet.creaks(forest, scenario.stream(seed, "creaks")))
     spells, others = rain.spells, []
-    if scenario.has("dawn", "chorus"):
-        spell, songs = birds.chorus(forest, scenario.stream(seed, "birds"))
+    if scenario.has("dawn", "chorus") or scenario.eventful:
+        spell, songs = birds.chorus(forest, scenario.stream(seed, "birds"), seed)
         spells, others = [*spells, spell], [songs]
     if scenario.has("saws", "offpeak"):
         others.append(engines.saws(forest, scenario.stream(seed, "saws")))
@@ -134,10 +134,25 @@ def _soundscape(forest: Forest, rain: Rain, horns: Sounds, seed: int) -> tuple[E
         others.append(engines.motorbikes(forest, scenario.stream(seed, "motorbikes")))
         others.append(engines.helicopters(forest, scenario.stream(seed, "helicopters")))
         others.append(thunder.storm(forest, scenario.stream(seed, "thunder")))
+    if scenario.eventful:
+        others.append(_busy_spell(forest, seed))
+        begins_s, ends_s = scenario.spell_s(seed, "busy")
+        twigs = forest.false(len(others[-1].arrivals.event))
+        moved_s = begins_s + twigs.time_s * (ends_s - begins_s) / scenario.duration_s
+        false = Arrivals.join(false, replace(twigs, time_s=moved_s))
     for spell in spells:
         ordinary.events.own[(sounds.time_s >= spell.from_s) & (sounds.time_s < spell.until_s)] = True
     events, real = in_time_order(ordinary, *others)
     return events, Arrivals.join(real, false, *rain.drops(forest.fleet, len(false.event))), spells
+
+
+def _busy_spell(forest: Forest, seed: int) -> Heard:
+    """Some minutes of the peak's sounds."""
+    scenario, (begins_s, ends_s) = forest.scenario, forest.scenario.spell_s(seed, "busy")
+    peak = Scenario(scenario.name, scenario.arrays, ends_s - begins_s)
+    sounds = make_sounds(peak, forest.ground, forest.fleet, scenario.stream(seed, "busy"))
+    sounds = replace(sounds, time_s=sounds.time_s + begins_s)
+    return Heard(Events.bangs(sounds), forest.bangs(sounds))
 
 
 def _thermometer_errors_c(scenario: Scenario, rng: np.random.Generator) -> Floats:

@@ -2,16 +2,21 @@
 
 import csv
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from bench.second_world.folder import write_world
+from bench.second_world.scenarios import SCENARIOS as SECOND_SCENARIOS
+from bench.second_world.world import generate
 from soundfix.model.errors import InputError
 from soundfix.simulator.laws import BEAT, FALSE
 from soundfix.simulator.scenario import DAY_S
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.simulator.truth import make_world
+from soundfix.simulator.world import load_world
 
 
 @pytest.fixture(scope="module")
@@ -131,3 +136,18 @@ def test_shots_are_scored_by_their_first_lines(forest, tmp_path):
     )
     assert (figures["first.semi_major_m"], figures["misses"]) == (12, 0)
     assert (figures["ghosts"], figures["unplaced_ghosts"]) == (0, 1)
+
+
+@pytest.mark.parametrize("generator", ["first", "second"])
+def test_the_field_guide_s_site_is_quiet_but_for_its_three_spells(tmp_path, generator):
+    if generator == "first":
+        world = make_world("field", 3, num_arrays=40)
+    else:
+        write_world(generate(replace(SECOND_SCENARIOS["field"], arrays=40), 3), tmp_path)
+        world = load_world(tmp_path)
+    assert sorted(spell.what for spell in world.header.spells) == ["birdsong", "rain"]
+    times_s = world.events["time_s"][~world.events["optional"]]
+    is_busy = abs(times_s - np.median(times_s)) < 330
+    assert 150 < is_busy.sum() < 700 and 3 < (~is_busy).sum() < 40
+    strays_s = world.origins["time_s"][world.origins["path"] == FALSE]
+    assert (abs(strays_s - np.median(times_s)) < 330).sum() > 100

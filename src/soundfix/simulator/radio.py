@@ -43,6 +43,8 @@ def deliveries(stage: Stage) -> Iterator[Table]:
         _SOUNDS_PER_SLICE / scenario.events_per_s, _MAX_QUIET_SLICE_S if scenario.quiet else _MAX_SLICE_S
     )
     edges_s = np.linspace(0, scenario.end_s + _EARLIEST_ONSET_S, int(scenario.end_s / slice_s) + 2).tolist()
+    # A slice's false alarms follow its sounds, and must not be spread from a busy spell over the quiet hours.
+    edges_s = sorted([*edges_s, *stage.busy_s])
     unsent, in_flight = np.zeros(0, DETECTION), np.zeros(0, DELIVERY)
     for from_s, until_s in pairwise(edges_s):
         settled_s = np.inf if until_s == edges_s[-1] else until_s - _EARLIEST_ONSET_S

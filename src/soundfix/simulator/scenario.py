@@ -1,6 +1,6 @@
 """The named scenarios: what each world holds, apart from the noise laws that its seed draws."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from soundfix.formats.plans import Plan
 from soundfix.model.errors import InputError
@@ -68,6 +68,7 @@ class Scenario:
     test_sounds_per_km2: float = 0.0  # horn blasts at noted places and times, which follow the drop
     battery_days: float = 0.0  # between rounds of battery changes; 0 for none
     reboot_days: float | None = None  # between one array's other reboots, on average; None draws it
+    eventful: bool = False  # a quiet forest has one spell at peak, one of rain and one of birdsong
     district_arrays: int = 0  # if not 0, the world is made in districts of about this size, each by itself
     framed: bool = False  # counters and times are those that fit a radio frame
     plan: Plan | None = None  # gives the outline, the drop points and the range of hearing
@@ -175,6 +176,9 @@ SCENARIOS = {
         _quiet_forest("forest", num_arrays=60, days=7, drop_days=1 / 3, battery_days=5),
         _quiet_forest("drop", num_arrays=150, days=21, drop_days=12, battery_days=17),
         _quiet_forest("year", num_arrays=60, days=365, drop_days=2, battery_days=90),
+        replace(
+            _quiet_forest("field", num_arrays=800, days=3, drop_days=1 / 3, battery_days=0), eventful=True
+        ),
         *(
             Scenario(
                 name=name, num_arrays=150, duration_s=_LONGER_S.get(name, 720.0), effects=frozenset([name])

@@ -9,6 +9,7 @@ from soundfix.model.arrays import Floats, Table
 from soundfix.simulator.air import Air, draw_air, with_seasons
 from soundfix.simulator.churn import with_churn
 from soundfix.simulator.crowds import with_crowds_laws
+from soundfix.simulator.eventful import draw_spells
 from soundfix.simulator.faults import FAULTS, with_lean
 from soundfix.simulator.fleet import Fleet, draw_fleet
 from soundfix.simulator.forest import as_quiet_fleet, draw_quiet, draw_test_sounds, with_strays
@@ -46,6 +47,7 @@ class Stage:
     sources: tuple[Source, ...]  # numbered as events after the last of `sounds`
     showers: tuple[Shower, ...]
     birdsong_s: tuple[float, float] | None
+    busy_s: tuple[float, ...] = ()  # when a quiet forest's spell at peak begins and ends
     reflectors_m: Floats | None = None  # a district's, which it shares with its neighbours
 
 
@@ -100,7 +102,13 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         sounds = with_lull(
             draw_sounds(scenario, land, stream("sounds"), horn_blasts), scenario, stream("lull")
         )
-    if birdsong_s := draw_birdsong(scenario, stream("birdsong")):
+    showers, busy_s = draw_showers(scenario, land, laws, stream("rain")), tuple[float, ...]()
+    birdsong_s = draw_birdsong(scenario, stream("birdsong"))
+    if scenario.eventful:
+        spells = draw_spells(scenario, land, laws, stream("spells"))
+        sounds, showers = np.concatenate([sounds, spells.busy_sounds]), (*showers, spells.shower)
+        busy_s, birdsong_s = spells.busy_s, birdsong_s or spells.birdsong_s
+    if birdsong_s:
         sounds = np.concatenate([sounds, draw_songs(scenario, land, laws, birdsong_s, stream("songs"))])
         sounds = sounds.take(np.argsort(sounds["time_s"], kind="stable"))
     saws = draw_saws(scenario, land, laws, stream("saws")) if effects & {"saws", "offpeak"} else []
@@ -123,7 +131,8 @@ def draw_stage(scenario: Scenario, seed: int, start_unix_s: float = DEFAULT_STAR
         test_sounds=test_sounds,
         bullets=draw_bullets(sounds, land, stream("rifles")) if "rifles" in effects else np.zeros(0, BULLET),
         sources=(*saws, *sky),
-        showers=draw_showers(scenario, land, laws, stream("rain")),
+        showers=showers,
+        busy_s=busy_s,
         birdsong_s=birdsong_s,
     )
 
