@@ -19,3 +19,5 @@
 - **Also:** `--withdraw-token` refused a token whose only reports in the backup were such uplinks. It now knows their names too.
 - **Option that lost:** Refusing. One dead node, or one uplink that waits for a quota, would have stopped every backup.
 - **Test:** `tests/cluster/test_backed_up_uplinks.py`.
+
+**Since 0.7.0.** The expected failure is closed: a restore now [gives them the backup's time](../what-a-restore-keeps-for-others.md).

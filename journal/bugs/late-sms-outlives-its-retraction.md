@@ -6,3 +6,5 @@
 - **Fix.** If an unanswered message said something else, the present one is repeated after one and five minutes. A message that lands later still is
   the last.
 - **Tests.** `test_an_alert_that_lands_after_its_retraction_is_retracted_again` and `test_slow_failing_and_late_tools_end_with_the_truth`.
+
+**Since 0.7.0.** The repeats now go on for twelve hours, which is longer than Twilio queues a message.

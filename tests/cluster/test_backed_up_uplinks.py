@@ -7,13 +7,13 @@ import msgspec
 import pytest
 
 from soundfix.formats.frames import decode_frame
+from soundfix.store.lacking import stored_reports
 from soundfix.store.records import Put
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.support.cluster.lineage import backed_up
 from tests.support.connectors.uplinks import frame
-from tests.support.open_bugs import open_bug
 
 EARLIER, LATER = Uplink("mqtt/north", "oak", b"earlier"), Uplink("mqtt/north", "elm", b"later")
 
@@ -72,9 +72,9 @@ def test_a_surviving_archive_shows_which_uplinks_a_later_withdrawal_covered(tmp_
     assert [each.sender for each in UplinkFile(site.n1 / HOLD_FILE).look()] == [
         "mqtt/north",
         "restored/mqtt/north",
-        "restored/mqtt/north",
+        "mqtt/north",
     ]
-    assert "covered 2 of the uplinks" in said
+    assert "covered 1 of the uplinks" in said
     assert "held/restored/mqtt/north" in said
 
 
@@ -105,13 +105,11 @@ def backed_up_before_an_endless_withdrawal(tmp_path, ports):
     return site
 
 
-def test_a_restore_tells_of_the_uplinks_that_a_later_withdrawal_with_no_end_will_take(tmp_path, ports):
-    site = backed_up_before_an_endless_withdrawal(tmp_path, ports)
-    said = soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
-    assert "WITHDRAWN, under the token held/restored/mqtt/north" in said
-
-
-@open_bug("The log cannot give a restored uplink its old receipt")
 def test_a_later_withdrawal_with_no_end_takes_no_uplink_that_came_before_it(tmp_path, ports):
     site = backed_up_before_an_endless_withdrawal(tmp_path, ports)
     assert "WITHDRAWN" not in soundfix(*RESTORE_REAL, tmp_path / "held", "--dir", site.dir, "--replace")
+    restored = history_of(site.n1)
+    (made,) = read_all(restored.settings, WITHDRAWAL_PREFIX, Withdrawal)
+    last = stored_reports(restored.path, range(restored.state.next_report_id))[-1]
+    assert (last.token, last.array, last.seq) == ("mqtt/north", "oak", 1)
+    assert not made.covers(last.token, last.array, last.received)

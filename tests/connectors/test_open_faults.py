@@ -21,7 +21,6 @@ from tests.support.connectors.outbox import DAY_S
 from tests.support.connectors.phones_end_right import REFUSED, Calls
 from tests.support.connectors.waking_the_right_ranger import geojson
 from tests.support.locate.forest import START_S
-from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE
 
 
@@ -49,23 +48,6 @@ def test_a_phone_hears_of_a_late_retraction(days):
     run.publish(revises=ghost, status="retracted")
     run.play(400)
     assert [alert.news for alert in run.sent] == ["opened", "retracted"]
-
-
-@open_bug("The only record of what a tool was told goes back with the backup")
-def test_no_incident_stands_at_a_tool_that_a_restored_site_cannot_retract():
-    lost, restored = Calls(), Calls()
-    for run in (lost, restored):  # Their histories are the same until the backup.
-        run.publish()
-        run.play(5)
-    lost.publish()
-    lost.play(5)
-    restored.restart()
-    restored.outbox.correct(restored.epoch)
-    for line in list(restored.newest.values()):
-        restored.publish(revises=line, status="retracted")
-    restored.play(400)
-    last_news = {alert.incident.incident: alert.news for alert in lost.sent + restored.sent}
-    assert list(last_news.values()) == ["retracted", "retracted"]
 
 
 @pytest.mark.parametrize("days", [0.9, 1.1])

@@ -196,14 +196,11 @@ def test_slow_failing_and_late_tools_end_with_the_truth(seed, traits):
             assert told[-1].earlier.times_s[0] in named
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, reason="Nothing tells that a gateway has delivered an old message")
-
-
-@pytest.mark.parametrize("late_s", [40, 280, pytest.param(900, marks=TOO_LATE)])
+@pytest.mark.parametrize("late_s", [40, 280, 900, 36_000])
 def test_an_alert_that_lands_after_its_retraction_is_retracted_again(late_s):
     run = Calls()
     ghost = run.publish()
     run.play(1, (late_s, 25, "failed"))
     run.publish(revises=ghost, status="retracted")
-    run.play(7200)
+    run.play(max(7200, 2 * late_s))
     assert run.sent[-1].news == "retracted"

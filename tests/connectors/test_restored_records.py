@@ -3,6 +3,8 @@
 import shutil
 import time
 
+from soundfix.cluster.backup.stopped import read_history
+from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.store.archive_files import RESTORED_POSITION, restore_archive
 from tests.support.connectors.alerts import site, until_placed, until_served
@@ -37,3 +39,35 @@ def test_a_restore_takes_back_what_tools_were_told_since_the_backup(site, phone,
         wait_for(lambda: longitudes() == {line.lon})
         assert LOST in node.ask("GET", "/v1/problems").body
     assert (site.event["title"], site.event["state"], site.event["notes"]) == ("Ada went", "active", [])
+
+
+def test_a_restore_takes_the_records_of_later_alerts_from_the_history_that_survives(
+    site, phone, tmp_path_factory
+):
+    """The webhook is added after the backup."""
+    site.edit('{name = "first"', '# {name = "first"')
+    with site.node() as node:
+        until_placed(node)
+        (kept,) = node.publish(node.line())
+        until_served(node)
+    backup = shutil.copytree(site.folder, tmp_path_factory.mktemp("backup") / "site") / ARCHIVE_FILE
+    site.edit('# {name = "first"', '{name = "first"')
+    with site.node() as node:
+        until_placed(node)
+        lost, ghost = node.publish(node.line(900), node.line(300))
+        until_served(node)
+        node.publish(node.line(revises=ghost, status="retracted"))
+        until_served(node)
+    source, later = read_history(backup), read_history(site.folder / ARCHIVE_FILE)
+    restored, records = tmp_path_factory.mktemp("restored"), later_records(source, later, pages_of(later))
+    restore_archive(backup, restored / ARCHIVE_FILE, time.time(), records.values())
+    with Node(restored, log_base=RESTORED_POSITION, **node._connectors) as node:
+        wait_for(lambda: "RECORD LOST: Gunshot" in phone.titles and len(site.tak.items) == 2)
+        wait_for(lambda: ("incident.retracted", lost.incident) in site.first.news)
+        wait_for(lambda: [event["state"] for event in site.ranger.all].count("resolved") == 2)
+    assert f"soundfix-{kept.incident}" in site.tak.items
+    assert [each["data"]["incident"] for each in site.first.all if each["data"].get("lost")] == [
+        lost.incident
+    ]
+    beginnings = sorted(event["title"].split()[0] for event in site.ranger.all)
+    assert beginnings == ["Gunshot,", "RECORD", "RETRACTED:"]

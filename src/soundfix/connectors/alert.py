@@ -95,6 +95,8 @@ class Alert:
     """The names of those that it may be in, if its place on the Earth is known."""
     earlier: Quote | None = None
     """What a tool that wakes people may have been told before."""
+    is_lost: bool = False
+    """Whether it is retracted only because a restore has lost it, so that it may have been real."""
 
     @property
     def area(self) -> Area | None:

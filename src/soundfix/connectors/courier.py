@@ -325,9 +325,10 @@ class Courier:
         if alert := outbox.draft(incident, revision, now_s, can_show):
             sections = self._locale.sections.values() if Area.of(incident) else ()
             names = tuple(section.name for section in sections if section.may_hold(incident))
-            return table, dataclasses.replace(
-                alert, link=self._locale.link(incident.incident), sections=names
-            )
+            # An incident that history has no line of is given with no time of publication.
+            is_lost = told.opened_s < outbox.place.restored_s and not incident.published
+            link = self._locale.link(incident.incident)
+            return table, dataclasses.replace(alert, link=link, sections=names, is_lost=is_lost)
         if incident.status == "located" and not can_show:
             self._note(
                 table, "untied", "its map has no ties yet, so an incident has no latitude and longitude"

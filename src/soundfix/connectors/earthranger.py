@@ -20,6 +20,7 @@ from soundfix.formats.times import format_time
 from soundfix.site.feed.incidents import Incident
 
 _RETRACTED, _UNPLACED, _OVER = "RETRACTED: ", "POSITION WITHDRAWN: ", "OVER: "
+_LOST = "RECORD LOST, MAY BE TRUE: "
 _PRIORITY_RED, _PRIORITY_AMBER, _PRIORITY_GREY = 300, 200, 0
 _OK, _NOT_FOUND = 200, 404
 _HELD_UP_S = 1.0
@@ -65,7 +66,9 @@ class EarthRangerTool(HttpTool):
 
     async def send(self, alert: Alert, memo: Memo) -> None:
         """Create the event, revise it, or resolve it as retracted."""
-        wish = Wish({} if alert.news == "retracted" else _facts(alert), _RETRACTED)
+        wish = Wish(
+            {} if alert.news == "retracted" else _facts(alert), _LOST if alert.is_lost else _RETRACTED
+        )
         priority = _PRIORITY_GREY if alert.news == "test" else _PRIORITY_RED
         may_create = self.can_show(alert.incident) and not alert.no_news
         try:

@@ -29,6 +29,8 @@ _AT_ONCE = 2  # No gateway is sent a burst.
 # A modem may answer only once the phone has the message. Not to wait for that would ring the phone again.
 _ANSWER_S = 25.0
 _NO_CONNECTION = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
+_FALSE = "was false, or is part of another"
+_LOST = "may be true, but the site has gone back to a backup, and can no longer check it"
 _REFUSING_STATUSES = frozenset({*range(400, 500), 503})
 
 
@@ -136,10 +138,11 @@ class AppriseTool:
         heard = self._time(incident.last_time or alert.time_s)
         times = [*dict.fromkeys(map(self._time, earlier.times_s if earlier else ()))]
         if alert.news == "retracted":
-            title = f"RETRACTED: {((earlier or incident).kind or 'sound').capitalize()}"
+            kind = ((earlier or incident).kind or "sound").capitalize()
+            title = f"RECORD LOST: {kind}" if alert.is_lost else f"RETRACTED: {kind}"
             when = f" for {', updated to '.join(times)}" if times else ""
             where = f" at {_position(*earlier.lat_lon)}" if earlier and earlier.lat_lon else ""
-            lines = [f"The alert{when}{where} was false, or is part of another."]
+            lines = [f"The alert{when}{where} {_LOST if alert.is_lost else _FALSE}."]
         else:
             title = "UPDATE: " * (alert.news == "updated") + alert.title
             lines = [heard + (f", in {' or '.join(alert.sections)}" if alert.sections else "")]

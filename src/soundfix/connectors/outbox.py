@@ -6,7 +6,7 @@ alert is made from the incident as it then stands, so an hour of a saw, or of an
 
 A write that failed, or that a former leader began, may still land, and replace a newer one. So a tool that
 cannot tell which is the newer is sent such an incident again, at growing intervals and without end. A phone
-is sent it twice more, and only if the write in doubt said something else. A refused write leaves no doubt.
+is sent it five times more, and only if the write in doubt said something else. A refused one leaves no doubt.
 """
 
 import copy
@@ -43,8 +43,10 @@ _REPEAT_AFTER_S = (15.0, 60.0, 300.0, 1800.0, 10_800.0, 86_400.0)
 _LATER_REPEAT_S = 86_400.0  # Later repeats are this far apart,
 _LATER_REPEAT_SHARE = 1 / 8  # or this share of the doubt's age, so that a site's doubts never add up.
 _LANDS_WITHIN_S = 300.0  # Proxies and web servers give up within this.
-_PHONE_REPEAT_GAPS_S = (60.0, _LANDS_WITHIN_S - 60.0)
-_PHONE_DOUBT_S = 3600.0  # A gateway's own queue can hold a message far longer than a proxy does.
+# A gateway's own queue holds a message far longer than a proxy does: Twilio's for up to ten hours. So the
+# repeats come 1, 5 and 30 minutes, and 2 and 12 hours, after the first.
+_PHONE_REPEAT_GAPS_S = (60.0, 240.0, 1500.0, 5400.0, 36_000.0)
+_PHONE_DOUBT_S = sum(_PHONE_REPEAT_GAPS_S)
 
 
 @dataclass(slots=True)
@@ -271,7 +273,8 @@ class Outbox:
         """Return the alert for an incident that is due. With None, nothing is to be sent now."""
         name, new = incident.incident, Summary.of(incident, can_show)
         told = self.records[name]
-        if self.is_from_backup(name) and (new.stands or not self._traits.wakes_people):
+        is_settled = not incident.published and told.shown == new  # It was retracted in the lost history.
+        if self.is_from_backup(name) and not is_settled and (new.stands or not self._traits.wakes_people):
             told.shown = None
         was_unplaced = bool(told.shown and told.shown.status == "delayed" != new.status)
         has_news = new.stands and (

@@ -38,7 +38,8 @@ class WebhookTool(HttpTool):
         incident = alert.incident
         message_id = f"{incident.incident}-{'opened' if alert.news == 'opened' else alert.revision}"
         data = {**msgspec.to_builtins(incident), "revision": str(alert.revision), "title": alert.title}
-        data |= {key: value for key, value in (("link", alert.link), ("sections", alert.sections)) if value}
+        extras = {"link": alert.link, "sections": alert.sections, "lost": alert.is_lost}
+        data |= {key: value for key, value in extras.items() if value}
         # A receiver takes an update of an incident that it lacks for an opening.
         news = "amended" if alert.may_predate_tool and alert.news == "updated" else alert.news
         await self._post(message_id, f"incident.{news}", incident.published, data, alert.time_s)

@@ -1,8 +1,10 @@
 """Takes the uplinks that nodes have confirmed, and that the log lacks, through a backup and its restore."""
 
 import contextlib
+import dataclasses
 import logging
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -11,8 +13,12 @@ from soundfix.cluster.backup.stopped import History, readable_folder
 from soundfix.cluster.files.carried import Carried
 from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import InputError
+from soundfix.model.report import Report
+from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.lacking import stored_reports
+from soundfix.store.records import encode_entry, encode_record
+from soundfix.store.reports.drafts import Draft
 from soundfix.store.senders import HELD_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
 from soundfix.store.state import Setting
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
@@ -38,26 +44,64 @@ def held_in(folders: Iterable[Path], spare: Path) -> list[Uplink]:
     return list(found)
 
 
-def hold_again(
-    folder: Path, carried: Carried, settings: Mapping[str, Setting], source: History, survivors: list[History]
-) -> Counter[str]:
-    """Have a stopped node store a backup's uplinks once it serves. The log passes over those that it has.
+def find_doubted(
+    carried: Carried, settings: Mapping[str, Setting], source: History, survivors: list[History]
+) -> set[Uplink]:
+    """Return those of a backup's uplinks that an admin has withdrawn since, or may have.
 
-    They get new receipts, past the end of a withdrawal that may have covered them in the lost history. Unless
-    a survivor shows that none did, they get a sender that no token has, and so are stored as withdrawn.
-    Return how many those are, by the token that their withdrawal will name.
+    They all came before the backup, so a withdrawal of a later time takes none, unless a survivor shows that
+    its log got one that late. One whose span ended after the backup may have taken any that it names.
     """
     made = [each for each in read_all(settings, WITHDRAWAL_PREFIX, Withdrawal) if not each.cancelled]
-    ended = [each for each in made if each.until is not None and each.until >= carried.taken_s]
-    doubted = _named_by(ended, carried.uplinks)
+    spanning = [each for each in made if each.until and each.since <= carried.taken_s <= each.until]
+    later = [each for each in made if each.since > carried.taken_s]
+    doubted, named = _named_by(spanning, carried.uplinks), _named_by(spanning + later, carried.uplinks)
     for survivor in survivors:
-        if doubted and survivor.covers(source):
+        if named and survivor.covers(source):
             with contextlib.suppress(InputError, *_FAULTS):
-                doubted -= _never_withdrawn(doubted, ended, source, survivor)
-    # One that began later and has no end covers the new receipts, although it may not have covered the old.
-    doubted |= _named_by(
-        [each for each in made if each.until is None and each.since > carried.taken_s], carried.uplinks
+                verdicts = _were_withdrawn(named, spanning + later, source, survivor)
+                doubted = {each for each in named if verdicts.get(each, each in doubted)}
+    return doubted
+
+
+def with_uplinks(
+    source: History, carried: Carried, settings: Mapping[str, Setting], doubted: set[Uplink]
+) -> History:
+    """Return the history with the other uplinks' reports, as received when the backup was taken.
+
+    Their tokens are then judged as they stood at that time. With new receipts, whatever an admin has
+    withdrawn or revoked since would take them too.
+    """
+    received_s = max(min(carried.taken_s, time.time()), source.state.received_s)
+    made = read_all(settings, WITHDRAWAL_PREFIX, Withdrawal)
+    found: dict[object, tuple[Report, str]] = {}
+    for uplink in carried.uplinks:
+        if not (
+            uplink in doubted or any(each.covers(uplink.sender, uplink.array, received_s) for each in made)
+        ):
+            for report in _reports_of(uplink):
+                found.setdefault(_key_of(report), (report, uplink.sender))
+    if source.rest or not found:
+        return source
+    with contextlib.closing(Archive(source.path)) as archive:
+        reports, senders = zip(*found.values(), strict=True)
+        draft = Draft(reports, senders, archive.roster())
+        if (is_stored := draft.rows["array"] < draft.num_known).any():
+            is_stored[is_stored.copy()] = archive.holds(draft.rows[is_stored])
+    if is_stored.all():
+        return source
+    record = draft.record(draft.rows[~is_stored], received_s, source.state.next_report_id)
+    return dataclasses.replace(
+        source, rest=[(source.state.position + 1, encode_entry([encode_record(record)]))]
     )
+
+
+def hold_again(folder: Path, carried: Carried, doubted: set[Uplink]) -> Counter[str]:
+    """Have a stopped node store a backup's uplinks once it serves. The log passes over those that it has.
+
+    The doubted get a sender that no token has, and so are stored as withdrawn. Return how many those are,
+    by the token that their withdrawal will name.
+    """
     uplinks = [
         each._replace(sender=_DOUBTED + each.sender) if each in doubted else each for each in carried.uplinks
     ]
@@ -75,22 +119,30 @@ def _named_by(withdrawals: list[Withdrawal], uplinks: list[Uplink]) -> set[Uplin
     return {each for each in uplinks if each.sender in senders or each.array in arrays}
 
 
-def _never_withdrawn(
+def _were_withdrawn(
     uplinks: set[Uplink], withdrawals: list[Withdrawal], source: History, survivor: History
-) -> set[Uplink]:
-    """Return those whose reports the log took after the backup, at moments that no withdrawal covers."""
+) -> dict[Uplink, bool]:
+    """Return, for those whose reports the log took after the backup, whether a withdrawal covers any."""
     first_id = source.state.next_report_id
     ids = range(first_id, min(first_id + _SOUGHT_REPORTS, survivor.state.next_report_id))
-    standing = {
-        (report.token, report.array, report.boot, report.seq, report.time)
-        for report in stored_reports(survivor.path, ids)
-        if not any(each.covers(report.token, report.array, report.received or 0.0) for each in withdrawals)
-    }
-    return {
-        each
-        for each in uplinks
-        if all(
-            (each.sender, each.array, report.boot, report.seq, report.time) in standing
-            for report in decode_frame(each.array, each.frame)
+    covered = {
+        (report.token, _key_of(report)): any(
+            each.covers(report.token, report.array, report.received or 0.0) for each in withdrawals
         )
+        for report in stored_reports(survivor.path, ids)
     }
+    found = {
+        each: [covered.get((each.sender, _key_of(one))) for one in _reports_of(each)] for each in uplinks
+    }
+    return {each: any(own) for each, own in found.items() if any(own) or (own and None not in own)}
+
+
+def _key_of(report: Report) -> tuple[str, int, int, float]:
+    return report.array, report.boot, report.seq, report.time
+
+
+def _reports_of(uplink: Uplink) -> list[Report]:
+    try:
+        return decode_frame(uplink.array, uplink.frame)
+    except InputError:
+        return []

@@ -10,11 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.cluster.backup.restore_settings import lift_doubtful_limit, outlast_others
+from soundfix.cluster.backup.restore_settings import last_history, lift_doubtful_limit, outlast_others
 from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
+from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
 from soundfix.store.archive_files import amend_restored
 from soundfix.store.state import Setting, State
+
+_MOST_PAGE_BYTES = 4 << 20  # That is the newest 20,000 records of what tools were told.
 
 _logger = logging.getLogger(__name__)
 
@@ -23,6 +26,7 @@ class _Told(msgspec.Struct):
     state: State
     settings: dict[str, Setting]
     begun_s: float
+    pages: list[Setting] = []
 
 
 class FolderHistories:
@@ -32,19 +36,22 @@ class FolderHistories:
         self._folder = folder
 
     def tell(self) -> bytes:
-        return msgspec.msgpack.encode(
-            [_Told(each.state, each.settings, each.begun_s) for each in self._served()]
-        )
+        served = self._served()
+        told = [_Told(each.state, each.settings, each.begun_s) for each in served]
+        if served:
+            told[-1].pages = pages_of(served[-1], _MOST_PAGE_BYTES)
+        return msgspec.msgpack.encode(told)
 
     def heed(
         self, untried: Untried, replicas: Sequence[bytes], workers: Sequence[bytes], majority: int
     ) -> None:
-        folders = [self._served()]
+        folders, pages = [self._served()], list[tuple[History, list[Setting]]]()
         for answer in (*replicas, *workers):
             told = msgspec.msgpack.decode(answer, type=list[_Told])
             folders.append(
                 [History(Path(), each.state, each.settings, begun_s=each.begun_s) for each in told]
             )
+            pages += [(history, each.pages) for history, each in zip(folders[-1], told, strict=True)]
         last = [each for histories in folders for each in histories[-1:]]
         earlier = [each for histories in folders for each in histories[:-1]]
         try:
@@ -52,6 +59,11 @@ class FolderHistories:
             source = _before_restore(restored, untried)
             settings = outlast_others(source, last, earlier, untried.revoked)
             lift_doubtful_limit(settings, source, last, earlier, folders[: len(replicas) + 1], majority)
+            # The command has already taken those of this machine's histories.
+            latest = None if restored.is_trial() else last_history(source, last, earlier)
+            for history, own in pages:
+                if history is latest:
+                    settings |= later_records(source, history, own)
             changed = [each for key, each in settings.items() if each != restored.settings.get(key)]
             amend_restored(restored.path, changed, [each.state for each in (*last, *earlier)])
         except UNREADABLE as error:

@@ -148,7 +148,7 @@ def _with_later(
 ) -> dict[str, Setting]:
     settings, histories = dict(source.settings), [*present, *set_aside]
     last = _last_in_service(source, present, set_aside)
-    if last and not source.covers(latest := max(last, key=_recency)):
+    if latest := last_history(source, present, set_aside):
         keep_reports(settings, days_of(latest.settings))
     for later in last:
         for key, setting in later.settings.items():
@@ -204,6 +204,12 @@ def keep_reports(settings: dict[str, Setting], days: int | None) -> None:
 def tokens_in_force(settings: Mapping[str, Setting]) -> list[Token]:
     """Return them oldest first."""
     return sorted(read_all(settings, TOKEN_PREFIX, Token), key=lambda token: token.issued)
+
+
+def last_history(source: History, present: Sequence[History], set_aside: Sequence[History]) -> History | None:
+    """Return the furthest of the log that was last in service, unless the source has all of it."""
+    last = max(_last_in_service(source, present, set_aside), key=_recency, default=None)
+    return None if last is None or source.covers(last) else last
 
 
 def _last_in_service(

@@ -17,11 +17,12 @@ from typing import Literal
 
 import msgspec
 
-from soundfix.cluster.backup.held_uplinks import hold_again
+from soundfix.cluster.backup.held_uplinks import find_doubted, hold_again, with_uplinks
 from soundfix.cluster.backup.later_changes import LaterChanges
 from soundfix.cluster.backup.restore_settings import (
     Outlasting,
     keep_reports,
+    last_history,
     lift_doubtful_limit,
     outlast,
     tokens_in_force,
@@ -36,6 +37,7 @@ from soundfix.cluster.backup.stopped import (
     rest_of_log,
     voters_among,
 )
+from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.carried import Carried, PutBack, has_connectors, put_back
 from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.keys import FIRST_TOKENS_FILE, any_identity, identity_of, load_first_tokens
@@ -237,11 +239,14 @@ def restore(
             version = kept.settings.get(TRIAL_KEY, Setting(TRIAL_KEY)).version + 1
             mark = str(kept.known_until_s).encode() if purpose == "trial" else None
             kept.settings[TRIAL_KEY] = Setting(TRIAL_KEY, version, mark)
-        with site.beginning_from(source, kept.settings, RESTORED_POSITION, replace, later) as state:
-            survivors, doubted = [*site.present, *site.set_aside], dict[str, int]()
+        if purpose == "real" and (last := last_history(source, site.present, site.set_aside)):
+            kept.settings.update(later_records(source, last, pages_of(last)))
+        survivors, held = [*site.present, *site.set_aside], carried if carried and carried.uplinks else None
+        in_doubt = find_doubted(held, kept.settings, source, survivors) if held else set()
+        whole = with_uplinks(source, held, kept.settings, in_doubt) if held else source
+        with site.beginning_from(whole, kept.settings, RESTORED_POSITION, replace, later) as state:
             is_own = any(each.shares_log(source) for each in survivors)
-            if carried and carried.uplinks:
-                doubted = hold_again(target, carried, kept.settings, source, survivors)
+            doubted = hold_again(target, held, in_doubt) if held else {}
             put = put_back(site_dir, carried, is_own)
             are_saved = bool(settings and secrets and renew_first_tokens(site_dir, settings, secrets))
     tokens, withheld = tokens_in_force(kept.settings), list(kept.withheld.values())

@@ -14,10 +14,12 @@ from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, writ
 from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, replacement_of, secret_in_force
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
+from soundfix.model.report import Report
 from soundfix.site.feed.withdrawals import DONE
 from soundfix.site.parts.checkpoint import withdrawals_progress
 from soundfix.store.archive import Archive
 from soundfix.store.records import GuardedPut
+from soundfix.store.reports.drafts import Draft
 from soundfix.store.retention import DAYS_KEY, RETENTION_PREFIX, days_of, horizon_of
 from soundfix.store.senders import (
     HELD_PREFIX,
@@ -118,6 +120,19 @@ class SendersDesk(SettingsDesk):
             return Change(key, value) if is_successor else key
         is_taken_away = key.startswith((RETIREMENT_PREFIX, REPLACED_PREFIX))
         return Change(key, value) if value and not own and is_taken_away else key
+
+    async def has_reports(self, reports: Sequence[Report]) -> list[bool]:
+        """Return whether the site has stored each of these, whoever brought it."""
+        await self._replica.barrier()
+        await (archiver := self._replica.archiver).flush()
+        draft = Draft(reports, [""] * len(reports), self._replica.ledger.roster)
+        if (is_stored := draft.rows["array"] < draft.num_known).any():
+            is_stored[is_stored.copy()] = await archiver.search(Archive.holds, draft.rows[is_stored])
+        return list(is_stored.tolist())
+
+    def has_setting(self, key: str) -> bool:
+        """Return whether a setting has a value, as far as this node has applied the log."""
+        return bool(self._replica.ledger.setting(key).value)
 
     async def unplaced(self) -> dict[str, int]:
         """Return, by sender, how many of the names that it has brought have no place yet."""
