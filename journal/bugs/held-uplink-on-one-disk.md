@@ -13,3 +13,5 @@
 - **Cost:** The first answer after a peer falls silent waits up to 3 s for it. Copies can take half of a node's room.
 - **Left:** A node that reaches no other has one disk, and [nothing can help that](../one-disk.md).
 - **Test:** `tests/connectors/test_uplink_copies.py`, and `tests/cluster/test_held_uplinks.py` on real nodes.
+
+**Since 0.7.0.** At QoS 1 such a node now [leaves the second copy with the broker](../other-brokers.md#a-node-that-is-cut-off).

@@ -26,3 +26,5 @@ A further independent test (by a model) started that node first, so that it took
 of four shots lay outside their bounds. An uplink whose wait rests on the wall clock now remembers what that clock showed, and its age is reckoned by the service's
 clock when it is stored. The test is `test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_ready`. An uplink that
 outlasts a further restart of that node, or that only a peer's copy brings to the log, still keeps the false age.
+
+**Since 0.7.0.** What was left now gives [no age](../ages-that-nothing-has-checked.md), and never a false one.

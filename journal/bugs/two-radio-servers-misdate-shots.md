@@ -9,3 +9,5 @@
 - **A fault of the first fix.** One stamp from a briefly fast server gave all other arrays clocks of their own, so the wrong lead was kept, and gave false ages after a restart. The longer lead is now the one that is kept.
 - **Left.** After a restart, a slower server that is new passes for a backlog until one of the other's uplinks has come. Uplinks that a node takes before it is ready keep false ages if its machine's clock is fast.
 - **Test.** `test_two_servers_of_one_sender_give_ages_only_for_waits_whatever_their_clocks_say` in `tests/connectors/test_server_clock.py`.
+
+**Since 0.7.0.** Both cases that were left now give [no age](../ages-that-nothing-has-checked.md).

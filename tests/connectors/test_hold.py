@@ -21,7 +21,6 @@ from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 from soundfix.store.settings import Token
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.connectors.uplinks import chirpstack, frame
-from tests.support.open_bugs import open_case
 from tests.support.web.scripted import DEADLINE_S
 
 GATEWAY = Sender("gateway")
@@ -42,6 +41,9 @@ class Service:
 
     async def tokens(self):
         return self._tokens
+
+    async def has_reports(self, reports):
+        return [(each.array, each.seq) in self.stored for each in reports]
 
     async def withdrawals(self):
         return []
@@ -256,7 +258,7 @@ def test_a_live_uplink_does_not_wait_for_an_old_one(tmp_path):
     [
         (0, False),
         (20, False),
-        open_case(0, True, reason="journal/bugs/restart-behind-slow-link-drops-ages.md"),
+        (0, True),
     ],
 )
 def test_a_fast_clock_leaves_no_false_age_on_what_was_taken_before_the_node_was_ready(

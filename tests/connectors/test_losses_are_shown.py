@@ -1,6 +1,7 @@
 """A held uplink is kept whatever becomes of its token, and a loss that cannot be helped is shown."""
 
 import asyncio
+import contextlib
 import json
 import time
 from types import SimpleNamespace
@@ -13,7 +14,7 @@ from soundfix.cluster.service import Service
 from soundfix.connectors import uplinks
 from soundfix.connectors.mqtt_breaks import Breaks, _read, recent_losses, share_breaks
 from soundfix.model.report import Roster
-from soundfix.store.uplink_file import HOLD_FILE
+from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.connectors.uplinks import (
     EUI,
     broker,
@@ -180,3 +181,17 @@ def test_nodes_that_hold_the_same_revoked_uplink_make_the_same_withdrawal():
         asyncio.run(withdraw_from_now(service, "held/0123"))
     first, second = withdraw.call_args_list
     assert first == second
+
+
+def test_a_copy_of_an_uplink_that_the_log_has_raises_no_alarm_once_its_token_is_revoked(tmp_path):
+    with Node(tmp_path) as node:
+        issued = issue(node)
+        assert post_as(node, issued, 1).status in (200, 202)
+        wait_for(lambda: stored(node) and metric(node, "held_reports") == 0)
+        node.ask("DELETE", f"/v1/tokens/{issued['id']}")
+    with contextlib.closing(UplinkFile(tmp_path / HOLD_FILE)) as file:
+        file.change((), {Uplink(issued["id"], EUI.lower(), frame(1)): None}, {})
+    with Node(tmp_path) as node:
+        wait_for(lambda: metric(node, "held_reports") == 0)
+        assert not metric(node, "uplinks_total", outcome="dropped")
+        assert node.ask("GET", "/v1/withdrawals").json["withdrawals"] == []

@@ -4,11 +4,11 @@ import json
 
 import pytest
 
+from soundfix.connectors.envelopes import read_uplink
 from soundfix.connectors.server_clock import SERVER, ServerClock
 from soundfix.formats.frames import encode_frames
 from soundfix.model.report import Report
 from tests.support.connectors.uplinks import chirpstack, frame, post, refuse, stored, things_stack
-from tests.support.open_bugs import open_bug
 from tests.support.web.scripted import Node, wait_for
 
 
@@ -176,24 +176,51 @@ def test_an_array_that_is_first_heard_behind_a_slow_link_gets_its_ages_once_anot
 def test_a_backlog_that_drains_for_an_hour_keeps_its_ages(boot):
     clock = ServerClock()
     take(clock, 0)
+    # Until it drains, only an array's own clock can tell it from a server's clock that was set back.
+    assert take(clock, 3601, waited_s=3599, boot=boot) == pytest.approx(3599 * (boot == 1), abs=1)
     for now_s in range(3610, 7200, 10):
         assert take(clock, now_s, waited_s=7200 - now_s, boot=boot) == pytest.approx(7200 - now_s, abs=1)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="With no array's clock to go by, a short step looks like a slower link"
-)
 def test_a_step_in_the_same_silence_as_a_reboot_of_every_array_gives_no_age():
     clock = ServerClock()
     take(clock, 0)
     assert take(clock, 900, error_s=-20, boot=2) < 0.1
 
 
-@open_bug("journal/bugs/two-radio-servers-misdate-shots.md")
 def test_the_slower_of_two_servers_gives_no_age_if_a_restarted_node_hears_it_first():
     assert take(restarted(lambda: 0.0, 0.0), 100, error_s=-6, array="south") < 0.1
 
 
-@open_bug("journal/bugs/restart-behind-slow-link-drops-ages.md")
-def test_a_slow_link_stays_an_age_through_a_reboot_although_the_two_clocks_had_disagreed():
-    assert min(ages_after_a_reboot_s(restarted(lambda: 5040.0, 4980.0), waited_s=20)) > 19
+@pytest.mark.parametrize(("waited_s", "error_s"), [(20, 0), (0, -20)])
+def test_no_age_is_told_where_a_slow_link_and_a_wrong_clock_look_the_same(waited_s, error_s):
+    """The machine's clock and the server's had disagreed, so the arrays' kept clocks show nothing."""
+    clock = restarted(lambda: 5040.0, 4980.0)
+    assert max(ages_after_a_reboot_s(clock, waited_s=waited_s, error_s=error_s)) < 0.1
+
+
+def with_rate(server, seq, factor, is_stated=False):
+    message = json.loads({"chirpstack": chirpstack, "things-stack": things_stack}[server](frame(seq)))
+    if server == "chirpstack":
+        rate = {"bandwidth": 125000, "spreadingFactor": factor, "codeRate": "CR_4_5"}
+        message["txInfo"] = {"frequency": 868100000, "modulation": {"lora": rate}}
+    elif is_stated:
+        message["uplink_message"]["consumed_airtime"] = "0.823296s"
+    else:
+        rate = {"bandwidth": 125000, "spreading_factor": factor, "coding_rate": "4/5"}
+        message["uplink_message"]["settings"] = {"data_rate": {"lora": rate}}
+    return json.dumps(message).encode()
+
+
+@pytest.mark.parametrize("server", ["chirpstack", "things-stack"])
+def test_an_uplink_s_airtime_follows_its_rate_and_is_part_of_its_age(tmp_path, server):
+    factors = 7, 9, 10, 12, 99, "7", None
+    airtimes_ms = [
+        round(1000 * read_uplink(server, with_rate(server, 1, each)).airtime_s) for each in factors
+    ]
+    assert airtimes_ms == [62, 206, 371, 1483, 0, 0, 0]
+    assert read_uplink("things-stack", with_rate("things-stack", 1, 7, True)).airtime_s == 0.823296
+    with Node(tmp_path) as node:
+        post(node, with_rate(server, 1, 12), server)
+        wait_for(lambda: stored(node))
+        assert stored(node)[0]["age_s"] >= 1.482

@@ -1,6 +1,6 @@
 """The JSON in which each LoRaWAN server sends an uplink.
 
-The radio's metadata gives hints: a time, the gateways and the battery. One that is faulty is left out.
+The radio's metadata gives hints: a time, the rate, the gateways and the battery. A faulty one is left out.
 """
 
 import functools
@@ -20,6 +20,9 @@ from soundfix.model.errors import DeviceError, InputError
 MAX_UPLINK_BYTES = 256 << 10
 
 _NAME_LENGTH = 64
+_FRAMING_BYTES = 13  # LoRaWAN's header, port and check
+_LOW_RATE_SYMBOL_S = 0.016  # A symbol that is longer carries two bits fewer.
+_MOST_AIRTIME_S = 15.0
 _Name = Annotated[str, Meta(min_length=1, max_length=_NAME_LENGTH)]
 _Frame = Annotated[bytes, Meta(max_length=256)]
 
@@ -34,6 +37,7 @@ class _Uplink(msgspec.Struct):
     """When the network server received it, by its own clock. It is a hint, so it may be anything."""
     gateways: tuple[str, ...]
     battery_percent: float | None
+    airtime_s: float
 
 
 class Opened(NamedTuple):
@@ -46,6 +50,8 @@ class Opened(NamedTuple):
     gateways: tuple[str, ...]
     """Those that received it, the one with the strongest signal first."""
     battery_percent: float | None
+    airtime_s: float
+    """How long it was on the air, or 0 if that is not known. The server has it only afterwards."""
 
 
 class BatteryLevel(NamedTuple):
@@ -65,6 +71,7 @@ class _ChirpStackEvent(msgspec.Struct, rename="camel"):
     data: _Frame = b""
     join_server_context: dict[str, Any] | None = None
     rx_info: Any = None
+    tx_info: Any = None
     battery_level: Any = None
     battery_level_unavailable: Any = False
     external_power_source: Any = False
@@ -81,6 +88,8 @@ class _ThingsUplink(msgspec.Struct):
     app_s_key: dict[str, Any] | None = None
     received_at: Any = None
     rx_metadata: Any = None
+    settings: Any = None
+    consumed_airtime: Any = None
     last_battery_percentage: Any = None
 
 
@@ -107,6 +116,26 @@ def _gateways(receptions: Any, *path_to_name: str) -> tuple[str, ...]:
     return tuple(sorted(signals_dbm, key=signals_dbm.__getitem__, reverse=True))
 
 
+def _airtime_s(num_bytes: int, factor: Any, bandwidth_hz: Any, coding_rate: Any) -> float:
+    """Return a LoRa frame's time on the air, by Semtech's formula, or 0. A rate is as `4/5` or `CR_4_5`."""
+    if not (type(factor) is type(bandwidth_hz) is int and 5 <= factor <= 12 and 7000 < bandwidth_hz < 2e6):
+        return 0.0
+    symbol_s = (1 << factor) / bandwidth_hz
+    num_bits = 8 * (num_bytes + _FRAMING_BYTES) - 4 * factor + 44
+    num_blocks = math.ceil(num_bits / (4 * (factor - 2 * (symbol_s > _LOW_RATE_SYMBOL_S))))
+    block_symbols = int(last) if (last := str(coding_rate)[-1:]) in ("6", "7", "8") else 5
+    # The preamble has 12.25 symbols, and the header 8.
+    return (20.25 + num_blocks * block_symbols) * symbol_s
+
+
+def _duration_s(text: Any) -> float:
+    """Read a duration such as `0.061696s`, or return 0."""
+    try:
+        return seconds if 0 < (seconds := float(text.removesuffix("s"))) < _MOST_AIRTIME_S else 0.0
+    except (AttributeError, ValueError):
+        return 0.0
+
+
 _decode_chirpstack = msgspec.json.Decoder(_ChirpStackEvent).decode
 _decode_things_stack = msgspec.json.Decoder(_ThingsMessage).decode
 
@@ -119,7 +148,11 @@ def _open_chirpstack(body: bytes) -> _Uplink:
     gateways = _gateways(event.rx_info, "gatewayId")
     has_battery = not (event.battery_level_unavailable or event.external_power_source)
     battery = _percent(event.battery_level) if has_battery else None
-    return _Uplink(device, event.f_port, event.data, is_encrypted, stamp, gateways, battery)
+    rate = _field(_field(event.tx_info, "modulation"), "lora")
+    airtime_s = _airtime_s(
+        len(event.data), *(_field(rate, key) for key in ("spreadingFactor", "bandwidth", "codeRate"))
+    )
+    return _Uplink(device, event.f_port, event.data, is_encrypted, stamp, gateways, battery, airtime_s)
 
 
 def _open_things_stack(body: bytes) -> _Uplink:
@@ -129,9 +162,21 @@ def _open_things_stack(body: bytes) -> _Uplink:
         raise msgspec.ValidationError("`end_device_ids` has neither `dev_eui` nor `device_id`")
     gateways = _gateways(uplink.rx_metadata, "gateway_ids", "gateway_id")
     battery = _percent(_field(uplink.last_battery_percentage, "value"))
-    is_encrypted = bool(uplink.app_s_key)
+    is_encrypted, rate = bool(uplink.app_s_key), _field(_field(uplink.settings, "data_rate"), "lora")
+    # The server's own figure also covers MAC commands, and modulations other than LoRa.
+    airtime_s = _duration_s(uplink.consumed_airtime) or _airtime_s(
+        len(uplink.frm_payload),
+        *(_field(rate, key) for key in ("spreading_factor", "bandwidth", "coding_rate")),
+    )
     return _Uplink(
-        name, uplink.f_port, uplink.frm_payload, is_encrypted, uplink.received_at, gateways, battery
+        name,
+        uplink.f_port,
+        uplink.frm_payload,
+        is_encrypted,
+        uplink.received_at,
+        gateways,
+        battery,
+        airtime_s,
     )
 
 
@@ -167,4 +212,4 @@ def read_uplink(server: RadioServer, body: bytes) -> Opened | BatteryLevel | Non
         stamped_s = None if uplink.stamp is None else parse_time(str(uplink.stamp))
     except InputError:
         stamped_s = None
-    return Opened(array, uplink.frame, stamped_s, uplink.gateways, uplink.battery_percent)
+    return Opened(array, uplink.frame, stamped_s, uplink.gateways, uplink.battery_percent, uplink.airtime_s)

@@ -51,13 +51,20 @@ class Held:
     """The log has its reports, unless there is a `refusal`."""
     refusal: str | None = None
     heard_s: float | None = None
-    """When it would have come by the quickest way, on the monotonic clock."""
+    """When it would have come by the quickest way and with no airtime, on the monotonic clock."""
     gateways: tuple[str, ...] = ()
     battery_percent: float | None = None
     """This and the gateways are as in `Opened`. The disk keeps neither."""
     zero_s: float | None = None
     """If `heard_s` rests on a wall clock: what that showed at an uptime of 0. It may prove to be wrong."""
+    read_zero_s: float | None = None
+    """The same, if `heard_s` was read from the disk. It counts only if the service's clock agrees."""
     on_settled: tuple[Callable[[], None], ...] = ()
+
+    @property
+    def checked_heard_s(self) -> float | None:
+        """`heard_s` for a disk or another node, neither of which learns that a wall clock was wrong."""
+        return self.heard_s if self.zero_s is None and self.read_zero_s is None else None
 
 
 class Hold:
@@ -219,7 +226,9 @@ class Hold:
         for uplink in added:
             del self._unwritten[uplink]
         booted_s, leads_s = uptime_zero_s(), dict(self._leads_s)
-        times_s = {uplink: held.heard_s and held.heard_s + booted_s for uplink, held in added.items()}
+        times_s = {
+            each: held.checked_heard_s and held.checked_heard_s + booted_s for each, held in added.items()
+        }
         try:
             await asyncio.wrap_future(self._disk.submit(self._file.change, removed, times_s, leads_s))
         except BaseException:
@@ -239,7 +248,7 @@ class Hold:
         for uplink, time_s in found.items():
             if uplink not in self._held and uplink not in self._unremoved:
                 self._on_held(held := self._add(uplink))
-                held.safe, held.heard_s = True, time_s and time_s - booted_s
+                held.safe, held.heard_s, held.read_zero_s = True, time_s and time_s - booted_s, booted_s
                 self.uncopied[held] = None
         if damage:
             _logger.error("setting %s aside, having read %d uplinks: %s", self._file.path, len(found), damage)

@@ -1,8 +1,8 @@
 """Tells how long an uplink took from its radio server to this node, by a clock that may be wrong.
 
 A clock that is set back looks like a wait. The arrays' own clocks tell the two apart, since a wait makes an
-uplink late by those too. Where they cannot, a wait is not told if anything speaks against it: a report with
-no age is dated more slowly, but one with a false age is dated wrongly.
+uplink late by those too. So does a backlog that drains. A wait that neither bears out is not told: a report
+with no age gets wider bounds, but one with a false age is dated wrongly.
 
 Only this machine's wall clock spans a reboot, and it may have been set then. So what was known before one is
 believed only if the server agreed with that clock, which shows that both were right. It then follows the
@@ -21,7 +21,7 @@ from soundfix.model.report import MAX_ARRAYS
 
 SERVER, _UPTIME, _NOTED = "", "uptime", "noted"
 """The names under which leads are kept, besides those of arrays. The last is of a clock that stands at 0."""
-_NUM_KEPT = 16
+_NUM_KEPT = 64  # After a restart, a wait gets no age until one of these arrays reports or it drains.
 _KEEP_EVERY_S = 600.0  # Each costs a write to the disk.
 _KEPT_REPORT_WITHIN_S = 3600.0
 _DRIFT = 100e-6  # seconds a second, between the server's clock and this machine's uptime
@@ -79,6 +79,10 @@ class ServerClock:
         self._newly_parted: list[str] | None = None
         """Those that got such a clock since the last prompt uplink. It is None while the link may be slow."""
         self._doubt: _Doubt | None = None
+        self._borne_s = 0.0
+        """The last wait that was borne out, if no uplink has come promptly since."""
+        self.is_in_doubt = False
+        """Whether the last uplink may have waited for longer than was told."""
         self._kept = {
             name: lead_s for name, lead_s in leads_s.items() if name not in (SERVER, _UPTIME, _NOTED)
         }
@@ -95,6 +99,7 @@ class ServerClock:
     def waited_s(self, stamped_s: float, uptime_s: float, array: str, frame: bytes) -> float:
         """Take an uplink that the server stamped with one time, and that came at another."""
         self._follow_service_clock()
+        self.is_in_doubt = False
         wait_s = self._judge(stamped_s, uptime_s, array, frame)
         # Arrays' own clocks are not kept. Too long a lead is mended by the first quicker uplink.
         newest = next(reversed(self._own_clocks.values()), self)
@@ -129,20 +134,24 @@ class ServerClock:
                 self._prompt.clear()
             is_new = array not in self._prompt
             self._prompt[array], self._prompt_stamp_s = (frame, uptime_s, stamped_s), stamped_s
-            self._doubt, self._is_checked, self._newly_parted = None, True, []
+            self._doubt, self._is_checked, self._newly_parted, self._borne_s = None, True, [], 0.0
             self._own_clocks.pop(array, None)
             if uptime_s >= self._kept_s + _KEEP_EVERY_S * (len(self._prompt) > _NUM_KEPT or not is_new):
                 self._keep_witness(array, frame, uptime_s)
             return wait_s
         if own := self._own_clocks.get(array) or self._part(array, ahead_s):
-            return own.waited_s(stamped_s, uptime_s, array, frame)
+            wait_s = own.waited_s(stamped_s, uptime_s, array, frame)
+            self.is_in_doubt = own.is_in_doubt
+            return wait_s
         share = self._late_s(array, frame, uptime_s) / wait_s
         if abs(share - 1) < _SHARE and (self.followed_zero_s is None or wait_s < _LONGEST_LINK_S):
             for each in self._newly_parted or ():
                 self._own_clocks.pop(each, None)
-            self._doubt, self._is_checked, self._newly_parted = None, True, None
+            self._doubt, self._is_checked, self._newly_parted, self._borne_s = None, True, None, wait_s
             return wait_s
         if (doubt := self._doubt) is None or not doubt.goes_on(wait_s, uptime_s):
+            if doubt and wait_s < doubt.wait_s and not (doubt.deniers or doubt.went_back):
+                self._borne_s = wait_s
             doubt = self._doubt = _Doubt(wait_s, uptime_s, stamped_s < self._prompt_stamp_s - _PROMPT_S)
         doubt.count += 1
         if abs(share) < _SHARE:
@@ -150,9 +159,10 @@ class ServerClock:
         # Either clock may have been set while the node was down. The kept arrays get some time to tell.
         may_be_told = bool(self._kept) and uptime_s < doubt.since_s + _KEPT_REPORT_WITHIN_S
         if doubt.is_step(uptime_s, is_unchecked=not (self._is_checked or may_be_told)):
-            self.least_s = ahead_s
+            self.least_s, self._borne_s, self.is_in_doubt = ahead_s, 0.0, True
             return 0.0
-        return 0.0 if doubt.deniers or doubt.went_back else wait_s
+        self.is_in_doubt = bool(doubt.deniers) or doubt.went_back or wait_s > self._borne_s + _PROMPT_S
+        return 0.0 if self.is_in_doubt else wait_s
 
     def _part(self, array: str, ahead_s: float) -> "ServerClock | None":
         """Give an array a clock of its own, if nothing shows that its uplinks have ever come more quickly."""

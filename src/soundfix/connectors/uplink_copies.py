@@ -83,7 +83,12 @@ def _encode(batch: list[Held]) -> bytes:
     now_s = time.monotonic()
     return msgspec.msgpack.encode(
         [
-            _Copy(held.uplink, held.heard_s and now_s - held.heard_s, held.gateways, held.battery_percent)
+            _Copy(
+                held.uplink,
+                held.checked_heard_s and now_s - held.checked_heard_s,
+                held.gateways,
+                held.battery_percent,
+            )
             for held in batch
         ]
     )

@@ -7,6 +7,7 @@ stores through whichever service the node has. Each sender has queues of its own
 import asyncio
 import contextlib
 import functools
+import itertools
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -35,7 +36,8 @@ from soundfix.store.uplink_file import HOLD_FILE, Uplink
 
 _RETRY_S = 0.2
 _DEFERRED_S = 10.0
-_LEAST_AGE_S = 0.1  # a shorter wait is lost in the radio's own spread, and is not worth its room in the log
+_LEAST_AGE_S = 0.05  # A shorter age is lost in the radio's own spread, and is not worth its room in the log.
+_AGREEING_S = 2.0  # A machine's clock that is set from a time server is this near to the service's.
 _BARRED = (REVOKED, NOT_ITS_ARRAY)
 
 
@@ -100,7 +102,7 @@ class Uplinks:
         if not isinstance(found, Opened):
             self.outcomes.labels("ignored").inc()
             return None
-        heard_s, zero_s = time.monotonic(), None
+        now_s, waited_s, zero_s = time.monotonic(), 0.0, None
         if found.stamped_s is not None:
             if (clock := self._clocks.get(sender.name)) is None:
                 clock = self._clocks[sender.name] = ServerClock(
@@ -109,8 +111,11 @@ class Uplinks:
                     self._zero_s,
                     uptime_zero_s(),
                 )
-            if waited_s := clock.waited_s(found.stamped_s, heard_s, found.array, found.frame):
-                heard_s, zero_s = heard_s - waited_s, clock.followed_zero_s
+            if waited_s := clock.waited_s(found.stamped_s, now_s, found.array, found.frame):
+                zero_s = clock.followed_zero_s
+        # Any age says that the whole wait is known. With none, the sound's bounds allow for a wait.
+        is_known = found.stamped_s is None or not self._clocks[sender.name].is_in_doubt
+        heard_s = now_s - waited_s - found.airtime_s if is_known else None
         if (battery := found.battery_percent) is None and self._batteries:
             battery = self._batteries.get((sender.name, found.array))
         return Arrival(
@@ -217,6 +222,11 @@ class Uplinks:
         flooding: frozenset[str] = frozenset()
         if sender := queue.limits or await self._look_up(service, queue.sender):
             refused, flooding = await self._submit(service, batch, sender)
+        if doubted := [held for held in batch if held.safe and held.uplink.array in refused]:
+            # Nobody tells a holder that another node has stored the same uplink.
+            known = await _already_stored(service, doubted)
+            self._settle(known, {})
+            batch = [held for held in batch if not held.settled]
         # One that is safe may have been answered 202, and nobody will send it again.
         barred = [held for held in batch if held.safe and refused.get(held.uplink.array) in _BARRED]
         # Even a withdrawn report brings a retired array back, which a barred token must not do.
@@ -274,6 +284,12 @@ class Uplinks:
         return {reports[index].array: cause for index, cause in causes.items()}, frozenset()
 
 
+async def _already_stored(service: Service, uplinks: list[Held]) -> list[Held]:
+    reports = [each for held in uplinks for each in decode_frame(held.uplink.array, held.uplink.frame)]
+    is_stored = iter(await service.has_reports(reports))
+    return [held for held in uplinks if all(list(itertools.islice(is_stored, held.num_reports)))]
+
+
 def _is_retired(service: Service, array: str) -> bool:
     number = service.roster.arrays.index.get(array)
     return number is not None and bool(service.heard["is_awaited"][number])
@@ -288,9 +304,11 @@ def _take_newest(waiting: deque[Held]) -> list[Held]:
 
 
 def _reports_of(held: Held, service: Service) -> list[Report]:
-    """Return an uplink's reports with its hints, and how long they have waited since the server had them."""
+    """Return an uplink's reports with its hints, and how long it is since the array began to send them."""
     now_s = time.monotonic() if held.zero_s is None else service.now_s() - held.zero_s
     age_s = 0.0 if held.heard_s is None else round(now_s - held.heard_s, 3)
+    if held.read_zero_s and abs(service.now_s() - time.monotonic() - held.read_zero_s) > _AGREEING_S:
+        age_s = 0.0
     (_, array, frame), gateways, roster = held.uplink, held.gateways, service.roster
     gateway = gateways[0] if gateways else None
     # The strongest gateway varies from one uplink to the next, so an array keeps one that still hears it.
