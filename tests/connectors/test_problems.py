@@ -24,7 +24,7 @@ from soundfix.cluster.files.settings import (
     Settings,
     WebhookSettings,
 )
-from soundfix.connectors import dispatch, node_checks
+from soundfix.connectors import dispatch, node_checks, problems
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.notices import Notifier
@@ -221,3 +221,15 @@ def test_the_dashboard_asks_only_for_metrics_that_a_node_has(site):  # noqa: F81
     with site.node() as node:
         text = node.ask("GET", "/metrics").body.decode()
     assert {name.removesuffix("_bucket") for name in asked} <= set(re.findall(r"# TYPE (\w+)", text))
+
+
+def test_a_first_device_token_that_nobody_has_limited_is_advised_against_and_then_a_problem(
+    tmp_path, monkeypatch
+):
+    with Node(tmp_path) as node:
+        assert "forge a shot" in status(node).output and "token" not in titles(node)
+        monkeypatch.setattr(problems, "_UNLIMITED_S", -1.0)
+        assert "forge a shot" in titles(node)["token"] and status(node).exit_code == 3
+        (first,) = (each for each in node.ask("GET", "/v1/tokens").json["tokens"] if each["role"] == "device")
+        node.ask("PATCH", f"/v1/tokens/{first['id']}", '{"arrays": ["oak"]}')
+        assert "forge a shot" not in status(node).output

@@ -59,6 +59,8 @@ def _print(site: dict[str, Any]) -> None:
         click.echo("\n" + "\n".join(summary))
     if titles := [plain(problem["title"]) for problem in site["problems"]]:
         click.echo("\n".join(["\nPROBLEMS", *titles]))
+    if advice := site.get("advice"):
+        click.echo("\n".join(["\nTO DO", *map(plain, advice)]))
 
 
 def _seats(seats: list[str]) -> str:

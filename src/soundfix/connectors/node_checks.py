@@ -24,6 +24,7 @@ from soundfix.model.errors import InputError
 
 PREFIX = "checks/"
 """With a node's name, the value that holds its `Findings`."""
+_BROKER = "broker/"
 _CHECK_EVERY_S = 10.0
 _LEAST_FREE_BYTES = 2 << 30  # This much must be free, and a share of the archive's size besides:
 _LEAST_FREE_SHARE = 0.25  # at a steady rate, that lasts a quarter of the site's age.
@@ -70,7 +71,7 @@ class NodeChecks:
         old = msgspec.msgpack.decode(value, type=Findings) if value else Findings(service.now_s())
         backup_s, problems = await asyncio.to_thread(self._check)
         for name in self._silent_brokers():
-            problems[f"broker/{name}"] = f"{service.name} is not connected to the broker {name}"
+            problems[_BROKER + name] = f"{service.name} is not connected to the broker {name}"
         crashes = {
             worker: last
             for worker, last in (old.crashes | service.crashes).items()
@@ -107,6 +108,23 @@ class NodeChecks:
         except InputError as error:
             problems["https"] = f"{name} still serves an earlier certificate, since it {error}"
         return mark.stat().st_mtime if mark.exists() else 0.0, problems
+
+
+def findings_of(service: Service) -> dict[str, Findings]:
+    """Return them by node."""
+    return {
+        key.removeprefix(PREFIX): msgspec.msgpack.decode(value, type=Findings)
+        for key, value in service.known_values(PREFIX).items()
+    }
+
+
+def unheard_brokers(service: Service) -> list[str]:
+    """Return those that no running node is connected to."""
+    findings = findings_of(service)
+    running = [node.name for node in service.health() if node.alive or node.name == service.name]
+    keys = [{*findings[name].problems} for name in running if name in findings]
+    common = set.intersection(*keys) if keys else ()
+    return sorted(key.removeprefix(_BROKER) for key in common if key.startswith(_BROKER))
 
 
 def _fault_of(certificate: Path, is_bundle: bool) -> str | None:

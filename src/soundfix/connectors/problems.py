@@ -1,5 +1,6 @@
 """What is wrong with the site now, as any node can tell from the log. No problem names or places an array."""
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -8,12 +9,11 @@ import numpy as np
 
 from soundfix.cluster.files.settings import Topic
 from soundfix.cluster.service import Service
-from soundfix.connectors import node_checks
 from soundfix.connectors.alert import box_round
 from soundfix.connectors.device_faults import site_device_faults
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.mqtt_breaks import Cause, needless_qos_0, recent_losses
-from soundfix.connectors.node_checks import Findings
+from soundfix.connectors.node_checks import findings_of
 from soundfix.districts.overview import Overview
 from soundfix.formats.times import format_time
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, State
@@ -22,9 +22,16 @@ from soundfix.store.queries import Box
 
 FAILING_PREFIX = "failing/"
 """With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""
+PING_FAILING_KEY = FAILING_PREFIX + "ping"
+"""The same for the monitor at `site.ping_url`."""
 RESTORED_KEY = "alerts-restored"
 """The value that says when tools' records were last found to have gone back in time."""
+_UNLIMITED_TOKEN = (
+    "The site's first device token may report for any array, so whoever has it can forge a shot anywhere: "
+    "limit it or revoke it, with `soundfix token`"
+)
 _DAY_S = 86_400.0
+_UNLIMITED_S = _DAY_S  # A limit needs the arrays' names, so a new site has this long to learn them.
 _MOVED_S = _DAY_S  # A move is a problem for this long, since somebody should go and see why.
 _DEVICE_FAULT_S = 3600.0  # A device's fault is a problem for this long after it last showed.
 _MOST_SECTIONS_NAMED = 4
@@ -98,6 +105,8 @@ async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     """Return the signs of every problem. Raises `Unavailable`."""
     overview = await service.epochs.overview()
     signs = [*_of_regions(service), *_of_arrays(service, overview), *_of_nodes(service, backup_days)]
+    if service.now_s() > await _unlimited_from_s(service):
+        signs.append(Sign("token", _UNLIMITED_TOKEN))
     since_s = service.now_s() - _DEVICE_FAULT_S
     return signs + [
         Sign("devices") for each in site_device_faults(service) if each.lost and each.last > since_s
@@ -120,6 +129,18 @@ def as_problems(signs: Sequence[Sign], locale: Locale) -> list[Problem]:
         )
         problems.append(Problem(key, topic, title, size, box_round(boxes)))
     return problems
+
+
+async def find_advice(service: Service) -> list[str]:
+    """Return what will become a problem unless somebody acts. Raises `Unavailable`."""
+    return [_UNLIMITED_TOKEN] * (service.now_s() <= await _unlimited_from_s(service) < math.inf)
+
+
+async def _unlimited_from_s(service: Service) -> float:
+    """Return from when a token is a problem that may report for any array, though no admin chose that."""
+    tokens = await service.tokens()
+    found = [each for each in tokens if each.label == "first device token" and each.arrays is None]
+    return min((each.issued + _UNLIMITED_S for each in found if not each.limited_s), default=math.inf)
 
 
 def _of_regions(service: Service) -> Iterator[Sign]:
@@ -148,10 +169,7 @@ def _of_arrays(service: Service, overview: Overview) -> Iterator[Sign]:
 
 
 def _of_nodes(service: Service, backup_days: float) -> Iterator[Sign]:
-    findings = {
-        key.removeprefix(node_checks.PREFIX): msgspec.msgpack.decode(value, type=Findings)
-        for key, value in service.known_values(node_checks.PREFIX).items()
-    }
+    findings = findings_of(service)
     for node in service.health():
         # A node knows more of itself than its last beat says.
         is_own = node.name == service.name
