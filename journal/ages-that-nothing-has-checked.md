@@ -22,3 +22,6 @@ A server stamps an uplink when its last symbol has come. At SF12 that is 1.42 s 
 lag looked like a shift of the sound. Airtime is now part of the age. The Things Stack states it, and for ChirpStack it is computed from the rate.
 The formula gives 62, 206, 371 and 1,483 ms at SF7, 9, 10 and 12. It leaves out MAC commands, and is not known for ChirpStack's FSK or LR-FHSS.
 No simulator sends envelopes with rates, so what this gains in ellipses has not been measured.
+
+Any age had also told the dating, for good, that its link could hide no lag. With airtime that would be true of every radio, and a wait in
+doubt after a reboot left its shots outside their bounds. A lead that begins with no age now takes that trust away, until an age comes again.

@@ -144,7 +144,9 @@ def test_a_queued_shot_from_arrays_that_all_woke_in_1970_is_within_its_bounds(st
     assert abs(first.location.time - START_S - 1000) < 1 or not states_ages
 
 
-def lines_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, restart=False, **columns):
+def lines_behind_a_slower_link(
+    before_s, change_s, arrays=range(49), lag_s=8.0, restart=False, earlier=None, **columns
+):
     """Some clocks change just as their links turn slower. The calibration follows receipts if all of them do.
 
     Every array last delivered `before_s` earlier. Return the lines of later shots, and their times.
@@ -157,7 +159,7 @@ def lines_behind_a_slower_link(before_s, change_s, arrays=range(49), lag_s=8.0, 
         reports["received_s"][own] += lag_s
         for name, value in columns.items():
             reports[name][own] = value
-    stage, clocks = Stage(heartbeats([0]), beats, later), GROVE.clocks.copy()
+    stage, clocks = Stage(heartbeats([0]) if earlier is None else earlier, beats, later), GROVE.clocks.copy()
     clocks["offset_s"][arrays] += change_s - lag_s * (len(arrays) == len(clocks) and "age_s" not in columns)
     clocks["boot"][arrays] = columns.get("boot", 0)
     clocks["reference_array_time_s"] = START_S + before_s + clocks["offset_s"]
@@ -188,6 +190,14 @@ def test_bounds_hold_behind_a_link_that_turned_slower_unseen(before_s, change_s,
     earliest_s, latest_s = shots_behind_a_slower_link(before_s, change_s, restart=restart, boot=boot).T
     assert (earliest_s < 0).all() and (latest_s > 0).all()
     assert (latest_s - earliest_s < min(before_s + 8, 45) + CLOSE_S).all()
+
+
+def test_ages_from_before_a_reboot_do_not_vouch_for_reports_that_state_none():
+    """A radio's uplinks have their airtime as an age, and have none while a wait is in doubt."""
+    earlier = heartbeats([0, 3, 6])
+    earlier["age_s"] = 0.2
+    earliest_s, latest_s = shots_behind_a_slower_link(900, -5000.0, boot=1, earlier=earlier).T
+    assert (earliest_s < 0).all() and (latest_s > 0).all()
 
 
 def holds_or_says_why_not(line, time_s, states_ages):

@@ -372,6 +372,8 @@ def _follow(
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
             _begin_span(row, same_clock, heard_s, tolerance_s)
+            # Earlier ages say nothing of a lead that begins without one.
+            row["link"]["states_ages"] &= report["age_s"] > 0
         follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
         heed_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
