@@ -38,6 +38,7 @@ def visit(browser):
         page = contexts[-1].new_page()
         page.set_default_timeout(1000 * DEADLINE_S)
         page.add_init_script(NOTE_OPEN_CALLS)
+        contexts[-1].on("dialog", lambda question: question.accept())
         page.on("pageerror", faults.append)
         page.on("console", lambda message: "Content Security" in message.text and faults.append(message.text))
         own = (url, f"blob:{url}", *siblings)

@@ -30,6 +30,8 @@ _MET_SHARE = 0.6  # of an array's need, by one sound that it hears
 _PLACED_SHARE = 0.15  # the same for an array with no place, which needs sounds from many spots
 _MOST_SPOTS = 3
 _MOST_ARRAYS = 2000  # only the neediest are looked at, which bounds the work on a large site
+_MAPPING_HZ = 0.1  # At this rate an array has the 45 reports that place it within eight minutes.
+_MAPPING = "The first map is being made from {:,.0f} reports a second. It takes a few minutes."
 
 _ADVICE: dict[Lack, str] = {
     "reports": "No array has reported yet. Switch them on, and check the radio and its token.",
@@ -90,10 +92,12 @@ def find_needs(
     ties: Mapping[str, Tie],
     made: Sequence[KnownSound],
     stopped: Mask | np.bool_ = np.False_,
+    detections_hz: float = 0.0,
 ) -> Needs:
     """`present` says by array whether it counts, `ties` has its newest, and `made` are the test sounds.
 
     No sound can help an array that has `stopped`, so it lacks only contact.
+    `detections_hz` is the whole site's recent rate.
     """
     arrays, num_stopped = epoch.padded(len(present)), int((present & stopped).sum())
     num_present, present = int(present.sum()), present & ~stopped
@@ -104,6 +108,9 @@ def find_needs(
     if num_stopped:
         counts = {"contact": num_stopped, **counts}
     waiting_for = [Need(lack, count, _ADVICE[lack].format(f"{count:,}")) for lack, count in counts.items()]
+    if "map" in counts and detections_hz >= _MAPPING_HZ * num_present:
+        waiting_for[-1] = Need("map", num_present, _MAPPING.format(detections_hz))
+        return Needs(epoch.number, waiting_for, [], [need.advice for need in waiting_for])
     weights = np.max([weight * lacking[lack] for lack, weight in _WEIGHTS.items()], axis=0)
     lat_lon = places_of(epoch, roster, ties, len(present))
     if (known := ~np.isnan(lat_lon[:, 0])).any() and not counts.get("ties", 0) > known.sum():

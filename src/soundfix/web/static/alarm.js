@@ -15,14 +15,19 @@ export class Alarm {
   #audio = null;
   #rangMs = -Infinity;
   #isDue = false;
+  /** Whether the last ring could not be heard. */
+  #wasSilent = false;
   #cued = null;
 
   /** `unseen` is that of the `News`. `onOpen` is given the line whose button was tapped. */
   constructor(unseen, onOpen) {
     this.#unseen = unseen;
-    // A browser plays no sound until the page has been touched.
+    // A browser plays no sound until the page has been touched. What came meanwhile rings then.
     for (const gesture of ["click", "keydown"])
-      addEventListener(gesture, () => (this.#audio ??= new AudioContext()).resume());
+      addEventListener(gesture, async () => {
+        await (this.#audio ??= new AudioContext()).resume();
+        if (this.#wasSilent && this.#unseen.size && this.#isOn()) this.ring();
+      });
     byId("alarm").onclick = () => {
       // The tap that first lets the page play sound reaches this button before the window.
       if (this.#isOn()) localStorage.setItem(MUTED_KEY, "true");
@@ -51,7 +56,8 @@ export class Alarm {
 
   #sound() {
     this.#isDue = false;
-    if (!this.#isOn()) return;
+    this.#wasSilent = !this.#isOn();
+    if (this.#wasSilent) return;
     this.#rangMs = performance.now();
     navigator.vibrate?.(VIBRATION_MS);
     const [tone, startS] = [new OscillatorNode(this.#audio, { type: "square" }), this.#audio.currentTime];
@@ -67,6 +73,7 @@ export class Alarm {
     const lines = [...this.#unseen.values()];
     const { size } = new Set(lines.map((line) => line.incident ?? line.event));
     Object.assign(byId("alarm"), { ariaPressed: this.#isOn(), textContent: `Alarm ${this.#isOn() ? "on" : "off"}` });
+    byId("unarmed").hidden = this.#isOn() || localStorage.getItem(MUTED_KEY) !== null;
     document.title = size ? `(${size}) soundfix` : "soundfix";
     byId("cue").hidden = !size;
     if (!size) return;

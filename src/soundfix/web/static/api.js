@@ -27,7 +27,14 @@ export const nowS = () => Date.now() / 1000 + clockOffsetS;
 
 /** Take up what this tab last learned from `status`, for a page that opens with no network. */
 export function recallStatus() {
-  ({ clockOffsetS = 0, label: session.label = null } = recall("status") ?? {});
+  const { urls = [], ...known } = recall("status") ?? {};
+  ({ clockOffsetS = 0, label: session.label = null } = known);
+  learnOfNodes(urls);
+}
+
+function learnOfNodes(urls) {
+  if (bases.length === 1 && urls.includes(location.origin))
+    bases.push(...urls.filter((url) => url !== location.origin).map((url) => `${url}/`));
 }
 
 // Where calls go. The first is in use. A page that came through a proxy knows only that way in.
@@ -107,9 +114,8 @@ export async function status() {
   const answer = await get("status", {}, BRIEF);
   session.label = answer.label;
   clockOffsetS = answer.now - Date.now() / 1000;
-  remember("status", { clockOffsetS, label: answer.label });
-  if (bases.length === 1 && answer.urls.includes(location.origin))
-    bases.push(...answer.urls.filter((url) => url !== location.origin).map((url) => `${url}/`));
+  remember("status", { clockOffsetS, label: answer.label, urls: answer.urls });
+  learnOfNodes(answer.urls);
   return answer;
 }
 

@@ -6,7 +6,7 @@ import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say }
 
 const ROWS = 100;
 const MOST_FOUND = 1000; // The service gives no more in one page.
-const URGENCY = ["suspect", "silent", "calibrating", "unconfirmed"];
+const URGENCY = ["suspect", "moved", "silent", "calibrating", "unconfirmed"];
 const WHY = {
   unlinked: "Has not shared enough sounds with its neighbours yet.",
   weak_geometry: "Has heard too few sounds, or all from one side.",
@@ -89,13 +89,13 @@ export class ArrayList {
     const found = !this.#hasAll && this.#found?.search === searched() ? this.#found : null;
     if (found) arrays = found.arrays;
     const listed = search
-      ? arrays.filter(({ array }) => array.toLowerCase().includes(search))
-      : URGENCY.flatMap((state) => arrays.filter((array) => array.state === state));
+      ? arrays.filter(({ array }) => array.toLowerCase().includes(search)).sort((a, b) => a.array.length - b.array.length)
+      : URGENCY.flatMap((state) => arrays.filter((array) => standingOf(array) === state));
     const row = (array) =>
       item({
-        tone: array.state,
+        tone: standingOf(array) === "moved" ? "suspect" : array.state,
         title: array.array,
-        aside: array.state,
+        aside: standingOf(array),
         text: whyOf(array, condition) ?? (hasPlace(array) ? coordinates(array) : ""),
         onClick: () => {
           const latest = arrays.find((each) => each.array === array.array);
@@ -114,6 +114,9 @@ export class ArrayList {
     fillFacts(byId("array-facts"), this.#line ? factsOf(this.#line) : {});
   }
 }
+
+/** An array that has been moved needs a visit, unlike the others that are calibrating. */
+const standingOf = ({ state, reason }) => (reason === "moved" && URGENCY.indexOf(state) > 2 ? "moved" : state);
 
 const searched = () => byId("array-search").value.trim();
 

@@ -17,6 +17,8 @@ export class KnownSounds {
   #sounds = [];
   /** Why some sounds are of no use, by the text of each. */
   #unused = { causes: new Map(), heard: new Map(), atS: -Infinity, listed: "[]" };
+  /** Those that this page has removed, the last one last. */
+  #removed = [];
   #removals = new Removals();
   #edits;
   #page;
@@ -28,6 +30,7 @@ export class KnownSounds {
       event.preventDefault();
       this.#add();
     };
+    byId("sound-undo").onclick = (event) => event.detail > 1 || this.#undo(this.#removed.at(-1));
     byId("sound-here").onclick = async ({ target }) => {
       // The phone may take half a minute to find itself, so the time is that of the tap.
       const timeS = nowS();
@@ -76,6 +79,15 @@ export class KnownSounds {
       return item({ tone: isGoing ? "silent" : tone, title: moment(sound.time), aside: remove, text });
     });
     fill(byId("sounds"), rows);
+    say(byId("sound-undo"), this.#removed.length && `Undo: removed the sound of ${moment(this.#removed.at(-1).time)}`);
+  }
+
+  #undo(sound) {
+    this.#removals.release();
+    this.#edits.queue(async () => {
+      this.#take(await post("test-sounds", csvOf({ ...sound, alt_m: sound.alt_m ?? "" })).catch(withoutLine));
+      this.#removed = this.#removed.filter((each) => each !== sound);
+    });
   }
 
   #take({ test_sounds }) {
@@ -95,9 +107,10 @@ export class KnownSounds {
   }
 
   #remove(index, text) {
-    const edit = this.#removals.begin(this.#sounds, index, text, async (sound) =>
-      this.#take(await post("test-sounds/remove", JSON.stringify({ test_sounds: [sound] }))),
-    );
+    const edit = this.#removals.begin(this.#sounds, index, text, async (sound) => {
+      this.#take(await post("test-sounds/remove", JSON.stringify({ test_sounds: [sound] })));
+      this.#removed.push(sound);
+    });
     if (edit) this.#edits.queue(edit);
     this.#page.render();
   }

@@ -66,7 +66,7 @@ export class IncidentList {
     return item({
       tone: toneOf(kind),
       title: capital(kind) + (count > 1 ? ` ×${count}` : ""),
-      tags: [incident.delayed && "delayed", verdict, past],
+      tags: [incident.delayed && "delayed", verdict, past, store.marksOf(id).some(({ note }) => note) && "note"],
       aside: live ? `${duration(nowS() - incident.lastS)} ago` : moment(incident.lastS),
       // A narrow row is cut short, so the sign comes first.
       text: cautions.length ? `⚠ ${where}` : where,

@@ -8,7 +8,7 @@ import { boundsOf, EARTH, latLonOf, SiteMap, spaceOf } from "./map.js";
 import { Operator } from "./operator.js";
 import { Ranger } from "./ranger.js";
 import { warningsOf } from "./regions.js";
-import { beginSession, causeOfSignOut, keepToken, recall, remember, session, signOut } from "./session.js";
+import { beginSession, causeOfSignOut, keepForOffline, keepToken, keptForOffline, recall, remember, session, signOut } from "./session.js";
 import { Summary } from "./summary.js";
 import { absorbDoubleTaps } from "./taps.js";
 import { unsentMarks } from "./unsent.js";
@@ -61,6 +61,7 @@ class Page {
     byId("space").onchange = ({ target }) => this.#showSite(target.value);
     byId("fit").onclick = () => this.#showSite(null);
     byId("sign-out").onclick = async () => {
+      if (!confirm("Sign out? You will need your token to sign in again, and no alarm will ring here.")) return;
       await Promise.race([this.#ranger.marking.saveNote(), api.sleep(SIGN_OUT_MS)]);
       signOut();
     };
@@ -75,18 +76,25 @@ class Page {
     this.#followMarks();
   }
 
+  #shown() {
+    return { store: this.#ranger.save(), regions: [...this.#regions], heardS: this.#feed.heardS, after: this.#feed.after };
+  }
+
   #keepView() {
-    const shown = this.#feed
-      ? { store: this.#ranger.save(), regions: [...this.#regions], heardS: this.#feed.heardS, after: this.#feed.after }
-      : this.#kept?.shown;
+    const shown = this.#feed ? this.#shown() : this.#kept?.shown;
+    remember("list", this.#ranger.listPlace);
     remember("news", this.#ranger.news.save());
     remember("view", { map: this.#map.save(), tab: byId("operator").hidden ? "incidents" : "operator", shown });
   }
 
-  /** Put back what this tab showed before it was reloaded, since nothing newer can be had. */
-  #showKept() {
-    if (this.#feed || !this.#kept?.shown || this.#keptS !== null) return;
-    const { store, regions, heardS } = this.#kept.shown;
+  /** Put back what this tab showed before it was reloaded, or else another did, since nothing newer can be had. */
+  async #showKept() {
+    if (this.#feed || this.#keptS !== null) return;
+    const [basemap, sections, anyShown] = await Promise.all(["basemap", "sections", "shown"].map(keptForOffline));
+    if (basemap && this.#status === null) this.#map.setBasemap(basemap);
+    if (sections && !this.#sections) this.#map.setSections(sections);
+    if (!(this.#kept?.shown ?? anyShown)) return;
+    const { store, regions, heardS } = this.#kept?.shown ?? anyShown;
     this.#ranger.restore(store);
     [this.#regions, this.#keptS] = [new Map(regions), heardS];
   }
@@ -175,11 +183,12 @@ class Page {
         this.#loadDue ||= this.#loadedBox !== this.#ranger.ground.bbox;
         if (this.#loadDue || (await this.#restated())) await this.#load();
         await this.#ranger.refresh();
+        if (this.#feed?.live && byId("operator").hidden) keepForOffline("shown", this.#shown());
         if (!byId("operator").hidden) await this.#operator.refresh(this.#status);
       } catch (error) {
         if (error.status === 403)
           signOut(this.#status ? `${capital(error.message)}.` : "That is a device token, which may only send reports.");
-        this.#showKept();
+        await this.#showKept();
         // Any other failure is tried again, and the banner tells whether the feed is live meanwhile.
       }
       const pauseMs = byId("operator").hidden && !this.#loadDue ? POLL_MS : OPERATOR_POLL_MS;
@@ -199,12 +208,13 @@ class Page {
   #welcome(firstTab) {
     byId("tabs").hidden = byId("evidence").hidden = this.#status.role !== "admin";
     if (firstTab === "operator" && this.#status.role === "admin") this.openTab(firstTab);
-    this.report(api.get("basemap").then((features) => this.#map.setBasemap(features)));
+    this.report(api.get("basemap").then((features) => (this.#map.setBasemap(features), keepForOffline("basemap", features))));
   }
 
   async #loadSections() {
     const sections = await api.get("sections");
     this.#map.setSections(sections);
+    keepForOffline("sections", sections);
     const own = sections.features.filter(({ properties }) => properties.own);
     this.#ranger.offerSections(own.map(({ properties }) => properties.name), own.length < sections.features.length);
     // A summary that a reload has opened began before the section was known.

@@ -11,6 +11,9 @@ import { labelOf } from "./regions.js";
 export const EARTH = "earth";
 export const METRES_PER_DEGREE = 111319.49;
 const MOST_DRAWN = 5000; // More arrays than this take too long to draw twice a second.
+const FRAME_MS = 16;
+const MOST_DRAGGED = 1500; // The browser takes over a frame to fill more marks, which the page cannot time.
+const NAME_CELL_PX = [110, 22]; // Only one of the basemap's names is written in each such box.
 const THINNED_PX = 3; // This is about the size of the smallest mark for an array.
 const TAP_PX = 22;
 const PULSE_S = 3;
@@ -53,6 +56,11 @@ export class SiteMap {
   moved = false;
   #map;
   #basemap = L.layerGroup();
+  #layers = {};
+  #names = [];
+  /** Where the canvas was painted, and whether that took too long to do for each step of a drag. */
+  #painted = { centre: null, isSlow: false };
+  #isDragged = false;
   #canvas = document.createElement("canvas");
   #pen = this.#canvas.getContext("2d");
   #pulses = element("div", "pulses");
@@ -79,6 +87,8 @@ export class SiteMap {
       this.#pulses.replaceChildren();
       this.repaint();
     });
+    this.#map.on("dragstart", () => (this.#isDragged = true));
+    this.#map.on("moveend zoom", () => ((this.#isDragged = false), this.repaint()));
     this.#map.on("click", (event) => this.#tap(event.containerPoint, onTap));
     for (const gesture of ["pointerdown", "wheel", "keydown"]) {
       container.addEventListener(gesture, () => (this.moved = true), { passive: true, capture: true });
@@ -94,7 +104,15 @@ export class SiteMap {
       fillOpacity: own?.["fill-opacity"] ?? 0.35,
     });
     const pointToLayer = (_, latLon) => L.circleMarker(latLon, { radius: 3 });
-    this.#basemap.addLayer(L.geoJSON(features, { style, pointToLayer, interactive: false }));
+    const layer = L.geoJSON(features, { style, pointToLayer, interactive: false });
+    this.#replace("basemap", layer);
+    const named = layer.getLayers().filter(({ feature }) => typeof feature.properties?.name === "string");
+    this.#names = named.map((each) => ({ name: each.feature.properties.name, latLon: middleOf(each) }));
+  }
+
+  #replace(name, layer) {
+    if (this.#layers[name]) this.#basemap.removeLayer(this.#layers[name]);
+    this.#basemap.addLayer((this.#layers[name] = layer));
   }
 
   /** Outline and name the sections, which are GeoJSON features. */
@@ -102,7 +120,7 @@ export class SiteMap {
     const style = ({ properties }) => ({ color: "#93a89d", weight: 1, dashArray: "3 5", fill: false, opacity: properties.own ? 1 : 0.4 });
     const onEachFeature = ({ properties }, layer) =>
       layer.bindTooltip(element("span", "", properties.name), { permanent: true, direction: "center", className: "section" });
-    this.#basemap.addLayer(L.geoJSON(features, { style, onEachFeature, interactive: false }));
+    this.#replace("sections", L.geoJSON(features, { style, onEachFeature, interactive: false }));
   }
 
   setSpace(space) {
@@ -149,8 +167,18 @@ export class SiteMap {
     this.#due = true;
     requestAnimationFrame(() => {
       this.#due = false;
+      if (this.#isDragged && this.#painted.isSlow) return this.#slide();
+      const beganMs = performance.now();
       this.#paint();
+      this.#canvas.style.translate = "";
+      this.#painted = { centre: this.#map.getCenter(), isSlow: performance.now() - beganMs > FRAME_MS || this.#targets.length > MOST_DRAGGED };
     });
+  }
+
+  /** Move what was last painted along with the map. The edge that this uncovers is painted when the drag ends. */
+  #slide() {
+    const { x, y } = this.#map.latLngToContainerPoint(this.#painted.centre).subtract(this.#map.getSize().divideBy(2));
+    this.#canvas.style.translate = `${x}px ${y}px`;
   }
 
   #tap(point, onTap) {
@@ -175,6 +203,7 @@ export class SiteMap {
     this.#pen.font = "12px Inter, system-ui, sans-serif";
     this.#paintCoverage();
     this.#paintGrid();
+    this.#paintNames();
     this.#paintRegions();
     this.#paintFocus();
     this.#paintHotSpots();
@@ -217,6 +246,16 @@ export class SiteMap {
     for (let x = originX % stepPx; x < size.x; x += stepPx) pen.rect(x, 0, 1, size.y);
     for (let y = originY % stepPx; y < size.y; y += stepPx) pen.rect(0, y, size.x, 1);
     pen.fill();
+  }
+
+  #paintNames() {
+    const [pen, taken] = [this.#begin("muted", 0.9), new Set()];
+    for (const { name, latLon } of this.space === EARTH ? this.#names : []) {
+      const [x, y] = this.#pixel(latLon);
+      const cell = `${Math.round(x / NAME_CELL_PX[0])} ${Math.round(y / NAME_CELL_PX[1])}`;
+      if (this.#onScreen(x, y, 0) && !taken.has(cell)) pen.fillText(name, x + 6, y - 4, NAME_CELL_PX[0]);
+      taken.add(cell);
+    }
   }
 
   /** The site's outline, unless the coverage shows it better, and each region that is degraded or unconfirmed. */
@@ -364,6 +403,13 @@ export class SiteMap {
     const { own } = this.scene;
     if (!own || this.space !== EARTH) return;
     const [x, y] = this.#pixel([own.lat, own.lon]);
+    const goal = this.scene.incidents.find(({ id }) => id === this.scene.selected)?.place;
+    if (goal?.lat !== undefined) {
+      const pen = this.#begin("own", 0.8, 2);
+      pen.moveTo(x, y);
+      pen.lineTo(...this.#pixel(latLonOf(goal)));
+      pen.stroke();
+    }
     for (const [tone, alpha, radiusPx] of [
       ["own", 0.15, own.accuracyM * this.#view.pxPerM],
       ["text", 1, 7],
@@ -438,6 +484,13 @@ export class SiteMap {
     }
     pen.stroke();
   }
+}
+
+/** A river's name goes on the river, and not at the centre of its box. */
+function middleOf(layer) {
+  const line = layer.feature.geometry?.type.includes("Line") && layer.getLatLngs?.().flat(2);
+  const { lat, lng } = line?.[line.length >> 1] ?? layer.getLatLng?.() ?? (layer.getBounds().isValid() ? layer.getBounds().getCenter() : {});
+  return [lat, lng];
 }
 
 /** Northing in the Web Mercator projection, as a share of the world's width. */

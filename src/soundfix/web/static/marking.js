@@ -82,6 +82,9 @@ export class Marking {
         aside: moment(mark.time),
         text: [mark.by, mark.note].filter(Boolean).join(": "),
       });
+    const noted = store.marksOf(this.#id).findLast(({ note }) => note);
+    say(byId("last-note"), noted && [noted.by, noted.note].filter(Boolean).join(": "));
+    byId("note-full").hidden = byId("note").value.length < byId("note").maxLength;
     fill(byId("marks"), store.marksOf(this.#id).map(row).reverse());
   }
 

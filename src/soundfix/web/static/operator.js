@@ -169,13 +169,17 @@ export class Operator {
 
   #renderChanges() {
     const row = ({ arrays, change }) => {
-      const place = arrays.length === 1 && this.placed.find((each) => each.array === arrays[0]);
+      const open = () => {
+        const line = this.#arrays.find((each) => each.array === arrays[0]) ?? { array: arrays[0] };
+        if (hasPlace(line)) this.#page.goTo(line);
+        this.#list.open(line);
+      };
       return item({
         tone: TOGETHER.has(change.what) ? "good" : "warn",
         title: arrays.length === 1 ? arrays[0] : plural(arrays.length, "array"),
         aside: moment(change.time),
         text: describeChange(change),
-        onClick: place ? () => this.#page.goTo(place) : null,
+        onClick: arrays.length === 1 ? open : null,
       });
     };
     fill(byId("changes"), this.#changes.slice(0, MAX_CHANGE_ROWS).map(row));

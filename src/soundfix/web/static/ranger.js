@@ -40,7 +40,8 @@ export class Ranger {
   selected = null;
   #span = chosenSpan() ?? { lastS: 0 };
   #next = null;
-  #rows = ROWS;
+  #rows = Math.min(recall("list")?.rows ?? ROWS, PAGE);
+  #scrollTopDue = recall("list")?.scrollTop;
   #list;
   #alarm;
   #isAwaitedWanted = false;
@@ -111,6 +112,11 @@ export class Ranger {
     byId("custom").hidden = byId("span").value !== "custom";
     this.#isFilterNew = true;
     this.#page.reload();
+  }
+
+  /** Where the list is scrolled to, for a page that is reloaded. */
+  get listPlace() {
+    return { rows: this.#rows, scrollTop: this.selected === null ? byId("incidents").scrollTop : this.#listPlace.scrollTop };
   }
 
   /** Keep what is on show, for a page that opens with no network. */
@@ -286,6 +292,7 @@ export class Ranger {
   #renderList() {
     const { shown, store, unlocated } = this;
     this.#list.render(store, shown.slice(0, this.#rows), unlocated, this.live);
+    if (this.#scrollTopDue && shown.length) [byId("incidents").scrollTop, this.#scrollTopDue] = [this.#scrollTopDue, 0];
     const { since, until } = this.#span;
     byId("more").hidden = this.#isFilterNew || (!this.#next && shown.length <= this.#rows);
     if (this.#isFilterNew) return void (byId("count").textContent = "Waiting for the site to send these…");

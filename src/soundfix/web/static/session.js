@@ -4,6 +4,7 @@
 const TOKEN_KEY = "soundfix-token";
 const SIGN_IN_KEY = "soundfix-sign-in";
 const CAUSE_KEY = "soundfix-sign-in-cause";
+const STORE_PREFIX = "soundfix-kept-";
 const CHECK_TIMEOUT_MS = 4000;
 
 // crypto.randomUUID needs HTTPS.
@@ -27,6 +28,8 @@ export function beginSession() {
 }
 
 function forgetEarlierSignIns() {
+  const isStale = (name) => name.startsWith(STORE_PREFIX) && name !== STORE_PREFIX + localStorage.getItem(SIGN_IN_KEY);
+  globalThis.caches?.keys().then((names) => names.filter(isStale).forEach((name) => caches.delete(name)));
   for (const key of Object.keys(sessionStorage).filter((each) => each.startsWith("soundfix-")))
     if (JSON.parse(sessionStorage.getItem(key)).signIn !== localStorage.getItem(SIGN_IN_KEY)) sessionStorage.removeItem(key);
 }
@@ -74,3 +77,14 @@ export function remember(name, value) {
 }
 
 export const recall = (name) => JSON.parse(sessionStorage.getItem(`soundfix-${name}`))?.value;
+
+/** Keep something for every tab that opens with no network, until the ranger signs out. That needs HTTPS. */
+export async function keepForOffline(name, value) {
+  if (!isSecureContext || !isCurrent()) return;
+  // A browser that has no room for it still works while it has a network.
+  await (await caches.open(STORE_PREFIX + session.id)).put(`kept/${name}`, Response.json(value)).catch(() => {});
+}
+
+export async function keptForOffline(name) {
+  return isSecureContext ? (await caches.match(`kept/${name}`, { cacheName: STORE_PREFIX + session.id }))?.json() : undefined;
+}

@@ -88,7 +88,7 @@ export class Ties {
       byId("ties"),
       rows.map(([tie, isGoing], index) => this.#row(tie, byName.get(tie.array), index, isGoing)),
     );
-    const part = num_ties > LISTED.limit && "Only the newest ties are listed. Name an array below to see its own.";
+    const part = num_ties > LISTED.limit && "Only the newest ties are listed. Name an array in the form above to see its own.";
     say(byId("tie-note"), part);
     const last = this.#undoable?.at(-1);
     byId("tie-change").hidden = !time && !last;
