@@ -122,7 +122,9 @@ class Replicas:
 
 
 @contextlib.asynccontextmanager
-async def replicas(folder: Path, count: int = 3, election_timeout_ms: int = 200) -> AsyncIterator[Replicas]:
+async def replicas(
+    folder: Path, count: int = 3, election_timeout_ms: int = 200, **log_settings: float
+) -> AsyncIterator[Replicas]:
     """Yields a new cluster in which every member votes."""
     with Ports() as ports:
         candidates = private_ports()
@@ -138,7 +140,7 @@ async def replicas(folder: Path, count: int = 3, election_timeout_ms: int = 200)
             for number in range(1, count + 1)
         ]
         etcd = shutil.which("etcd", path=tools_path()) or "etcd"
-        log = LogSettings(etcd=etcd, election_timeout_ms=election_timeout_ms)
+        log = LogSettings(etcd=etcd, election_timeout_ms=election_timeout_ms, **log_settings)
         cluster = Replicas(Settings(nodes=nodes, keys=folder / "keys", log=log))
         certify(cluster.settings.keys, nodes)
         try:

@@ -25,10 +25,13 @@ def site(tmp_path):
 
 @pytest.fixture
 def check(tmp_path):
-    def run(test, count=3):
+    def run(test, count=3, **log_settings):
         async def with_cluster():
-            async with replicas(tmp_path, count) as cluster:
-                await test(cluster)
+            async with replicas(tmp_path, count, **log_settings) as cluster:
+                try:
+                    await test(cluster)
+                finally:
+                    print({name: each.waiting_for for name, each in cluster.backings.items()})
 
         uvloop.run(within_deadline(with_cluster()))
 

@@ -141,23 +141,6 @@ def test_after_a_power_cut_nobody_waits_for_a_replica_that_had_no_vote(check, mo
     check(test)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="It cannot be told from an old disk: journal/bugs/r52-one-dead-replica.md"
-)
-def test_after_a_power_cut_two_sound_replicas_go_on_without_a_dead_one(check):
-    async def test(cluster):
-        await cluster.kill("n3")
-        await write(cluster, "n1", b"without n3")
-        await cluster.kill("n1", "n2")
-        await cluster.start("n1", "n2")
-        backing = cluster.backings["n1"]
-        while backing.vote_fault() and "and n3 may hold" not in backing.waiting_for:
-            await asyncio.sleep(0.05)
-        assert not backing.vote_fault()
-
-    check(test)
-
-
 def test_a_paused_member_is_shown_and_then_restarted(check, monkeypatch):
     monkeypatch.setattr("soundfix.cluster.quorum.etcd_member._STILL_LOOKS", 8)
 

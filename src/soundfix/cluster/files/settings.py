@@ -92,6 +92,7 @@ class LogSettings(Section, frozen=True):
     election_timeout_ms: Annotated[int, Meta(ge=100, le=10_000)] = 200
     keep_s: Annotated[float, Meta(gt=0, le=86_400)] = 60.0
     hold_s: Annotated[float, Meta(gt=0, le=86_400)] = 600.0
+    take_vote_after_s: Annotated[float, Meta(gt=0)] = 600.0
 
     @property
     def election_timeout_s(self) -> float:

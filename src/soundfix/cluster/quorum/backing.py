@@ -269,6 +269,7 @@ class Replicated:
             num_lacking=len(self._folder.lacking),
             is_ready=self.seats() is not None,
             is_trial=self._folder.is_trial,
+            unheard=list(self._peers.links.silences_s()),
             voting=self._voter is not None and self._voter.waiting_for is None,
             sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,
         )

@@ -16,6 +16,7 @@ from typing import Protocol, TypeVar
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.origin import Origin, Untried
@@ -85,6 +86,8 @@ class Progress(msgspec.Struct, frozen=True):
     is_trial: bool = False
     # Whether its service is.
     is_ready: bool = False
+    # The replicas that did not answer its last probe.
+    unheard: list[str] = []
 
     def lacks_history(self, replicas: Iterable["Progress"]) -> bool:
         """Returns whether it has yet to copy some. One that is not ready may not know which."""
@@ -161,7 +164,15 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             raise web.HTTPServiceUnavailable
         return web.Response()
 
-    app = web.Application()
+    @web.middleware
+    async def while_open(request: web.Request, handler: Handler) -> web.StreamResponse:
+        # A connection that was still being set up outlives the runner, and must not speak for a later run.
+        if not runner.sites and request.transport:
+            request.transport.abort()
+            raise web.HTTPServiceUnavailable
+        return await handler(request)
+
+    app = web.Application(middlewares=[while_open])
     app.add_routes(
         [
             web.get("/v1/progress", progress),

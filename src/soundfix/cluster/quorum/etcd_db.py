@@ -73,6 +73,12 @@ def read_voters(path: Path) -> tuple[int, set[int], dict[int, str]]:
         return _applied(read), voters, {member["id"]: member["peerURLs"][0] for member in members}
 
 
+def read_removed(path: Path) -> set[int]:
+    """Returns the id of every member that has been removed."""
+    with _opened(path) as read:
+        return {int(key, 16) for key, _ in read(b"members_removed")}
+
+
 @contextlib.contextmanager
 def _opened(path: Path) -> Iterator[_ReadBucket]:
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:

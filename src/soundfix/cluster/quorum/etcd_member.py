@@ -20,7 +20,7 @@ from soundfix.cluster import children
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, write_durably
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings, join_address
-from soundfix.cluster.quorum.etcd_db import read_database, read_last, read_version, read_voters
+from soundfix.cluster.quorum.etcd_db import read_database, read_last, read_removed, read_version, read_voters
 from soundfix.cluster.quorum.etcd_wal import (
     FOUNDING_TERM,
     PUT,
@@ -100,6 +100,7 @@ class Stored(NamedTuple):
     """Of etcd, as its cluster had agreed on it."""
     voters: tuple[str, ...] = ()
     """The addresses of those that it would count in an election."""
+    num_removed: int = 0
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -217,9 +218,12 @@ class EtcdMember:
             if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
                 # The origin comes before any put, and may not have reached the database either.
                 revision = max(revision, ORIGIN_REVISION) + num_puts
-            members, voters = members_after(self._wal_dir, index, voter_ids, urls)
+            members, voters, removed = members_after(self._wal_dir, index, voter_ids, urls)
+            num_removed = len(removed | read_removed(self._database))
             is_changing, version = (None, False) in later, read_version(self._database)
-            return Stored(end, None if is_changing else members, revision, version, tuple(voters))
+            return Stored(
+                end, None if is_changing else members, revision, version, tuple(voters), num_removed
+            )
         return Stored(end)
 
     def _is_verified(self, end: RaftEnd) -> bool:

@@ -81,8 +81,11 @@ def read_requests(wal_dir: Path, after: int) -> list[tuple[bytes | None, bool]]:
 
 def members_after(
     wal_dir: Path, index: int, voters: set[int], urls: dict[int, str]
-) -> tuple[list[str], list[str]]:
-    """Returns the addresses of all members and of the voters, after each committed change past an index."""
+) -> tuple[list[str], list[str], set[int]]:
+    """Applies each committed change past an index.
+
+    Returns the addresses of all members and of the voters, and the ids that those changes removed.
+    """
     entries, commit = _last_entries(wal_dir)
     # An id is never used again, so the order of the changes does not matter.
     named = collections.defaultdict[int, set[int]](set)
@@ -94,7 +97,7 @@ def members_after(
                 urls = urls | {change[_CHANGE_MEMBER]: added[0]}
     members = {each: url for each, url in urls.items() if each not in named[_REMOVE_MEMBER]}
     voting = members.keys() & (voters | named[_ADD_VOTER])
-    return sorted(members.values()), sorted(members[each] for each in voting)
+    return sorted(members.values()), sorted(members[each] for each in voting), named[_REMOVE_MEMBER]
 
 
 def read_puts(wal_dir: Path, end: int) -> dict[int, bytes]:

@@ -46,6 +46,7 @@ class Links:
         self.syncs_s: dict[str, float] | None = None
         """By name: the disks of the other replicas that answer. None if they have not been asked."""
         self._round_trips_s: dict[str, float] = {}
+        self._silent_since_s: dict[str, float] = {}
         self._assumed_s = assumed_s
         self._least_timeout_s = log.election_timeout_s
         self._tls = tls_context(identity, ssl.Purpose.SERVER_AUTH)
@@ -74,6 +75,10 @@ class Links:
     def reaches_all(self, nodes: Sequence[NodeSettings]) -> bool:
         """Return whether each of these replicas answered its last probe."""
         return all(node.name in self._round_trips_s for node in nodes)
+
+    def silences_s(self) -> dict[str, float]:
+        """Return, by name, for how long neither a replica's node nor its member has answered any probe."""
+        return {name: time.monotonic() - since_s for name, since_s in dict(self._silent_since_s).items()}
 
     def allow_s(self, near_s: float) -> float:
         """Return how long to wait for a call that gets this long on a quick network."""
@@ -134,10 +139,12 @@ class Links:
                 link.close()
                 continue
             idle[address] = link
+            self._silent_since_s.pop(node.name, None)
             if self._idle is None:
                 _close_all(idle)
             return
         self._round_trips_s.pop(node.name, None)
+        self._silent_since_s.setdefault(node.name, time.monotonic())
 
 
 def _time_round_trip(link: http.client.HTTPSConnection) -> float:

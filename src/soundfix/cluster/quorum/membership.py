@@ -55,6 +55,33 @@ class Majority:
         """It can hold the other members up, unless it comes by way of `RaftPorts.remove`."""
         await self.via.cluster.MemberRemove(rpc.MemberRemoveRequest(ID=place.id), timeout=self.timeout_s)
 
+    async def choose_leaver(self, places: Sequence[Place], wanted: Place) -> Place | None:
+        """Returns the one of these places that may be removed, or None if they may have changed.
+
+        etcd cannot make a removal depend on the members, so two that were each decided on the same list
+        could both land. It does refuse a second lease with one id. So the first to ask decides for that
+        list, and the lease's length says which place it chose.
+        """
+        ids, lease = sorted(place.id for place in places), _lease_of_list(places)
+        index = ids.index(wanted.id)
+        try:
+            request = rpc.LeaseGrantRequest(ID=lease, TTL=_FOR_EVER_S - index)
+            await self.via.lease.LeaseGrant(request, timeout=self.timeout_s)
+        except rpc.AioRpcError as error:
+            if "lease already exists" not in (error.details() or ""):
+                raise
+            question = rpc.LeaseTimeToLiveRequest(ID=lease)
+            answer = await self.via.lease.LeaseTimeToLive(question, timeout=self.timeout_s)
+            index = _FOR_EVER_S - answer.grantedTTL
+        # The lease is revoked once its list is past, so it decides only if that list still holds.
+        present = sorted(await self.places(), key=lambda place: place.id)
+        return present[index] if index < len(ids) and [place.id for place in present] == ids else None
+
+    async def forget_leaver(self, places: Sequence[Place]) -> None:
+        """Only once the chosen place has been removed."""
+        request = rpc.LeaseRevokeRequest(ID=_lease_of_list(places))
+        await self.via.lease.LeaseRevoke(request, timeout=self.timeout_s)
+
     async def dismiss(self, url: str) -> None:
         """Records that the machine at this address has been taken out, and is not just between two places.
 
@@ -93,8 +120,12 @@ class Majority:
         await self.via.cluster.MemberPromote(rpc.MemberPromoteRequest(ID=place.id), timeout=self.timeout_s)
 
 
-def _lease_of(url: str) -> int:
-    return int.from_bytes(hashlib.sha256(url.encode()).digest()[:7])
+def _lease_of(name: str) -> int:
+    return int.from_bytes(hashlib.sha256(name.encode()).digest()[:7])
+
+
+def _lease_of_list(places: Sequence[Place]) -> int:
+    return _lease_of(str(sorted(place.id for place in places)))
 
 
 @contextlib.asynccontextmanager

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import aiohttp
 import msgspec
+from aetcd import rpc
 
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import Majority, Place
@@ -44,16 +45,27 @@ class RaftPorts:
         return versions.cluster if versions else ""
 
     async def remove(self, live: Majority, place: Place) -> None:
-        """Takes a place out of the cluster, without holding the other members up. Raises as `live` does.
-
-        A member applies nothing while it stops its streams to the one that is removed. If that machine
-        vanished without closing them, a stream may be stuck in a write for 10 s. So each is first replaced
-        by one that ends here.
-        """
-        others = [each for each in await live.places() if each.id != place.id]
-        cluster_id = await live.cluster_id()
-        await asyncio.gather(*(self._end_streams(cluster_id, each, place) for each in others))
+        """Takes a place out of the cluster, without holding the other members up. Raises as `live` does."""
+        await self._end_streams_to(live, await live.places(), place)
         await live.remove(place)
+
+    async def vacate(self, live: Majority, places: Sequence[Place], place: Place) -> Place | None:
+        """Removes it only if it is the `choose_leaver` of these places, which is returned."""
+        await self._end_streams_to(live, places, place)
+        if (leaver := await live.choose_leaver(places, place)) and leaver.id == place.id:
+            await live.remove(place)
+            with contextlib.suppress(rpc.AioRpcError):
+                await live.forget_leaver(places)
+        return leaver
+
+    async def _end_streams_to(self, live: Majority, places: Sequence[Place], place: Place) -> None:
+        """A member applies nothing while it stops its streams to the one that is removed.
+
+        If that machine vanished without closing them, a stream may be stuck in a write for 10 s. So each is
+        first replaced by one that ends here.
+        """
+        others, cluster_id = [each for each in places if each.id != place.id], await live.cluster_id()
+        await asyncio.gather(*(self._end_streams(cluster_id, each, place) for each in others))
 
     async def _end_streams(self, cluster_id: int, sender: Place, receiver: Place) -> None:
         if versions := await self._versions([sender.url]):

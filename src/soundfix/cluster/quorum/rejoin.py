@@ -53,6 +53,8 @@ class Holding(msgspec.Struct, frozen=True):
     voters: tuple[str, ...] = ()
     # The replicas that the operator has given up, and that have had no place since.
     given_up: list[str] = []
+    # How many members its log has ever removed.
+    num_removed: int = 0
 
     def needs_votes(self, count: int) -> bool:
         """Returns whether its member could not be elected by fewer than so many."""
@@ -166,10 +168,17 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     That takes a list of members on which all of its members' disks agree. A later change would have been
     stored by a majority of them, which must be more disks than can be old. Otherwise it takes the
     operator's word on each member's disk, and none that is a copy.
+
+    A list can recur. A log from its earlier time would vote for a member that has been removed since, and
+    that may still run where no node reaches it. So the disks must also know of the same removals.
     """
     answers = {name: each for name, each in holdings.items() if each is not None}
-    members = _newest(answers.values()).members or []
-    agreeing = {urls[name]: each for name, each in answers.items() if each.members == members}
+    members = (newest := _newest(answers.values())).members or []
+    agreeing = {
+        urls[name]: each
+        for name, each in answers.items()
+        if (each.members, each.num_removed) == (members, newest.num_removed)
+    }
     may_be_old = len(holdings) // 2
     sites = {each.site for each in answers.values() if each.site}
     one_history = len({each.origin for each in answers.values()}) == 1 and len(sites) <= 1
@@ -235,14 +244,18 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
     if all(_is_unused(holding) for holding in current.values()):
         return Start.FOUND
     # A node that has yet to take up the newest origin has nothing of it.
-    empty = Holding(origin, archived=0)
-    return _decide_among_voters(name, {other: current.get(other, empty) for other in answers})
+    empty = {other: Holding(origin, archived=0, url=each.url) for other, each in answers.items()}
+    return _decide_among_voters(name, empty | current)
 
 
 def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | Wait:
     latest = _newest(holdings.values())
+    # With a voter at an unknown address, an empty disk may be what has become of that voter.
+    is_settled = latest.members is not None and {each.url for each in holdings.values()} >= {*latest.voters}
     voters = {
-        other: each for other, each in holdings.items() if not (each.learner or _was_removed(each, latest))
+        other: each
+        for other, each in holdings.items()
+        if not (each.learner or ((each.end or is_settled) and _was_removed(each, latest)))
     }
     ends = {other: holding.end for other, holding in voters.items() if holding.end is not None}
     needed = majority(len(voters))
@@ -276,8 +289,8 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
 
 
 def _was_removed(holding: Holding, latest: Holding) -> bool:
-    """Its log does not know that, and its member would take the turn of one whose vote counts."""
-    is_behind = holding.end is not None and holding.end != latest.end and not holding.running
+    """Its disk does not know that. It is no lost voter, and must not take a voter's turn."""
+    is_behind = holding.end != latest.end and not holding.running
     return is_behind and bool(latest.voters) and holding.url not in latest.voters
 
 

@@ -48,6 +48,7 @@ from soundfix.cluster.quorum.rejoin import (
 )
 from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.quorum.superseded import why_superseded
+from soundfix.cluster.quorum.vacating import make_way, take_silent_vote
 from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
@@ -148,6 +149,7 @@ class Voter:
             copied=is_copy(folder.path / ETCD_FOLDER),
             url=raft_url(self._node),
             voters=stored.voters,
+            num_removed=stored.num_removed,
             given_up=load_given_up(folder.path / ETCD_FOLDER),
         )
 
@@ -254,15 +256,15 @@ class Voter:
 
     async def _start_as_learner(self, live: Majority, places: list[Place]) -> Wait | None:
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
-        for place in places:
-            if place.learner and not self._is_mine(place):
-                if await self._is_joining(place):
-                    return Wait("another replica is catching up")
-                if place in await live.places():
-                    await self._peers.etcd.remove(live, place)
+        learners = [place for place in places if place.learner and not self._is_mine(place)]
+        for place in learners:
+            if await self._is_joining(place):
+                return Wait("another replica is catching up")
         self._folder.keep_log_end()
-        for place in filter(self._is_mine, places):
-            await self._peers.etcd.remove(live, place)
+        for place in (*learners, *filter(self._is_mine, places)):
+            if wait := await make_way(live, places, place, self._replicas, self._peers):
+                return wait
+            places = [each for each in places if each != place]
         await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
         if shutil.disk_usage(self._node.dir).free < _MEMBER_BYTES:
             return Wait(f"the disk is full; etcd needs {_MEMBER_BYTES // 10**6} MB")
@@ -317,7 +319,7 @@ class Voter:
         for name in proved_outside(holdings, self._replicas.urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
-            holdings[name] = holdings[name] or Holding(Origin(), archived=0)
+            holdings[name] = holdings[name] or Holding(Origin(), archived=0, url=self._replicas.urls[name])
         answers = {name: holding for name, holding in holdings.items() if holding is not None}
         if len(answers) < len(holdings):
             return decide(self._node.name, holdings)
@@ -345,11 +347,11 @@ class Voter:
             answers[self._node.name] = await self.holding()
         if any(is_twin(each, answers, origin) for each in answers.values()):
             return Wait("another replica was restored from the same backup, and has yet to give way")
-        empty = Holding(origin, archived=0)
+        empty = {name: Holding(origin, archived=0, url=url) for name, url in self._replicas.urls.items()}
         usable = {
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
-        step = decide(self._node.name, {name: usable.get(name, empty) for name in answers})
+        step = decide(self._node.name, empty | usable)
         if isinstance(step, Start) and (wait := await self._wait_if_left_behind(heard, answers)):
             return wait
         if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
@@ -408,10 +410,13 @@ class Voter:
                 await asyncio.sleep(_CHECK_EVERY_S)
             with contextlib.suppress(rpc.AioRpcError, OSError):
                 given_up = set(load_given_up(folder := self._folder.path / ETCD_FOLDER))
-                voters = {place.name for place in await live.places() if place.name and not place.learner}
+                places = await live.places()
+                voters = {place.name for place in places if place.name and not place.learner}
                 self.unlisted = sorted(voters - self._replicas.urls.keys())
                 if given_up & voters:
                     save_given_up(folder, given_up - voters)
+                patience_s = self._settings.log.take_vote_after_s
+                await take_silent_vote(live, places, self._replicas, self._peers, patience_s)
 
     async def _until_voting(self) -> None:
         explained_s = time.monotonic()

@@ -1,0 +1,297 @@
+"""A replica that has long been silent loses its vote, and gets it back unasked. Real etcd members."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import signal
+
+import pytest
+
+from soundfix.cluster.files.keys import any_identity
+from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.settings import LogSettings
+from soundfix.cluster.quorum import voter
+from soundfix.cluster.quorum.etcd_member import raft_url
+from soundfix.cluster.quorum.membership import Majority, connect, find_majority
+from soundfix.cluster.tasks import running
+from tests.support.cluster.logs import append_all, assert_kept, until_waiting, write
+from tests.support.cluster.members import member_urls
+
+SOON = {"take_vote_after_s": 1.0}
+
+
+async def until_members(cluster, *names):
+    """Waits until these are the members by each of their disks, and all vote."""
+    urls = sorted(raft_url(cluster.settings.node(name)) for name in names)
+    for name in names:
+        while (own := await cluster.backings[name].holding()).members != urls or [*own.voters] != urls:
+            await asyncio.sleep(0.05)
+    await cluster.voting(*names)
+
+
+@contextlib.asynccontextmanager
+async def writing(cluster, name):
+    """Yields the records that have been acknowledged to a writer that goes on until the block ends."""
+    log, acknowledged = await cluster.backings[name].log(), {}
+
+    async def keep_writing():
+        for number in itertools.count():
+            acknowledged.update(await append_all(log, [b"load %d" % number]))
+            await asyncio.sleep(0.02)
+
+    async with running(keep_writing()):
+        yield acknowledged
+
+
+@contextlib.asynccontextmanager
+async def majority_of(cluster, name):
+    async with connect(cluster.settings, any_identity(cluster.settings)) as members:
+        while not (live := await find_majority([members[name]], 1.0)):
+            await asyncio.sleep(0.05)
+        yield live
+
+
+async def cut_power(cluster, *back):
+    await cluster.kill(*cluster.backings)
+    await cluster.start(*back)
+
+
+async def until_overdue_and_judged(cluster, monkeypatch, name):
+    """Returns once this replica has weighed taking a vote, with all the silent ones overdue."""
+    take, judged = voter.take_silent_vote, asyncio.Event()
+
+    async def take_and_tell(live, places, replicas, peers, patience_s):
+        overdue = [each for each in peers.links.silences_s().values() if each >= patience_s]
+        await take(live, places, replicas, peers, patience_s)
+        if peers is cluster.backings[name]._peers and len(overdue) == len(cluster.names) - len(
+            cluster.backings
+        ):
+            judged.set()
+
+    monkeypatch.setattr(voter, "take_silent_vote", take_and_tell)
+    await judged.wait()
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_the_others_ride_out_power_cuts_until_a_dead_replica_returns(check, count):
+    async def test(cluster):
+        *left, dead = cluster.names
+        async with writing(cluster, "n1") as acknowledged:
+            await cluster.kill(dead)
+            await until_members(cluster, *left)
+        for number in range(2):
+            await cut_power(cluster, *left)
+            await cluster.voting(*left)
+            acknowledged |= await write(cluster, "n2", b"after cut %d" % number)
+        await cluster.kill("n1")
+        await cluster.start("n1")
+        await cluster.voting("n1")
+        await cluster.start(dead)
+        await until_members(cluster, *cluster.names)
+        await cluster.kill("n1")
+        await assert_kept(cluster, acknowledged, [dead, "n2"])
+
+    check(test, count, **SOON)
+
+
+def test_a_replica_keeps_its_vote_for_ten_minutes_and_is_waited_for_meanwhile(check):
+    async def test(cluster):
+        await cluster.kill("n3")
+        acknowledged = await write(cluster, "n1", b"without n3")
+        while not all(each.progress().unheard for each in cluster.backings.values()):
+            await asyncio.sleep(0.05)
+        await cut_power(cluster, "n1", "n2")
+        await until_waiting(cluster, "n1", "n3 may hold the newest records")
+        await cluster.start("n3")
+        await assert_kept(cluster, acknowledged)
+
+    assert LogSettings().take_vote_after_s == 600
+    check(test)
+
+
+def test_a_replica_that_died_as_a_learner_is_not_waited_for(check, monkeypatch):
+    async def test(cluster):
+        await cluster.kill("n3")
+        await until_members(cluster, "n1", "n2")
+        with monkeypatch.context() as slow:
+            slow.setattr(Majority, "committed", lambda _: asyncio.sleep(0, 1 << 60))
+            await cluster.start("n3")
+            while len(await member_urls(cluster.settings)) < 3:
+                await asyncio.sleep(0.05)
+            await cluster.kill("n3")
+        acknowledged = await write(cluster, "n1", b"on two voters")
+        await until_members(cluster, "n1", "n2")
+        await cut_power(cluster, "n1", "n2")
+        await assert_kept(cluster, acknowledged, ["n1", "n2"])
+
+    check(test, **SOON)
+
+
+def test_a_replica_whose_member_ran_on_out_of_reach_gets_its_vote_back(check, monkeypatch):
+    monkeypatch.setattr("soundfix.cluster.quorum.etcd_member._STILL_LOOKS", 10_000)
+
+    async def test(cluster):
+        async with writing(cluster, "n1") as acknowledged, majority_of(cluster, "n1") as live:
+            cluster.signal("n3", signal.SIGSTOP)
+            await write(cluster, "n1", b"without n3", 1)
+            await live.remove(next(place for place in await live.places() if place.name == "n3"))
+            await until_members(cluster, "n1", "n2")
+            cluster.signal("n3", signal.SIGCONT)
+            await until_members(cluster, *cluster.names)
+        await cluster.kill("n1")
+        await assert_kept(cluster, acknowledged, ["n3", "n2"])
+
+    check(test)
+
+
+def test_no_vote_is_taken_while_two_of_five_are_silent(check, monkeypatch):
+    async def test(cluster):
+        await cluster.kill("n4", "n5")
+        await until_overdue_and_judged(cluster, monkeypatch, "n1")
+        assert len(await member_urls(cluster.settings)) == 5
+
+    check(test, 5, **SOON)
+
+
+def test_no_second_vote_of_five_is_taken(check, monkeypatch):
+    async def test(cluster):
+        await cluster.kill("n5")
+        await until_members(cluster, "n1", "n2", "n3", "n4")
+        await cluster.kill("n4")
+        await until_overdue_and_judged(cluster, monkeypatch, "n1")
+        assert len(await member_urls(cluster.settings)) == 4
+
+    check(test, 5, **SOON)
+
+
+def test_no_vote_is_taken_from_a_replica_that_another_still_hears(check, monkeypatch):
+    async def test(cluster):
+        cluster.backings["n2"]._peers.links.silences_s = dict
+        await cluster.kill("n3")
+        await until_overdue_and_judged(cluster, monkeypatch, "n1")
+        assert len(await member_urls(cluster.settings)) == 3
+
+    check(test, **SOON)
+
+
+def test_of_two_removals_that_were_decided_on_one_list_only_one_lands(check):
+    async def test(cluster):
+        ports = cluster.backings["n1"]._peers.etcd
+        async with majority_of(cluster, "n1") as live:
+            _, second, third = places = sorted(await live.places(), key=lambda place: place.name)
+            assert await live.choose_leaver(places, third) == third
+            assert await ports.vacate(live, places, second) == third
+            await cluster.kill("n3")
+            acknowledged = await write(cluster, "n1", b"without n3")
+            assert await ports.vacate(live, places, third) == third
+            assert await ports.vacate(live, places, second) is None
+        await assert_kept(cluster, acknowledged, ["n1", "n2"])
+
+    check(test)
+
+
+def test_a_replica_rejoins_though_another_was_chosen_to_leave_by_a_node_that_then_crashed(check):
+    async def test(cluster):
+        async with majority_of(cluster, "n1") as live:
+            places = await live.places()
+            await live.choose_leaver(places, next(place for place in places if place.name == "n3"))
+        await cluster.kill("n2")
+        acknowledged = await write(cluster, "n1", b"without n2")
+        shutil.rmtree(cluster.folder("n2"))
+        await cluster.start("n2")
+        await until_members(cluster, *cluster.names)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_replicas_that_have_forgotten_who_votes_wait_for_the_one_that_knows(check, disk):
+    """n3 and n2 lose their votes in turn. n1's disk goes back to the time of n1 and n2, or is lost."""
+
+    async def test(cluster):
+        await cluster.kill("n3")
+        await until_members(cluster, "n1", "n2")
+        acknowledged = await write(cluster, "n1", b"first")
+        put_back = cluster.copy_disk("n1")
+        await cluster.start("n3")
+        await until_members(cluster, *cluster.names)
+        await cluster.kill("n2")
+        await until_members(cluster, "n1", "n3")
+        acknowledged |= await write(cluster, "n1", b"later")
+        await cut_power(cluster)
+        put_back()
+        for name in ("n1", "n2") * (disk == "empty"):
+            shutil.rmtree(cluster.folder(name))
+        await cluster.start("n1", "n2")
+        for name in ("n1", "n2"):
+            await until_waiting(cluster, name, "n3 may hold the newest records")
+        assert not any(each._voter.member.running for each in cluster.backings.values())
+        await cluster.start("n3")
+        await assert_kept(cluster, acknowledged, ["n3", "n1", "n2"])
+
+    check(test, **SOON)
+
+
+@pytest.mark.parametrize("disk", ["empty", "from three voters", "from an earlier two"])
+def test_a_bad_disk_does_not_side_with_a_removed_member_that_is_still_running(check, disk):
+    async def test(cluster):
+        if disk == "from an earlier two":
+            await cluster.kill("n3")
+            await until_members(cluster, "n1", "n2")
+        await write(cluster, "n2", b"first")
+        put_back = cluster.copy_disk("n2")
+        await cluster.start(*{"n3"} - cluster.backings.keys())
+        await until_members(cluster, *cluster.names)
+        removed = cluster.backings["n3"]._voter.member
+        await cluster.kill("n3")
+        await until_members(cluster, "n1", "n2")
+        acknowledged = await write(cluster, "n1", b"without n3")
+        await cut_power(cluster)
+        put_back() if disk != "empty" else shutil.rmtree(cluster.folder("n2"))
+        # Only its member runs, as one does whose node is out of the others' reach.
+        removed.start(Origin(), "existing", {})
+        try:
+            await cluster.start("n1", "n2")
+            while "n3 may hold the newest records" not in cluster.backings["n2"].waiting_for:
+                assert not cluster.backings["n2"]._voter.member.running
+                await asyncio.sleep(0.01)
+        finally:
+            await removed.stop()
+        await cluster.start("n3")
+        await assert_kept(cluster, acknowledged)
+
+    check(test, **SOON)
+
+
+@pytest.mark.parametrize("step", ["choose_leaver", "remove", "add_learner", "promote"])
+def test_a_power_cut_after_any_step_of_taking_or_returning_a_vote_loses_nothing_though_a_disk_is_old(
+    check, monkeypatch, step
+):
+    async def test(cluster):
+        reached, do = asyncio.Event(), getattr(Majority, step)
+
+        async def do_and_hang(*arguments):
+            await do(*arguments)
+            reached.set()
+            await asyncio.Event().wait()
+
+        await write(cluster, "n2", b"first")
+        put_back = cluster.copy_disk("n2")
+        with monkeypatch.context() as hanging:
+            hanging.setattr(Majority, step, do_and_hang)
+            async with writing(cluster, "n1") as acknowledged:
+                await cluster.kill("n3")
+                if step in ("add_learner", "promote"):
+                    await until_members(cluster, "n1", "n2")
+                    await cluster.start("n3")
+                await reached.wait()
+            await cut_power(cluster)
+        put_back()
+        await cluster.start("n3", "n2")
+        await until_waiting(cluster, "n2", "n1 may hold the newest records")
+        await cluster.start("n1")
+        await assert_kept(cluster, acknowledged)
+
+    check(test, **SOON)
