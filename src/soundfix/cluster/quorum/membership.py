@@ -75,7 +75,7 @@ class Majority:
             index = _FOR_EVER_S - answer.grantedTTL
         # The lease is revoked once its list is past, so it decides only if that list still holds.
         present = sorted(await self.places(), key=lambda place: place.id)
-        return present[index] if index < len(ids) and [place.id for place in present] == ids else None
+        return present[index] if index < len(ids) and {*present} == {*places} else None
 
     async def forget_leaver(self, places: Sequence[Place]) -> None:
         """Only once the chosen place has been removed."""

@@ -52,7 +52,7 @@ class RaftPorts:
     async def vacate(self, live: Majority, places: Sequence[Place], place: Place) -> Place | None:
         """Removes it only if it is the `choose_leaver` of these places, which is returned."""
         await self._end_streams_to(live, places, place)
-        if (leaver := await live.choose_leaver(places, place)) and leaver.id == place.id:
+        if (leaver := await live.choose_leaver(places, place)) == place:
             await live.remove(place)
             with contextlib.suppress(rpc.AioRpcError):
                 await live.forget_leaver(places)

@@ -21,7 +21,7 @@ async def make_way(
     """Remove a place for a replica that is to rejoin, unless another has been chosen to go first."""
     if (leaver := await peers.etcd.vacate(live, places, place)) is None:
         return Wait("the replicas' places are changing")
-    if leaver.id == place.id:
+    if leaver == place:
         return None
     # Whoever chose it may have crashed, but a removal that it sent can still land, so the choice stands.
     answers = await replicas.ask(replicas.others)

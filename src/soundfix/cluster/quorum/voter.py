@@ -258,7 +258,8 @@ class Voter:
         # etcd allows one learner at a time. Waiting before the removal keeps this disk useful meanwhile.
         learners = [place for place in places if place.learner and not self._is_mine(place)]
         for place in learners:
-            if await self._is_joining(place):
+            # One that is no longer joining may just have been promoted.
+            if await self._is_joining(place) or place not in await live.places():
                 return Wait("another replica is catching up")
         self._folder.keep_log_end()
         for place in (*learners, *filter(self._is_mine, places)):
