@@ -9,5 +9,5 @@
   a later history of the same site, and either has set this history aside or does not list this machine's address. A trial's history does not count against a real one.
   A disk takes up a later history only if that history's nodes list its address. And a disk that has voted takes its name from another address only if it once had that address itself.
 - **Not chosen.** Letting the later history always win would let a disk from a drill stop a working site.
-- **Left.** Replicas that reach no node of the later history cannot know of it. If they never stopped, they serve until they do reach one.
+- **Left.** Replicas that reach no node of the later history cannot know of it. If they never stopped, they serve until they do reach one, and then [give their reports back](../one-command.md#giving-back).
 - **Tests.** `tests/cluster/test_lost_replicas.py`.

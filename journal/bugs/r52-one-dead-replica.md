@@ -1,4 +1,6 @@
-# After a power cut, two sound replicas of three wait for the dead one (open for the first restart)
+# After a power cut, two sound replicas of three wait for the dead one (open for ten minutes)
+
+The others now [take its vote](../taking-a-silent-vote.md) after ten minutes, and the expected failure named below is replaced by `tests/cluster/test_silent_votes.py`. The proof still holds for those minutes.
 
 - **Found by** an independent test of the operator's tools (by a model), and known before.
 - **How it shows.** n3 dies, n1 and n2 go on, and then lose power. Started again, they wait until n3 answers or the operator

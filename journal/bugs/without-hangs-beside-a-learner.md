@@ -5,7 +5,7 @@
 - **Cause.** The voters were n1 and n3, and both were needed. The command and the hint counted the settings' replicas.
 - **Fix.** Each disk says which voters its log names, and both now count those of the newest log. With too few left, the command refuses, and it and every node name
   `--from-archive` for the node with that log. That node took every write, so nothing is lost. `--without` also returns only once the others vote.
-- **Test.** `test_a_replica_that_dies_while_another_rejoins_is_not_gone_on_without` in `tests/cluster/test_going_on.py`.
+- **Test.** `tests/cluster/test_going_on.py`. `--without` has since learned to [begin the new log itself](../one-command.md).
 
 ## Why a restart still gives up its vote
 

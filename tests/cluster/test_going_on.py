@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from soundfix.cluster.quorum.membership import Majority
-from soundfix.model.errors import InputError
+from soundfix.cluster.quorum.rejoin import best_source, needs_new_log
 from tests.support.cluster.logs import assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without
 
@@ -50,7 +50,9 @@ def test_a_replica_that_was_given_up_does_not_hold_up_a_site_that_has_lost_a_dis
 
 
 @pytest.mark.parametrize("stopped", [["n3"], ["n1", "n2", "n3"]])
-def test_a_replica_that_dies_while_another_rejoins_is_not_gone_on_without(check, monkeypatch, stopped):
+def test_a_replica_that_dies_while_another_rejoins_leaves_the_last_voter_to_begin_a_new_log(
+    check, monkeypatch, stopped
+):
     async def test(cluster):
         await cluster.voting(*cluster.names)
         with monkeypatch.context() as rejoining:
@@ -65,12 +67,31 @@ def test_a_replica_that_dies_while_another_rejoins_is_not_gone_on_without(check,
             acknowledged |= await write(cluster, "n1", b"on two voters")
             await cluster.kill(*stopped)
             await cluster.start(*stopped[:-1])
+            cluster.backings["n1"]._folder.note_refill(1)
             for name in ("n1", "n2"):
-                await until_waiting(cluster, name, "`soundfix recover --from-archive n1`")
-            with pytest.raises(InputError, match="--from-archive n1"):
-                await go_on_without(cluster, "n3")
+                await until_waiting(cluster, name, "`soundfix recover --without n3`")
+            holdings = await cluster.backings["n2"]._peers.holdings(cluster.settings.replicas)
+            assert needs_new_log(holdings) and best_source(holdings) == "n1"
         await cluster.start("n3")
         await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_one_of_two_voters_can_lose_its_disk_while_the_third_replica_is_dead(check, disk):
+    async def test(cluster):
+        await write(cluster, "n2", b"first")
+        put_back = cluster.copy_disk("n2")
+        await cluster.kill("n3")
+        await go_on_without(cluster, "n3")
+        acknowledged = await write(cluster, "n1", b"on two voters")
+        await cluster.kill("n2")
+        put_back() if disk == "old" else shutil.rmtree(cluster.folder("n2"))
+        await cluster.start("n2")
+        await until_waiting(cluster, "n2", "`soundfix recover --without n3`")
+        await go_on_without(cluster, "n3")
+        await assert_kept(cluster, acknowledged, ["n2", "n1"])
 
     check(test)
 

@@ -13,10 +13,9 @@ from soundfix.cluster.quorum.channel import Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.model.errors import InputError
-from tests.support.cluster.logs import assert_kept, read, until_waiting, write
+from tests.support.cluster.logs import assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without, pretend
 from tests.support.cluster.members import assert_stays_out, member_urls, moved
-from tests.support.open_bugs import open_bug
 
 
 def give_new_machines(cluster, ports, *names):
@@ -102,30 +101,6 @@ def test_a_running_majority_stops_once_it_reaches_a_node_with_a_later_history(ch
             del cluster.backings[name]
             with pytest.raises(InputError, match="must not serve again"):
                 await cluster._tasks.pop(name)
-
-    check(test)
-
-
-@open_bug("A majority that reaches no node of the recovered site cannot tell that it was replaced")
-def test_replicas_that_run_on_behind_a_broken_link_confirm_nothing_that_the_recovered_site_lacks(
-    check, ports
-):
-    async def test(cluster):
-        await cluster.voting(*cluster.names)
-        await cluster.kill("n1")
-        old = give_new_machines(cluster, ports, "n2", "n3")
-        old.backings, cluster.backings, old._tasks, cluster._tasks = cluster.backings, {}, cluster._tasks, {}
-        try:
-            cluster.settings = moved(cluster.settings, ports, "n1")  # The old ones no longer reach it.
-            declare_origin(cluster.folder("n1"), 0, untried=Untried(given_s=time.time()))
-            await cluster.start(*cluster.names)
-            await write(cluster, "n1", b"recovered", 1)
-            confirmed = await write(old, "n2", b"cut off", 1)
-        finally:
-            await old.kill("n2", "n3")
-        (last,) = await write(cluster, "n1", b"last", 1)
-        (log,) = await cluster.voting("n1")
-        assert set(confirmed.values()) <= set((await read(log, 0, last)).values())
 
     check(test)
 

@@ -16,8 +16,11 @@ from soundfix.cluster.quorum.rejoin import (
     decide,
     is_twin,
     majority,
+    may_lose,
+    needs_new_log,
     proved_outside,
     strangers,
+    way_on,
 )
 
 EMPTY = Holding(Origin(), archived=0)
@@ -184,3 +187,47 @@ def test_the_word_on_a_lost_replica_holds_when_another_that_was_given_up_returns
     told = replace(kept(ENDS[2]), members=list("234"), given_up=["1", "5"])
     holdings = {"1": returning, **dict.fromkeys("234", told), "5": None}
     assert proved_outside(holdings, {name: name for name in holdings}) == {"5"}
+
+
+def disk(url, voters, end=ENDS[2], **changes):
+    return replace(kept(end), url=url, voters=tuple(voters), members=list(voters), **changes)
+
+
+@pytest.mark.parametrize(
+    ("disks", "is_new_log", "is_lossy"),
+    [
+        ([disk("1", "123"), disk("2", "123"), None], False, False),
+        ([disk("1", "123"), replace(EMPTY, url="2"), None], True, True),
+        ([disk("1", "123"), disk("2", "123", copied=True), None], False, True),
+        # Each of two voters has every record.
+        ([disk("1", "12"), replace(EMPTY, url="2"), None], False, False),
+        ([disk("1", "12"), disk("2", "123", ENDS[0], copied=True), None], False, False),
+        ([disk("1", "12"), None, disk("3", "123", ENDS[0])], True, False),
+        ([disk("1", "12"), None, replace(EMPTY, url="3")], True, False),
+        ([disk("1", "12", copied=True), None, disk("3", "123", ENDS[0])], True, True),
+        ([disk("1", "12", archived=0), None, disk("3", "123", ENDS[0])], True, True),
+        # The third may have been promoted, and have made a majority with the second.
+        ([replace(disk("1", "12"), members=None), None, replace(EMPTY, url="3")], True, True),
+        ([replace(disk("1", "12"), members=None), None, replace(LEARNER, url="3")], True, False),
+        ([disk("1", "1234"), disk("2", "1234"), None, None, disk("5", "12345", ENDS[0])], True, False),
+        ([disk("1", "1234"), replace(EMPTY, url="2"), None, None, disk("5", "12345", ENDS[0])], True, True),
+    ],
+)
+def test_the_one_command_begins_a_log_only_if_it_must_and_asks_before_any_loss(disks, is_new_log, is_lossy):
+    holdings = {str(number): each for number, each in enumerate(disks, 1)}
+    assert (needs_new_log(holdings), may_lose(holdings)) == (is_new_log, is_lossy)
+    assert "--without" in (advice := way_on(holdings)) and ("--accept-loss" in advice) == is_lossy
+
+
+def test_an_empty_disk_at_a_new_address_counts_as_the_lost_voter_that_it_replaces():
+    holdings = {"1": disk("1", "123"), "2": replace(EMPTY, url="2"), "3": replace(EMPTY, url="9")}
+    assert all(isinstance(decide(name, holdings), Wait) for name in holdings)
+
+
+@pytest.mark.parametrize("knows", [False, True])
+def test_a_replica_whose_log_ends_in_its_own_removal_leaves_its_turn_to_a_voter(knows):
+    left = disk("1", "12", num_removed=1)
+    removed = replace(left, url="3") if knows else replace(disk("3", "123"), members=None)
+    holdings = {"3": removed, "2": replace(EMPTY, url="2"), "1": left}
+    assert [decide(name, holdings) for name in "12"] == [Start.RESUME, Start.STAND_IN]
+    assert isinstance(decide("3", holdings), Wait)

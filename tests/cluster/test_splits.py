@@ -15,12 +15,13 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE, differing_archives
 from soundfix.cluster.splits import Splits
 from soundfix.model.errors import InputError
 from soundfix.site.storage.history import Batch, Revision
+from soundfix.store import lacking
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import export_state
 from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.lacking import lacking_reports, unshared_ids
+from soundfix.store.lacking import lacking_among, unshared_ids
 from soundfix.store.ledger import Ledger
 from soundfix.store.records import LEADER, Applied, Beat, Feed, GuardedPut, encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
@@ -221,7 +222,7 @@ def test_a_split_node_that_comes_after_the_log_has_moved_on_keeps_what_only_it_h
     (aside,) = differing_archives(own.parent)
     assert check_archive(aside, whole=True)
     (ids,) = unshared_ids(aside, own, 2000)
-    assert [each.array for each in lacking_reports(aside, ids, own, 0)] == ["only"]
+    assert [each.array for each in lacking_among(lacking.stored_reports(aside, ids), own, 0)] == ["only"]
 
 
 def test_a_split_site_mends_itself_and_every_node_gets_every_report(site):

@@ -18,12 +18,12 @@ from soundfix.cluster.files.settings import load_settings
     "--without",
     metavar="NAME",
     multiple=True,
-    help="Go on without this replica until it returns. It is refused beside a disk that is a copy.",
+    help="Go on without this replica until it returns. It is refused if acknowledged reports may be lost.",
 )
 @click.option(
     "--accept-loss",
     is_flag=True,
-    help="Go on though a disk that is left may be an old copy, or with --remove, lacks history.",
+    help="Go on though the disks that are left may lack acknowledged reports, or with --remove, history.",
 )
 @click.option(
     "--from-archive",
@@ -55,6 +55,6 @@ def recover(
         asyncio.run(recovery.remove_replica(settings, remove, accept_loss))
         click.echo(f"{remove} no longer has a vote.")
     else:
-        told = asyncio.run(recovery.go_on_without(settings, without, accept_loss))
+        told = asyncio.run(recovery.go_on_without(settings, without, accept_loss, trust_clock))
         asyncio.run(recovery.take_votes(settings, without))
         click.echo(f"{', '.join(told)} will go on without {', '.join(without)}.")

@@ -45,6 +45,16 @@ async def give_back(service: Service, lacking: Sequence[StoredReport], *, is_dou
             raise Unavailable(next(iter(refused.values())))
 
 
+async def give_lacking(
+    service: Service, reports: list[StoredReport], archive: Path, *, is_doubtful: bool
+) -> int:
+    """`give_back` those that the service's archive lacks, and return their number."""
+    await service.until_archived()
+    lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
+    await give_back(service, lacking, is_doubtful=is_doubtful)
+    return len(lacking)
+
+
 async def give_back_last_requests(node_dir: Path, service: Service) -> None:
     """Do so with each of a folder's `last_requests_files`, and then remove it."""
     while paths := last_requests_files(node_dir):
@@ -66,9 +76,7 @@ async def _repeat(service: Service, requests: LastRequests, archive: Path) -> No
     count = 0
     for start in range(0, len(requests.reports), MAX_REQUEST_REPORTS):
         reports = requests.reports[start : start + MAX_REQUEST_REPORTS]
-        lacking = await asyncio.to_thread(lacking_among, reports, archive, CLIENT_PATIENCE_S)
-        await give_back(service, lacking, is_doubtful=True)
-        count += len(lacking)
+        count += await give_lacking(service, reports, archive, is_doubtful=True)
     for put in requests.puts:
         count += await service.repeat(put)
     if count:

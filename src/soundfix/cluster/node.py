@@ -7,6 +7,7 @@ member has no vote works through the others'.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import socket
 import sqlite3
@@ -20,10 +21,12 @@ from aiohttp.typedefs import Handler
 
 from soundfix.cluster.backup.flushing import answer_flushes
 from soundfix.cluster.backup.restore_peers import FolderHistories
+from soundfix.cluster.backup.restoring import begin_from_own_archive
 from soundfix.cluster.backup.trials import check_trial
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
+from soundfix.cluster.files.origin import finish_adoption
 from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
 from soundfix.cluster.files.tls import Renewable, server_context
 from soundfix.cluster.files.void_records import VoidRecords
@@ -33,6 +36,9 @@ from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing
+from soundfix.cluster.quorum.superseded import LeftOut
+from soundfix.cluster.quorum.voter import BeginLog
+from soundfix.cluster.replaced_histories import hand_in, take_reports
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service, ServiceOptions
@@ -42,6 +48,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.errors import InputError
 from soundfix.store.archive_writer import SyncFailed, upgrade_archive
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.etcd_log import LogReplaced
 from soundfix.store.inapplicable import Inapplicable
 from soundfix.store.log import Trimmed
 from soundfix.store.segments.files import SegmentAwaited, SegmentGone
@@ -83,6 +90,17 @@ async def run_node(
 
     `inherited` is the node's port, if its launcher has opened it.
     """
+    try:
+        await _run_in_folder(settings, node, front, inherited)
+    except LeftOut:
+        with locked(node.dir):
+            await hand_in(settings, node)
+        raise
+
+
+async def _run_in_folder(
+    settings: Settings, node: NodeSettings, front: Front, inherited: socket.socket | None
+) -> None:
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         check_trial(settings, node)
@@ -99,28 +117,51 @@ async def run_node(
                 parts=settings.parts.options(),
                 hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),
             )
-            folder = NodeFolder(node.dir, has_peers=not settings.embedded)
-            folder.check_log(node.name, alone=settings.embedded)
-            # A full disk must not silence the node: after a power cut the others wait for its answer.
-            with contextlib.suppress(sqlite3.Error, OSError):
-                folder.inspect_archive()
-            async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
-                options = replace(
-                    options,
-                    rest=backing.rest,
-                    relay=backing.relay,
-                    searches=backing.searches,
-                    vote_fault=backing.vote_fault,
-                    unlisted_voters=backing.unlisted_voters,
-                    damage=lambda: folder.damage,
-                    keeps_all=node.replica,
-                    num_lacking=lambda: len(folder.lacking),
-                    ask_clocks=backing.ask_clocks,
-                    find_unready=backing.find_unready,
-                )
-                chores = [front.exchange_uplinks(backing.holders)] if backing.holders else []
-                async with running(*chores):
-                    await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
+            while True:
+                try:
+                    await _run_on_log(settings, node, options, port, front)
+                except LogReplaced as reason:
+                    _logger.warning("starting afresh: %s", reason)
+                    await (
+                        _begin_log(node, reason)
+                        if isinstance(reason, BeginLog)
+                        else asyncio.sleep(_RESTART_S)
+                    )
+
+
+async def _begin_log(node: NodeSettings, order: BeginLog) -> None:
+    try:
+        await asyncio.to_thread(begin_from_own_archive, node.dir, order.trust_clock)
+    except (InputError, OSError, sqlite3.Error) as error:
+        _logger.error("cannot begin a new log: %s", error)
+        finish_adoption(node.dir)
+
+
+async def _run_on_log(
+    settings: Settings, node: NodeSettings, options: ServiceOptions, port: Port, front: Front
+) -> None:
+    folder = NodeFolder(node.dir, has_peers=not settings.embedded)
+    folder.check_log(node.name, alone=settings.embedded)
+    # A full disk must not silence the node: after a power cut the others wait for its answer.
+    with contextlib.suppress(sqlite3.Error, OSError):
+        folder.inspect_archive()
+    async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
+        options = replace(
+            options,
+            rest=backing.rest,
+            relay=backing.relay,
+            searches=backing.searches,
+            vote_fault=backing.vote_fault,
+            unlisted_voters=backing.unlisted_voters,
+            damage=lambda: folder.damage,
+            keeps_all=node.replica,
+            num_lacking=lambda: len(folder.lacking),
+            ask_clocks=backing.ask_clocks,
+            find_unready=backing.find_unready,
+        )
+        chores = [front.exchange_uplinks(backing.holders)] if backing.holders else []
+        async with running(*chores):
+            await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
 
 
 @dataclass
@@ -172,6 +213,7 @@ class _Node:
         # Made first, because it may add tasks that the service must have before it leads.
         app = self.front.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
+        self.backing.take_reports = functools.partial(take_reports, service, self.folder.archive)
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
             heeding = keep_running(lambda: heed_set_aside(self.folder.path, service))
@@ -183,6 +225,7 @@ class _Node:
                     await asyncio.sleep(self.copy_after_s)
                     await self.backing.until_replaceable()
                 finally:
+                    self.backing.take_reports = None
                     await self._hand_over(service)
         raise _Replaceable(self.folder.damage)
 

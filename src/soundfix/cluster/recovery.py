@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Mapping, Sequence
 
 import aiohttp
@@ -13,7 +14,14 @@ from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers, Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
-from soundfix.cluster.quorum.rejoin import Holding, lacks_voters, majority, proved_outside, way_on
+from soundfix.cluster.quorum.rejoin import (
+    Holding,
+    best_source,
+    majority,
+    may_lose,
+    needs_new_log,
+    proved_outside,
+)
 from soundfix.model.errors import InputError
 from soundfix.store.etcd_quorum import Member
 
@@ -22,21 +30,37 @@ _FEWEST_VOTERS = 3
 _SEARCHES = 8
 _GOING_ON_S = 90.0  # Replicas resume in seconds, or within a minute by satellite.
 _ASK_EVERY_S = 0.2
+_STOPPING_S = 30.0  # A node has stopped answering this long after it was told to begin a log.
+_BEGINNING_S = 3600.0  # It copies all of history meanwhile.
 
 
-async def go_on_without(settings: Settings, lost: Sequence[str], accept_loss: bool = False) -> list[str]:
+async def go_on_without(
+    settings: Settings, lost: Sequence[str], accept_loss: bool = False, trust_clock: bool = False
+) -> list[str]:
     """Tells every other replica to stop waiting for the `lost` ones, and returns their names.
 
-    Unless `accept_loss`, it refuses if the disks that are left may lack an acknowledged record.
+    If too few of them vote, the one with the best disk begins a new log. Unless `accept_loss`, it refuses if
+    the disks that are left may lack an acknowledged record.
     """
     left = _replicas_but(settings, lost)
     if len(left) < majority(len(settings.replicas)):
         raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
+        is_serving = any(each and each.voting for each in (await peers.progress(left)).values())
         holdings = await peers.holdings(settings.replicas)
-        if not accept_loss:
-            _check_disks({node.name: holdings[node.name] for node in left}, len(settings.replicas))
-        await _tell_to_go_on(peers, left, lost, holdings)
+        if silent := [node.name for node in left if holdings[node.name] is None]:
+            raise InputError(f"{', '.join(silent)} must be running, but did not answer")
+        if not accept_loss and may_lose(holdings):
+            raise InputError(_why_lossy(holdings))
+        try:
+            if not is_serving and None in holdings.values() and needs_new_log(holdings):
+                await _begin_log(peers, settings.node(best_source(holdings)), holdings, trust_clock)
+            for node in left:
+                await peers.tell_to_go_on(node, lost)
+        except (aiohttp.ClientError, OSError) as error:
+            raise InputError(
+                f"a replica has stopped answering ({error!r}): run this command again"
+            ) from error
     return [node.name for node in left]
 
 
@@ -51,7 +75,8 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
 
         async def is_done() -> bool:
             holdings = await peers.holdings(settings.replicas)
-            await _tell_to_go_on(peers, left, lost, holdings)
+            for node in left:  # One that starts afresh for a new log has forgotten it.
+                await peers.tell_to_go_on(node, lost)
             live = await find_majority([members[node.name] for node in left], patience_s)
             if live is None or live.origin is None:
                 return False
@@ -72,7 +97,7 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_GOING_ON_S):
                 while True:
-                    with contextlib.suppress(rpc.AioRpcError):
+                    with contextlib.suppress(rpc.AioRpcError, aiohttp.ClientError, OSError):
                         if await is_done():
                             return
                     await asyncio.sleep(_ASK_EVERY_S)
@@ -87,32 +112,33 @@ def _replicas_but(settings: Settings, names: Sequence[str]) -> list[NodeSettings
     return [node for node in settings.replicas if node not in nodes]
 
 
-async def _tell_to_go_on(
-    peers: Peers, left: Sequence[NodeSettings], lost: Sequence[str], holdings: Mapping[str, Holding | None]
+async def _begin_log(
+    peers: Peers, source: NodeSettings, holdings: Mapping[str, Holding | None], trust_clock: bool
 ) -> None:
-    if all(holdings[node.name] for node in left) and lacks_voters(holdings):
-        raise InputError(f"a replica that is left has no vote, since it was rejoining. {way_on(holdings)}")
-    for node in left:
-        try:
-            await peers.tell_to_go_on(node, lost)
-        except (aiohttp.ClientError, OSError) as error:
-            raise InputError(f"{node.name} must be running, but did not answer: {error}") from error
+    """Returns once that node has declared a new origin. The others learn of it by themselves."""
+    if (before := holdings[source.name]) is None or not before.archived:
+        raise InputError("too few voters are left, and none has a sound archive: restore a backup")
+    await peers.tell_to_begin(source, trust_clock)
+    told_s = time.monotonic()
+    while (waited_s := time.monotonic() - told_s) < _BEGINNING_S:
+        if answer := (await peers.progress([source]))[source.name]:
+            if answer.origin > before.origin or answer.voting:
+                return
+            if waited_s > _STOPPING_S:
+                break
+        await asyncio.sleep(_ASK_EVERY_S)
+    raise InputError(f"{source.name} has not begun a new log from its archive. Its own messages say why")
 
 
-def _check_disks(left: Mapping[str, Holding | None], num_replicas: int) -> None:
-    """A record is on a majority of the disks, so every majority must have one that is sound."""
-    copies, num_sound = [], 0
-    for name, holding in left.items():
-        if holding is None:
-            raise InputError(f"{name} must be running, but did not answer")
-        copies += [name] * holding.copied
-        num_sound += holding.end is not None and not holding.copied
-    if copies and num_replicas - num_sound >= majority(num_replicas):
-        raise InputError(
-            f"the data of {', '.join(copies)} was put back from a copy, so only the missing disks may have "
-            "the newest acknowledged reports. Start a missing replica if you can. To give those reports up, "
-            "add --accept-loss"
-        )
+def _why_lossy(holdings: Mapping[str, Holding | None]) -> str:
+    copies = [name for name, each in holdings.items() if each and each.copied]
+    cause = (
+        f"the data of {', '.join(copies)} was put back from a copy" if copies else "too few disks are sound"
+    )
+    return (
+        f"{cause}, so only the missing disks may have the newest acknowledged reports. "
+        "Start a missing replica if you can. To give those reports up, add --accept-loss"
+    )
 
 
 async def remove_replica(settings: Settings, name: str, accept_loss: bool = False) -> None:

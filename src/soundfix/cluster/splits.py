@@ -2,26 +2,24 @@
 
 It takes a copy of theirs, and sets its own archive aside. That may have the only copy of reports which it
 acknowledged, so it then gives the site every report that the site lacks. Until that is done it shows a fault.
+It does the same with a history that a recovery has replaced.
 """
 
 import asyncio
 import logging
-import sqlite3
 from pathlib import Path
 
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import differing_archives, write_durably
-from soundfix.cluster.giving_back import give_back
+from soundfix.cluster.files.origin import differing_archives, replaced_archives, write_durably
+from soundfix.cluster.giving_back import give_lacking
+from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, batches_of, owed_archives
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.day_sums import ROUND_VALUE
-from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
-from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
-from soundfix.cluster.tasks import running
+from soundfix.cluster.tasks import keep_running, running
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.lacking import lacking_reports, unshared_ids
 
-_DONE_FILE = "given-back"
+_GIVEN = "gave the site %d reports that only %s had"
 _LOOK_EVERY_S = 1.0
 _RETRY_S = 60.0
 
@@ -38,7 +36,7 @@ class Splits:
 
     async def run(self, service: Service) -> None:
         """Work beside one service, until it is outvoted."""
-        async with running(self._give_all_back(service)):
+        async with running(keep_running(lambda: self._give_all_back(service))):
             while not service.agreement.outvoted_by:
                 await service.rest.sleep(_LOOK_EVERY_S, _RETRY_S)
         # If each copy soon differed too, the archives that are set aside would otherwise fill the disk.
@@ -47,37 +45,52 @@ class Splits:
         self._folder.note_split(service.agreement.outvoted_by)
 
     async def _give_all_back(self, service: Service) -> None:
-        for path in differing_archives(self._folder.path):
-            self.fault = fault = f"its history differed, and it has yet to give back the reports in {path}"
-            while not (done := path.with_name(_DONE_FILE)).exists():
+        folder = self._folder
+        differing = [
+            path for path in differing_archives(folder.path) if not path.with_name(DONE_FILE).exists()
+        ]
+        owed = dict.fromkeys(differing, "differed")
+        if any(not path.with_name(DONE_FILE).exists() for path in replaced_archives(folder.path)):
+            while not (service.ready and folder.site):
+                await asyncio.sleep(_LOOK_EVERY_S)
+            owed |= dict.fromkeys(
+                await asyncio.to_thread(owed_archives, folder.path, folder.site), "was replaced"
+            )
+        while owed:
+            for path, cause in list(owed.items()):
+                self.fault = f"its history {cause}, and it has yet to give back the reports in {path}"
                 try:
-                    count = await self._give_back(service, path)
-                    await asyncio.to_thread(write_durably, done, b"")
-                    _logger.warning("gave the site %d reports that only %s had", count, path)
-                except (OSError, sqlite3.Error, ArchiveDamaged) as error:
-                    self.fault = f"{fault}: {error}"
-                    await asyncio.sleep(_RETRY_S)
+                    count = await self._give_back(service, path, is_split=path in differing)
+                    await asyncio.to_thread(write_durably, path.with_name(DONE_FILE), b"")
+                    _logger.log(logging.WARNING if count else logging.INFO, _GIVEN, count, path)
+                    del owed[path]
+                except UNREADABLE as error:
+                    self.fault += f": {error}"
+            await asyncio.sleep(_RETRY_S * bool(owed))
+            owed = {path: cause for path, cause in owed.items() if path.exists()}
         self.fault = None
 
-    async def _give_back(self, service: Service, path: Path) -> int:
-        steps, count = (
-            await asyncio.to_thread(unshared_ids, path, self._folder.archive, MAX_REQUEST_REPORTS),
-            0,
-        )
+    async def _give_back(self, service: Service, path: Path, *, is_split: bool) -> int:
+        """Damage is raised only once all that can be read has been given."""
+        batches, count = await asyncio.to_thread(batches_of, path, self._folder.archive), 0
+        damage: ArchiveDamaged | None = None
         while True:
             try:
-                while steps:
-                    count += await self._submit(service, path, steps[0])
-                    del steps[0]
+                while batches:
+                    try:
+                        reports = await asyncio.to_thread(batches[0])
+                    except ArchiveDamaged as error:
+                        reports, damage = [], error
+                    # A replaced history may have gone on taking a token that the site had revoked.
+                    count += await give_lacking(
+                        service, reports, self._folder.archive, is_doubtful=not is_split
+                    )
+                    del batches[0]
+                if damage:
+                    raise damage
                 await service.barrier()
-                if value := service.known_values(ROUND_VALUE).get(ROUND_VALUE):
+                if is_split and (value := service.known_values(ROUND_VALUE).get(ROUND_VALUE)):
                     await service.share_value(ROUND_VALUE, value)
                 return count
             except (Unavailable, Overloaded):
                 await asyncio.sleep(RETRY_AFTER_S)
-
-    async def _submit(self, service: Service, path: Path, ids: range) -> int:
-        await service.until_archived()
-        lacking = await asyncio.to_thread(lacking_reports, path, ids, self._folder.archive, CLIENT_PATIENCE_S)
-        await give_back(service, lacking)
-        return len(lacking)

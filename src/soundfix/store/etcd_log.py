@@ -58,6 +58,10 @@ _Send = Callable[[Member], Awaitable[int]]
 _logger = logging.getLogger(__name__)
 
 
+class LogReplaced(InputError):
+    """The site goes on with another log, which a node can take up only as it starts."""
+
+
 async def write_origin(member: Member, origin: bytes) -> None:
     """Makes `origin` the first write of a new cluster. It changes nothing in one that has begun."""
     absent = rpc.Compare(key=ORIGIN_KEY, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=0)
@@ -126,10 +130,7 @@ class EtcdLog:
             if batch:
                 after = (last := batch[-1])[0]
                 yield batch
-        raise InputError(
-            "the replicas have founded or restored a site while this node ran, and its history is no part of "
-            "theirs. Back up its data folder if that is wanted, and start it again"
-        )
+        raise LogReplaced("the replicas have founded or restored a site while this node ran")
 
     async def _still_has(self, entry: Entry) -> bool:
         """Returns false if no member can say just now. Raises InputError if another has its position."""

@@ -55,11 +55,6 @@ def unshared_ids(path: Path, other_path: Path, step: int) -> list[range]:
     return found
 
 
-def lacking_reports(path: Path, ids: range, other_path: Path, patience_s: float) -> list[StoredReport]:
-    """Return those of an archive's reports with these ids that are `lacking_among` the other's."""
-    return lacking_among(stored_reports(path, ids), other_path, patience_s)
-
-
 def stored_reports(path: Path, ids: range) -> list[StoredReport]:
     """Return an archive's reports with these ids, with none marked as withdrawn."""
     with contextlib.closing(Archive(path, 0)) as archive:

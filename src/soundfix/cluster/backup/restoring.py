@@ -280,26 +280,37 @@ def begin_from_archive(settings: Settings, name: str, trust_clock: bool = False)
         # Only taking the lock finishes a recovery that was cut short.
         if not path.exists():
             raise missing
-        try:
-            source = _furthest_from(folder, site.folders)
-            if not trust_clock:
-                _check_clock(path, source.state.active_s)
-            if not source.state.position:
-                raise InputError(f"{path} is empty: use another node's, or a backup")
-            for other in site.present:
-                if _has_more(other, source) and _is_sound(other):
-                    raise InputError(
-                        f"{other.path} has records that {path} lacks: begin from that node's archive, "
-                        "or move its folder away"
-                    )
-            same_log = [each for each in site.present if each.shares_log(source)]
-            kept = outlast(source, same_log, [], keep_tokens=True)
-            site.lift_doubtful_limit(source, kept.settings)
-            position = source.state.position
-            with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
-                return state.position
-        except ArchiveDamaged as error:
-            raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
+        return _begin_from(site, trust_clock)
+
+
+def begin_from_own_archive(folder: Path, trust_clock: bool) -> int:
+    """Do as `begin_from_archive`, for a replica that has locked its folder and closed its archive and log."""
+    site = _StoppedSite(folder, [folder], read_survivors([folder]), read_set_aside([folder]), is_alone=False)
+    return _begin_from(site, trust_clock)
+
+
+def _begin_from(site: _StoppedSite, trust_clock: bool) -> int:
+    path = (folder := site.target) / ARCHIVE_FILE
+    try:
+        source = _furthest_from(folder, site.folders)
+        if not trust_clock:
+            _check_clock(path, source.state.active_s)
+        if not source.state.position:
+            raise InputError(f"{path} is empty: use another node's, or a backup")
+        for other in site.present:
+            if _has_more(other, source) and _is_sound(other):
+                raise InputError(
+                    f"{other.path} has records that {path} lacks: begin from that node's archive, "
+                    "or move its folder away"
+                )
+        same_log = [each for each in site.present if each.shares_log(source)]
+        kept = outlast(source, same_log, [], keep_tokens=True)
+        site.lift_doubtful_limit(source, kept.settings)
+        position = source.state.position
+        with site.beginning_from(source, kept.settings, position, True, LaterChanges()) as state:
+            return state.position
+    except ArchiveDamaged as error:
+        raise InputError(f"{path} is damaged ({error}): use another node's, or a backup") from error
 
 
 def _furthest_from(folder: Path, folders: list[Path]) -> History:

@@ -42,6 +42,7 @@ from soundfix.store.archive_checks import take_over
 from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
 from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.disk import sync_path
+from soundfix.store.etcd_log import LogReplaced
 from soundfix.store.segments.files import folder_of, names_in
 from soundfix.store.state import fingerprint
 
@@ -347,9 +348,7 @@ class NodeFolder:
                 "trial. Move it away, and this node will copy theirs"
             )
         if origin > self.origin and self._origin_is_fixed:
-            raise InputError(
-                "the site was restored or recovered while nodes ran: stop them all, then start them"
-            )
+            raise LogReplaced("the site was restored or recovered while this node ran")
         if origin > self.origin:
             _logger.info("taking up the log that begins after position %d", origin.base)
             self.note_refill(0)

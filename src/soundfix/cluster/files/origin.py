@@ -261,6 +261,11 @@ def differing_archives(node_dir: Path) -> list[Path]:
     return [path for path in archives_set_aside(node_dir) if path.parent.name.endswith(_DIFFERING)]
 
 
+def replaced_archives(node_dir: Path) -> list[Path]:
+    """Returns those of earlier generations, oldest first."""
+    return [path for path in archives_set_aside(node_dir) if path.parent.name.endswith(_REPLACED)]
+
+
 def archives_set_aside(node_dir: Path) -> list[Path]:
     """Returns them oldest first. The folder of a release up to 0.4.0 has no number."""
     return sorted((node_dir / _ASIDE_FOLDER).glob(f"*/{ARCHIVE_FILE}"), key=lambda path: _number(path.parent))

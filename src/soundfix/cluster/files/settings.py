@@ -323,6 +323,8 @@ listen = {_toml(http.listen)}
 # keep_s = {log.keep_s}
 # How much it keeps for a node that is alive but behind, on top of the time that copying an archive takes.
 # hold_s = {log.hold_s}
+# A replica that is silent for this long has no vote until it returns, so that no restart waits for it.
+# take_vote_after_s = {log.take_vote_after_s}
 
 [calibration]
 # Processes among which the calibrating node shares its regions. By default, 1 to 4 by the site's size.

@@ -1,24 +1,35 @@
-"""Whether this machine may take its node's place among the running replicas, which another may have had."""
+"""Whether this machine may take its node's place among the replicas, which another may have had."""
+
+from collections.abc import Callable
 
 from soundfix.cluster.files.origin import ETCD_FOLDER
 from soundfix.cluster.files.settings import NodeSettings
-from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.quorum.channel import Peers, Progress
 from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
 from soundfix.cluster.quorum.membership import Majority, Place
-from soundfix.cluster.quorum.rejoin import Wait
+from soundfix.cluster.quorum.rejoin import Holding, Wait
 from soundfix.cluster.quorum.roster import Roster
+from soundfix.cluster.quorum.superseded import LeftOut, why_superseded
 from soundfix.model.errors import InputError
 
 
 class Admission:
     """A machine that was removed or replaced stays out for as long as it has its etcd folder."""
 
-    def __init__(self, node: NodeSettings, member: EtcdMember, replicas: Roster, peers: Peers) -> None:
+    def __init__(
+        self,
+        node: NodeSettings,
+        member: EtcdMember,
+        replicas: Roster,
+        peers: Peers,
+        progress: Callable[[], Progress],
+    ) -> None:
         self._node, self._member, self._replicas, self._peers = node, member, replicas, peers
+        self._progress = progress
 
-    def refusal(self) -> InputError:
+    def refusal(self, *, by_later_log: bool = False) -> InputError:
         """Return what such a machine says."""
-        return InputError(
+        return (LeftOut if by_later_log else InputError)(
             f"{self._node.name} at this address was removed from the site, or replaced by another machine. "
             f"To add it again, move {self._node.dir / ETCD_FOLDER} away"
         )
@@ -46,6 +57,46 @@ class Admission:
             await live.dismiss(url)
         if own_url in dismissed:
             await live.readmit(own_url)
+        return None
+
+    async def wait_if_left_behind(
+        self, heard: list[NodeSettings], holdings: dict[str, Holding]
+    ) -> Wait | None:
+        """Machines that the site has gone on without can be a majority by their own settings."""
+        peers, url = await self._replicas.ask([*heard, *self._replicas.workers]), raft_url(self._node)
+        if reason := why_superseded(self._progress(), url, peers):
+            self.leave_if_left_out(peers)
+            return Wait(str(reason))
+        own = holdings[self._node.name]
+        for name in (node.name for node in heard):
+            if name not in peers:
+                return Wait(f"{name} has stopped answering")
+            other = holdings[name]
+            is_newer = own.end and other.end and (other.origin, other.end) > (own.origin, own.end)
+            if (
+                is_newer
+                and other.site == own.site
+                and url not in (*peers[name].replicas.values(), *other.voters)
+            ):
+                return Wait(str(self.refusal()))
+        return None
+
+    def leave_if_left_out(self, peers: dict[str, Progress]) -> None:
+        """It does so only once a node of the later history can take its reports."""
+        ready = {name: each for name, each in peers.items() if each.is_ready}
+        if isinstance(reason := why_superseded(self._progress(), raft_url(self._node), ready), LeftOut):
+            raise reason
+
+    async def wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
+        """A replica whose member runs on without a place could be elected by this one's old log."""
+        outside = [
+            node for node in self._replicas.others if node.name not in {place.name for place in voters}
+        ]
+        answers = (await self._peers.holdings(outside)).items()
+        if names := [n for n, each in answers if (each.running and not each.learner if each else own.copied)]:
+            return Wait(
+                f"its log may be old, and {', '.join(names)} may still count on its vote: start that node"
+            )
         return None
 
     async def _wait_for_copies(self) -> Wait | None:

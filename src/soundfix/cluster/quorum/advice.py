@@ -1,10 +1,13 @@
 """What a replica tells the operator, when other nodes' answers show that it cannot go on by itself."""
 
+from collections.abc import Mapping
+
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.rejoin import (
+    Holding,
     Wait,
     lacks_voters,
     majority,
@@ -13,11 +16,8 @@ from soundfix.cluster.quorum.rejoin import (
 from soundfix.cluster.quorum.roster import Roster
 
 
-async def explain_silence(replicas: Roster, peers: Peers) -> str | None:
+def explain_silence(holdings: Mapping[str, Holding | None]) -> str | None:
     """Returns what to do if a running member finds no majority because voters are missing."""
-    if any(each.voting for each in (await replicas.ask(replicas.others)).values()):
-        return None
-    holdings = await peers.holdings(replicas.nodes)
     if any(holdings.values()) and lacks_voters(holdings):
         return f"Start or reconnect the others if you can. {way_on(holdings)}"
     return None

@@ -25,7 +25,7 @@ from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answerin
 from soundfix.cluster.quorum.election_timer import ElectionTimer
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.holders import Holders
-from soundfix.cluster.quorum.interface import Backing, Embedded, Seats
+from soundfix.cluster.quorum.interface import Backing, Embedded, Seats, TakeReports
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
@@ -113,6 +113,7 @@ class Replicated:
         self.searches = SearchPort(settings, identity_of(settings.keys, node.name))
         self.holders = Holders(settings, node.name, peers)
         self.seats: Seats = lambda: None
+        self.take_reports: TakeReports | None = None
         self._settings = settings
         self._disk = DiskTimer(node.dir)
         self._named_members = members
@@ -303,6 +304,10 @@ class Replicated:
         if self._voter is not None:
             self._voter.go_on_without(names)
 
+    def begin_log(self, trust_clock: bool) -> None:
+        if self._voter is not None:
+            self._voter.begin_log(trust_clock)
+
     async def hold_uplinks(self, copies: bytes) -> bool:
         return await self.holders.receive(copies)
 
@@ -351,7 +356,7 @@ class Replicated:
         if self._voter is not None:
             peers, url = await self._replicas.ask(self._others), self._replicas.urls[self._name]
             if reason := why_superseded(self.progress(), url, peers):
-                raise InputError(reason)
+                raise reason
 
     async def _check_last_entry(self, log: Log, head: int) -> None:
         """Replicas that went on from old disks have given this node's last positions to other records.

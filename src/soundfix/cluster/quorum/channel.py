@@ -9,7 +9,7 @@ import io
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -36,6 +36,7 @@ SEGMENTS_PATH = "/v1/segments"
 _CONNECT_TIMEOUT_S = 1.0
 _PROGRESS_TIMEOUT_S = 1.0
 _UPLINKS_TIMEOUT_S = 2.0
+_REPORTS_TIMEOUT_S = 300.0  # That is a few megabytes on a thin link.
 # Answering means reading up to 128 MB of write-ahead log.
 _HOLDING_TIMEOUT_S = 10.0
 _HISTORIES_TIMEOUT_S = 120.0  # the same, for each history that it has set aside
@@ -110,6 +111,7 @@ class Histories(Protocol):
 class Answers(Protocol):
     relay: Relay
     searches: SearchPort
+    take_reports: Callable[[bytes], Awaitable[bool]] | None
 
     def progress(self) -> Progress: ...
 
@@ -122,6 +124,8 @@ class Answers(Protocol):
     def segment_file(self, name: str) -> Path | None: ...
 
     def go_on_without(self, names: Sequence[str]) -> None: ...
+
+    def begin_log(self, trust_clock: bool) -> None: ...
 
     async def hold_uplinks(self, copies: bytes) -> bool: ...
 
@@ -159,6 +163,15 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         answers.go_on_without(msgspec.json.decode(await request.read(), type=list[str]))
         return web.Response()
 
+    async def begin(request: web.Request) -> web.Response:
+        answers.begin_log(msgspec.json.decode(await request.read(), type=bool))
+        return web.Response()
+
+    async def reports(request: web.Request) -> web.Response:
+        if not (answers.take_reports and await answers.take_reports(await request.content.read())):
+            raise web.HTTPServiceUnavailable
+        return web.Response()
+
     async def uplinks(request: web.Request) -> web.Response:
         if not await answers.hold_uplinks(await request.content.read()):
             raise web.HTTPServiceUnavailable
@@ -181,6 +194,8 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
             web.get("/v1/archive", archive),
             web.get(SEGMENTS_PATH + "/{name}", segment),
             web.put("/v1/without", without),
+            web.put("/v1/begin", begin),
+            web.put("/v1/reports", reports),
             web.put("/v1/uplinks", uplinks),
             web.get(RELAY_PATH, answers.relay.answer),
             web.post(SEARCH_PATH, answers.searches.answer),
@@ -252,6 +267,18 @@ class Peers:
         """Raises aiohttp.ClientError or OSError."""
         timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
         async with self._session.put(_url(node, "without"), json=list(without), timeout=timeout):
+            pass
+
+    async def tell_to_begin(self, node: NodeSettings, trust_clock: bool) -> None:
+        """Has a replica begin a new log from its archive. Raises aiohttp.ClientError or OSError."""
+        timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
+        async with self._session.put(_url(node, "begin"), json=trust_clock, timeout=timeout):
+            pass
+
+    async def give_reports(self, node: NodeSettings, reports: bytes) -> None:
+        """Returns once that node's site has them. Raises aiohttp.ClientError or OSError."""
+        timeout = aiohttp.ClientTimeout(total=_REPORTS_TIMEOUT_S)
+        async with self._session.put(_url(node, "reports"), data=io.BytesIO(reports), timeout=timeout):
             pass
 
     async def give_uplinks(self, node: NodeSettings, copies: bytes) -> bool:

@@ -351,9 +351,9 @@ class EtcdMember:
         async with running(kill_if_stalled(self._process)):
             return await children.until_exit(self._process, rest.sleep)
 
-    async def stop(self) -> None:
+    async def stop(self, grace_s: float = _STOP_GRACE_S) -> None:
         if self._process is not None:
-            await children.stop(self._process, _STOP_GRACE_S)
+            await children.stop(self._process, grace_s)
 
     def _network_flags(self) -> dict[str, object]:
         node = self._node

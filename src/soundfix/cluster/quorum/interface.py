@@ -1,7 +1,7 @@
 """What a node asks of whatever stands behind its service, and the answers on a site of one node."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import Protocol
 
 from soundfix.cluster.files.folder import NodeFolder
@@ -15,11 +15,15 @@ from soundfix.store.sqlite_log import SqliteLog
 
 # Gives the seats that the node's service holds, or None while it is not ready.
 Seats = Callable[[], list[SeatName] | None]
+# Stores those of a replaced machine's reports that the site lacks. Returns whether it could just now.
+TakeReports = Callable[[bytes], Awaitable[bool]]
 
 
 class Backing(Protocol):
     seats: Seats
     """Set by the node, for each service that it runs."""
+    take_reports: TakeReports | None
+    """The same."""
     rest: Rest
 
     @property
@@ -69,6 +73,7 @@ class Embedded:
 
     def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
         self.seats: Seats = lambda: None
+        self.take_reports: TakeReports | None = None
         self.rest = Rest()
         self._log = log
         self._folder = folder

@@ -46,6 +46,7 @@ class Links:
         self.syncs_s: dict[str, float] | None = None
         """By name: the disks of the other replicas that answer. None if they have not been asked."""
         self._round_trips_s: dict[str, float] = {}
+        self._heard_s: dict[str, float] = {}
         self._silent_since_s: dict[str, float] = {}
         self._assumed_s = assumed_s
         self._least_timeout_s = log.election_timeout_s
@@ -77,7 +78,7 @@ class Links:
         return all(node.name in self._round_trips_s for node in nodes)
 
     def silences_s(self) -> dict[str, float]:
-        """Return, by name, for how long neither a replica's node nor its member has answered any probe."""
+        """Return, by name, for how long each replica that missed its last probe has answered none."""
         return {name: time.monotonic() - since_s for name, since_s in dict(self._silent_since_s).items()}
 
     def allow_s(self, near_s: float) -> float:
@@ -129,6 +130,7 @@ class Links:
     def _probe(self, node: NodeSettings) -> None:
         if (idle := self._idle) is None:
             return
+        heard_s = self._heard_s.setdefault(node.name, time.monotonic())
         for address in map(node.address, (node.etcd_peer_port, node.peer_port)):
             link = idle.pop(address, None) or http.client.HTTPSConnection(
                 address, timeout=_PROBE_TIMEOUT_S, context=self._tls
@@ -139,12 +141,13 @@ class Links:
                 link.close()
                 continue
             idle[address] = link
+            self._heard_s[node.name] = time.monotonic()
             self._silent_since_s.pop(node.name, None)
             if self._idle is None:
                 _close_all(idle)
             return
         self._round_trips_s.pop(node.name, None)
-        self._silent_since_s.setdefault(node.name, time.monotonic())
+        self._silent_since_s[node.name] = heard_s
 
 
 def _time_round_trip(link: http.client.HTTPSConnection) -> float:

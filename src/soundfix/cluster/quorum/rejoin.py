@@ -20,6 +20,7 @@ from soundfix.cluster.files.origin import Origin, Untried
 from soundfix.cluster.quorum.etcd_wal import FOUNDING_TERM, RaftEnd
 
 _NOTHING = RaftEnd(0, 0)
+_FEWEST_VOTERS = 2
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -208,18 +209,56 @@ def lacks_voters(holdings: Mapping[str, Holding | None]) -> bool:
     )
 
 
+def needs_new_log(holdings: Mapping[str, Holding | None]) -> bool:
+    """Returns whether the replicas that answer could not go on with their log, were the others given up."""
+    answers = {name: each for name, each in holdings.items() if each is not None}
+    newest = _newest(answers.values())
+    if any(each.untried or each.origin != newest.origin for each in answers.values() if each.archived):
+        return False  # A new log is waiting already, or the history has yet to be chosen.
+    missing = iter(set(newest.voters) - {each.url for each in answers.values()})
+    lost = {name: Holding(newest.origin, 0, url=next(missing, "")) for name in holdings.keys() - answers}
+    step = decide(next(iter(answers)), answers | lost)
+    return lacks_voters(holdings) or (isinstance(step, Wait) and step.reach is not None)
+
+
+def best_source(holdings: Mapping[str, Holding | None]) -> str:
+    """Returns the replica whose disk a new log should begin from."""
+    answers = {name: each for name, each in holdings.items() if each is not None}
+    return max(answers, key=lambda name: (answers[name].archived > 0, *_rank(answers[name]), name))
+
+
+def may_lose(holdings: Mapping[str, Holding | None]) -> bool:
+    """Returns whether the replicas that answer may lack an acknowledged record, as far as they can tell.
+
+    A record is on a majority of the voters' disks, so every majority must have one that is sound.
+    """
+    answers = [each for each in holdings.values() if each is not None]
+    newest, is_new_log = _newest(answers), needs_new_log(holdings)
+    if not (is_new_log or any(each.copied for each in answers)):
+        return False
+    if is_new_log and (source := holdings[best_source(holdings)]) and source.end != newest.end:
+        return True
+    sound = [each.url for each in answers if each.learner or (each.end and not each.copied)]
+    if newest.members is not None and not newest.copied:
+        return len(set(newest.voters).difference(sound)) >= majority(len(newest.voters))
+    # Any replica may have been given a vote since, or one may have lost it.
+    fewest_voters = max(len(newest.voters or holdings) - 1, _FEWEST_VOTERS)
+    return len(holdings) - len(sound) >= majority(fewest_voters)
+
+
 def way_on(holdings: Mapping[str, Holding | None]) -> str:
     """Returns the sentence that names the command for going on with only the replicas that answer."""
-    answers = {name: each for name, each in holdings.items() if each is not None}
-    silent = sorted(holdings.keys() - answers.keys())
-    if not lacks_voters(holdings):
-        options = " ".join(f"--without {name}" for name in silent)
-        return f"To go on without {', '.join(silent)}, run `soundfix recover {options}`"
-    best = max(answers, key=lambda name: (answers[name].archived > 0, *_rank(answers[name]), name))
-    first = "replace those machines, " if len(answers) < majority(len(holdings)) else ""
+    silent = sorted(name for name, each in holdings.items() if each is None)
+    names, has_most = ", ".join(silent), len(holdings) - len(silent) >= majority(len(holdings))
+    if silent and has_most:
+        command = " ".join(["soundfix recover", *(f"--without {name}" for name in silent)])
+        if may_lose(holdings):
+            return f"To go on without {names} and any records that only it has, run `{command} --accept-loss`"
+        return f"To go on without {names}, run `{command}`"
+    first, best = "" if has_most else "replace those machines, ", best_source(holdings)
     return (
-        f"Too few voters are left without {', '.join(silent) or 'those at earlier addresses'}. Only if that "
-        f"is for good, {first}stop every node, run `soundfix recover --from-archive {best}`, and start them"
+        f"Too few voters are left without {names or 'those at earlier addresses'}. Only if that is for good, "
+        f"{first}stop every node, run `soundfix recover --from-archive {best}`, and start them"
     )
 
 
@@ -228,7 +267,10 @@ def _rank(holding: Holding) -> tuple[Origin, RaftEnd, int]:
 
 
 def _newest(holdings: Collection[Holding]) -> Holding:
-    return max(holdings, key=_rank)
+    # Of logs that end alike, some may not know that their last entry, a removal, was committed.
+    return max(
+        holdings, key=lambda each: (_rank(each)[:2], each.num_removed, each.url in each.voters, each.reach)
+    )
 
 
 def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
@@ -250,12 +292,11 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
 
 def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | Wait:
     latest = _newest(holdings.values())
-    # With a voter at an unknown address, an empty disk may be what has become of that voter.
-    is_settled = latest.members is not None and {each.url for each in holdings.values()} >= {*latest.voters}
+    finds_voters = {each.url for each in holdings.values()} >= {*latest.voters}
     voters = {
         other: each
         for other, each in holdings.items()
-        if not (each.learner or ((each.end or is_settled) and _was_removed(each, latest)))
+        if not (each.learner or _was_removed(each, latest, finds_voters))
     }
     ends = {other: holding.end for other, holding in voters.items() if holding.end is not None}
     needed = majority(len(voters))
@@ -288,10 +329,16 @@ def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | 
     return Wait("replicas with newer logs go first")
 
 
-def _was_removed(holding: Holding, latest: Holding) -> bool:
-    """Its disk does not know that. It is no lost voter, and must not take a voter's turn."""
-    is_behind = holding.end != latest.end and not holding.running
-    return is_behind and bool(latest.voters) and holding.url not in latest.voters
+def _was_removed(holding: Holding, latest: Holding, finds_voters: bool) -> bool:
+    """Its disk may not know that. It is no lost voter, and must not take a voter's turn.
+
+    Unless `finds_voters`, a voter is at an unknown address, and this may be what has become of it.
+    """
+    if holding.running or not latest.voters or holding.url in latest.voters:
+        return False
+    if holding.end is None:
+        return finds_voters and latest.members is not None
+    return holding.end != latest.end or (finds_voters and latest.url in latest.voters)
 
 
 def _is_unused(holding: Holding) -> bool:

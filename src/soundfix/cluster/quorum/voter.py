@@ -47,11 +47,10 @@ from soundfix.cluster.quorum.rejoin import (
     strangers,
 )
 from soundfix.cluster.quorum.roster import Roster
-from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.vacating import make_way, take_silent_vote
 from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_log import ORIGIN_REVISION, write_origin
+from soundfix.store.etcd_log import ORIGIN_REVISION, LogReplaced, write_origin
 from soundfix.store.log import Trimmed
 from soundfix.store.rest import Rest
 
@@ -72,6 +71,18 @@ _CHECK_PORT = "If this lasts, check that they can reach its `etcd_peer_port`"
 _ISOLATED = "its etcd member is paused, or cut off from a majority"
 
 _logger = logging.getLogger(__name__)
+
+
+class BeginLog(LogReplaced):
+    """The operator wants the site to go on with a new log, from this node's archive."""
+
+    def __init__(self, trust_clock: bool) -> None:
+        super().__init__("too few voters are left, so a new log begins from this node's archive")
+        self.trust_clock = trust_clock
+
+
+class _Removed(Exception):
+    """The running member has no place. etcd would take five seconds to exit by itself."""
 
 
 class Voter:
@@ -100,23 +111,34 @@ class Voter:
         self._histories = histories
         self._rest = rest
         self.member = self._member = EtcdMember(settings, node, peers.links)
-        self._replicas, self._progress = replicas, progress
-        self._admission = Admission(node, self._member, replicas, peers)
+        self._replicas = replicas
+        self._admission = Admission(node, self._member, replicas, peers, progress)
         self._own, self._others = replicas.own_member, replicas.other_members
         # The member was killed under this process, so its disk cannot have been swapped for another.
         self._interrupted = False
         self._failed_until_s = 0.0
         self._given_up: set[str] = set()
+        self._orders = asyncio.Queue[BeginLog]()
 
     async def run(self) -> None:
+        async def obey() -> None:
+            raise await self._orders.get()
+
         try:
-            while True:
-                await self._start_member()
-                async with running(self._keep_voting()):
-                    code = await self._member.until_exit(self._rest)
-                await self._after_exit(code)
+            async with running(obey()):
+                while True:
+                    await self._start_member()
+                    await self._after_exit(await self._run_member())
         finally:
             await self._member.stop()
+
+    async def _run_member(self) -> int:
+        """Returns its exit status, which is 0 if it was removed."""
+        with contextlib.suppress(_Removed):
+            async with running(self._keep_voting()):
+                return await self._member.until_exit(self._rest)
+        await self._member.stop(grace_s=0.0)
+        return 0
 
     async def read_log_end(self) -> None:
         """Tells the folder what the stopped member's log has past the archive, if that can be relied on."""
@@ -162,6 +184,11 @@ class Voter:
         with contextlib.suppress(OSError):  # The command asks whether it has been kept.
             save_given_up(folder := self._folder.path / ETCD_FOLDER, {*load_given_up(folder), *names})
 
+    def begin_log(self, trust_clock: bool) -> None:
+        """Ends `run` with `BeginLog`, unless the member has a majority again."""
+        if self.waiting_for is not None:
+            self._orders.put_nowait(BeginLog(trust_clock))
+
     def _note_wait(self, reason: str | None) -> None:
         if self.waiting_for is None:
             self._waiting_since_s, self._logged = time.monotonic(), None
@@ -179,7 +206,8 @@ class Voter:
         _logger.warning("etcd exited with status %d", code)
         if not self._interrupted:
             self._failed_until_s = time.monotonic() + _FAILED_S
-            await asyncio.sleep(_RESTART_S)
+            # A member that was removed has not failed, and the site is a voter short until it is replaced.
+            await asyncio.sleep(0 if code == 0 else _RESTART_S)
 
     async def _start_member(self) -> None:
         while (wait := await self._try_to_start()) is not None:
@@ -213,7 +241,7 @@ class Voter:
             if self._gives_up_place(voters, dismissed, has_log):
                 return await self._start_as_learner(live, places)
             # Listing the places was a write that all the other voters took, so only this one can be behind.
-            if has_log and (wait := await self._wait_for_removed(voters, own)):
+            if has_log and (wait := await self._admission.wait_for_removed(voters, own)):
                 return wait
             if has_log:
                 peers = (await self._peers.progress(self._replicas.others)).values()
@@ -234,7 +262,9 @@ class Voter:
                 return Wait("no replica of the restored site answers")
             is_listed = any(each.get(self._node.name) == raft_url(self._node) for each in lists)
             if self._member.has_folder and not is_listed:
-                raise self._admission.refusal()
+                raise self._admission.refusal(by_later_log=True)
+            if self._member.running:
+                raise LogReplaced("the other replicas have begun a new log")
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
                 folder.forget_untried()
@@ -317,6 +347,8 @@ class Voter:
         holdings = await self._peers.holdings(others)
         holdings[self._node.name] = await self.holding()
         heard = [node for node in others if holdings[node.name] is not None]
+        if not all(each and each.origin == self._folder.origin for each in holdings.values()):
+            self._admission.leave_if_left_out(await self._replicas.ask([*heard, *self._replicas.workers]))
         for name in proved_outside(holdings, self._replicas.urls):
             holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
         for name in self._given_up & holdings.keys():
@@ -353,46 +385,13 @@ class Voter:
             name: each for name, each in answers.items() if each.origin == origin and name not in foreign
         }
         step = decide(self._node.name, empty | usable)
-        if isinstance(step, Start) and (wait := await self._wait_if_left_behind(heard, answers)):
+        if isinstance(step, Start) and (wait := await self._admission.wait_if_left_behind(heard, answers)):
             return wait
         if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
             return wait
         if len(heard) < len(others) and isinstance(step, Start):
             note_resumption(self._node.dir, self._folder.served_s)
         return await with_workers(step, self._replicas, origin) if isinstance(step, Wait) else step
-
-    async def _wait_if_left_behind(
-        self, heard: list[NodeSettings], holdings: dict[str, Holding]
-    ) -> Wait | None:
-        """Machines that the site has gone on without can be a majority by their own settings."""
-        peers, url = await self._replicas.ask([*heard, *self._replicas.workers]), raft_url(self._node)
-        if reason := why_superseded(self._progress(), url, peers):
-            return Wait(reason)
-        own = holdings[self._node.name]
-        for name in (node.name for node in heard):
-            if name not in peers:
-                return Wait(f"{name} has stopped answering")
-            other = holdings[name]
-            is_newer = own.end and other.end and (other.origin, other.end) > (own.origin, own.end)
-            if (
-                is_newer
-                and other.site == own.site
-                and url not in (*peers[name].replicas.values(), *other.voters)
-            ):
-                return Wait(str(self._admission.refusal()))
-        return None
-
-    async def _wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
-        """A replica whose member runs on without a place could be elected by this one's old log."""
-        outside = [
-            node for node in self._replicas.others if node.name not in {place.name for place in voters}
-        ]
-        answers = (await self._peers.holdings(outside)).items()
-        if names := [n for n, each in answers if (each.running and not each.learner if each else own.copied)]:
-            return Wait(
-                f"its log may be old, and {', '.join(names)} may still count on its vote: start that node"
-            )
-        return None
 
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""
@@ -405,8 +404,10 @@ class Voter:
             await self._rest.sleep(_CHECK_EVERY_S, _RESTING_CHECK_EVERY_S)
             voted_s = time.monotonic() - _CHECK_EVERY_S
             while (live := await find_majority([self._own], self._peers.links.patience_s)) is None:
+                with contextlib.suppress(rpc.AioRpcError):
+                    await self._find_place()
                 if time.monotonic() - voted_s > _QUIET_WAIT_S:
-                    advice = await explain_silence(self._replicas, self._peers)
+                    advice = await self._look_for_others()
                     self._note_wait(f"{_ISOLATED}. {advice}" if advice else _ISOLATED)
                 await asyncio.sleep(_CHECK_EVERY_S)
             with contextlib.suppress(rpc.AioRpcError, OSError):
@@ -431,19 +432,34 @@ class Voter:
                     return
             if time.monotonic() - explained_s > _QUIET_WAIT_S:
                 moved = None if self.joining else await explain_move(self._node, self._replicas, self._peers)
-                advice = await explain_silence(self._replicas, self._peers) or _CHECK_PORT
+                advice = await self._look_for_others() or _CHECK_PORT
                 self._note_wait(moved or f"{_CATCHING_UP}. {advice}")
                 explained_s = time.monotonic()
             await asyncio.sleep(_RETRY_S)
 
-    async def _try_promotion(self) -> bool:
+    async def _look_for_others(self) -> str | None:
+        """Returns advice for a running member that has no majority. Raises if its log has been given up."""
+        if any(each.voting for each in (await self._replicas.ask(self._replicas.others)).values()):
+            return None
+        holdings = await self._peers.holdings(self._replicas.nodes)
+        for name, each in holdings.items():
+            if each and each.origin > self._folder.origin and each.untried and each.untried.replaces:
+                raise LogReplaced(f"{name} has begun a new log")
+        return explain_silence(holdings)
+
+    async def _find_place(self) -> tuple[Majority, Place] | None:
+        """Asks the other members, if they have a majority. Raises `_Removed`."""
         live = await find_majority(self._others, self._peers.links.patience_s)
-        if live is None:
+        if live is None or live.origin != self._folder.origin:
+            return None
+        if (place := next(filter(self._is_mine, await live.places()), None)) is None:
+            raise _Removed
+        return live, place
+
+    async def _try_promotion(self) -> bool:
+        if (found := await self._find_place()) is None:
             return False
-        place = next(filter(self._is_mine, await live.places()), None)
-        if place is None:
-            await self._member.stop()
-            return False
+        live, place = found
         if place.learner:
             # etcd's own test is nine tenths of the leader's index, which can pass with minutes missing.
             if not await self._member.reaches(await live.committed()):

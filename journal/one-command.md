@@ -1,0 +1,47 @@
+# One command for a lost voter, and reports that come back
+
+## The problem
+
+`recover --without` worked only if the replicas that were left could elect a leader. With two voters they cannot. A site has two for a moment whenever a replica rejoins,
+and for as long as one is [away](taking-a-silent-vote.md). If one of those died, the operator had to stop every node, run `--from-archive` on one machine, start them, and then run `--without`.
+With a dead replica and a lost disk, the nodes named `--without`, which succeeded and changed nothing, and only then named `--from-archive`.
+
+A recovery also lost reports for good. Replicas that were only cut off went on confirming them, and exited with them when they met the recovered site.
+
+## The options for the last voter
+
+| Option | Why not, or why |
+|---|---|
+| Go on with no command, since the last of two voters has every record | The other voter knows the same of itself, so the third replica must choose. It can choose one side, go back to an old disk, and choose the other. |
+| etcd's `--force-new-cluster` | It drops the entries past the commit index, which a follower has acknowledged. It also leaves one voter that acknowledges alone. |
+| An empty member under the dead one's id | It needs a snapshot, which etcd sends to the dead machine's address. |
+| Add a rejoining replica's learner before its old member goes | It costs a port, and shortens only the second or two after a restart. A death in that time would still need the command, as it does for all the time that the replica was down. |
+| **Let `--without` do the recovery while the nodes run** | It uses the path of `--from-archive`, which is whole or not at all. The feed's numbers jump, and the others copy the archive. |
+
+None but the last was built.
+
+## How it works
+
+The command reads every disk's account, and asks the restart's own rule whether the log could go on. If not, it tells the replica with the best disk to begin a new log. That node closes
+its log and archive, declares the origin, and starts afresh in the same process. Nothing else is ordered, so a command that is cut short can be run again. Any other node that learns
+of the new log starts afresh too, where it used to exit. A node refuses the order if its member has a majority again.
+
+A record is on a majority of the voters. So nothing is lost if every majority of the newest log's voters has a sound disk that answers, and the new log begins from the newest of them.
+A disk is sound if its log can be read and is no copy. While a change of members is pending, every replica counts as a possible voter. Otherwise the command wants `--accept-loss`,
+and the nodes' message already has that option. `test_rejoin.py` has the cases.
+
+## Giving back
+
+No fence can stop a majority behind a broken link, since it sees what it would see if the others had died. But its disks survive.
+
+A node that is still one of the site's sets the replaced history aside, as before. It now also gives the site each report of it that the site lacks, as after a [split](digests-of-verdicts.md).
+A machine that was replaced has no service on the new log. It sends its reports and settings to a node that has, and exits only then. Only segments that the two archives do not share are read.
+
+The site takes such a report as a late one. If its token has been revoked since, it is stored as withdrawn, since the cut-off side never heard of the revocation. Of the settings, it takes only what admins took away.
+
+A restore is a step back that the operator chose, so a history that it replaces on the site's own machines is given back only if that went on serving afterwards.
+
+## Left
+
+- Marks, ties and new tokens that only the cut-off side confirmed stay on its disks, and so do uplinks that it still held. Its lines are not kept: the site locates the reports again.
+- A replaced machine must reach a node at an address in its own settings. If every address has changed, it never learns of the recovery.

@@ -1,0 +1,139 @@
+"""Whole nodes that have lost a voter go on after one command, and keep every report that any confirmed."""
+
+import contextlib
+import json
+import shutil
+import sys
+import threading
+
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from bench.ports import ports_for_a_site
+from bench.promises import distant
+from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
+from tests.support.cluster.folders import invoke, soundfix
+from tests.support.cluster.sites import eventually, group_is_gone
+
+
+def without(site, name, *options):
+    return "recover", "--settings", site.folder / SETTINGS_FILE, "--without", name, *options
+
+
+def start(site, *nodes):
+    for node in nodes:
+        node["pid"] = site.start(node["command"]).pid
+
+
+def until_advised(site, nodes, command):
+    for node in nodes:
+        eventually(lambda node=node: f"`soundfix recover {command}`" in site.why_not_ready(node))
+
+
+def until_all_kept(site, nodes):
+    site.nodes = nodes
+    for node in nodes:
+        eventually(
+            lambda node=node: len(site.call(node, "/v1/reports", "admin").splitlines()) >= len(site.sent)
+        )
+    site.assert_every_report_is_kept_once()
+
+
+def test_one_of_two_voters_dies_before_the_third_replica_is_back(site):
+    site.up("--nodes", "4")
+    n1, n2, n3, worker = site.nodes
+    site.report(n3)
+    site.kill(n3)
+    site.report(n1)
+    soundfix(*without(site, "n3"))
+    site.report(n1)
+    site.kill(n1)
+    start(site, n3)
+    until_advised(site, [n2, n3], "--without n1")
+    soundfix(*without(site, "n1"))
+    for node in (n2, n3, worker):
+        site.report(node)
+    until_all_kept(site, [n2, n3, worker])
+    for node in (n2, n3):
+        site.kill(node)
+    site.restart(n2, n3)
+    site.restart(n1)
+    until_all_kept(site, [n1, n2, n3, worker])
+
+
+def test_a_report_that_only_a_dead_replica_had_is_given_up_only_knowingly_and_comes_back_with_it(site):
+    site.up("--nodes", "3")
+    n1, n2, n3 = site.nodes
+    site.report(n1)
+    site.assert_every_report_is_kept_once()
+    site.kill(n3)
+    site.report(n1)
+    for node in (n1, n2):
+        site.kill(node)
+    shutil.rmtree(site.folder / "n2")
+    start(site, n2, n3)
+    until_advised(site, [n2, n3], "--without n1 --accept-loss")
+    assert "add --accept-loss" in invoke(*without(site, "n1")).output
+    soundfix(*without(site, "n1", "--accept-loss"))
+    site.report(n2)
+    assert len(eventually(lambda: site.call(n2, "/v1/reports", "admin")).splitlines()) == 2
+    site.restart(n1)
+    until_all_kept(site, [n1, n2, n3])
+
+
+def on_other_machines(site, folder):
+    """Returns the nodes of the site with other addresses. Only n1 keeps its disk."""
+    settings, free = load_settings(site.folder / SETTINGS_FILE), iter(ports_for_a_site())
+    shutil.copytree(settings.keys, folder / "keys")
+    keys = ("port", "peer_port", "etcd_port", "etcd_peer_port")
+    nodes = [replace(each, **{key: next(free) for key in keys}) for each in settings.nodes]
+    nodes[1:] = [replace(each, dir=folder / each.name) for each in nodes[1:]]
+    (path := folder / SETTINGS_FILE).write_text(render_settings(nodes, settings.http))
+    command = [sys.executable, "-m", "soundfix", "node", "--settings", str(path), "--name"]
+    return [{"url": f"http://{each.address(each.port)}", "command": [*command, each.name]} for each in nodes]
+
+
+@contextlib.contextmanager
+def link_mended(monkeypatch, *folders):
+    """Passes calls for n1's peer port in the first settings on to that in the second."""
+    old, new = (load_settings(folder / SETTINGS_FILE).node("n1").peer_port for folder in folders)
+    monkeypatch.setattr(distant, "_BEHIND_PROXY", LOOPBACK)
+    serving = distant.Proxy().serve({old: new}, stopping := threading.Event())
+    threading.Thread(target=uvloop.run, args=[serving], daemon=True).start()
+    try:
+        yield
+    finally:
+        stopping.set()
+
+
+@pytest.mark.parametrize("at_contact", ["running", "starting"])
+def test_replicas_that_ran_on_behind_a_broken_link_give_the_recovered_site_their_reports(
+    site, tmp_path, monkeypatch, at_contact
+):
+    site.up("--nodes", "3")
+    n1, *cut_off = site.nodes
+    site.report(n1)
+    issued = json.loads(eventually(lambda: site.call(n1, "/v1/tokens", "admin", b'{"role": "viewer"}')))
+    site.assert_every_report_is_kept_once()
+    site.kill(n1)
+    site.report(cut_off[0])
+    recovered = on_other_machines(site, folder := tmp_path / "recovered")
+    soundfix("recover", "--settings", folder / SETTINGS_FILE, "--from-archive", "n1")
+    site.restart(*recovered)
+    for node in (*recovered, *cut_off):
+        site.report(node)
+    eventually(
+        lambda: site.call(cut_off[0], f"/v1/tokens/{issued['id']}", "admin", method="DELETE") is not None
+    )
+    assert issued["id"].encode() in site.call(recovered[0], "/v1/tokens", "admin")
+    if at_contact == "starting":
+        for node in cut_off:
+            site.kill(node)
+    with link_mended(monkeypatch, site.folder, folder):
+        if at_contact == "starting":
+            start(site, *cut_off)
+        eventually(lambda: all(group_is_gone(node["pid"]) for node in cut_off))
+    site.nodes = recovered
+    site.assert_every_report_is_kept_once()
+    assert issued["id"].encode() not in site.call(recovered[0], "/v1/tokens", "admin")
