@@ -1,6 +1,6 @@
 """Random overlapping faults on real etcd members, under load, checked against every acknowledgement.
 
-    python -m bench.rejoin_soak --seed 1 --rounds 30 [--replicas 5]
+    python -m bench.rejoin_soak --seed 1 --rounds 30 [--replicas 5] [--absences]
 
 Each round loses at most one disk, but its kills, pauses and power cuts land in the middle of each other
 and of the rejoining. The seed fixes the faults, and not the timing of real processes.
@@ -25,11 +25,13 @@ from soundfix.store.log import Unavailable
 
 WRITERS = 8
 SETTLE_TIMEOUT_S = 40
+TAKE_VOTE_AFTER_S = 1.0
+ABSENCE_S = (1.0, 3.5)  # The vote is taken at some moment of this span.
 
 
 class Soak:
-    def __init__(self, cluster: Replicas, seed: int) -> None:
-        self.cluster = cluster
+    def __init__(self, cluster: Replicas, seed: int, has_absences: bool) -> None:
+        self.cluster, self.has_absences = cluster, has_absences
         self.rng = random.Random(seed)
         self.acknowledged: list[tuple[int, bytes]] = []
         self.numbers = itertools.count()
@@ -50,6 +52,13 @@ class Soak:
         victim, disk = rng.choice(cluster.names), rng.choice(["old", "old", "empty", "kept"])
         put_back = cluster.copy_disk(victim)
         steps = []
+        if self.has_absences:
+            await cluster.kill(absent := rng.choice(cluster.names))
+            await asyncio.sleep(away_s := rng.uniform(*ABSENCE_S))
+            steps.append(f"{absent} away for {away_s:.1f} s")
+            if rng.random() < 0.5:
+                await cluster.start(absent)
+                await asyncio.sleep(rng.uniform(0, 0.6))
         for _ in range(rng.randint(0, 1)):
             steps.append(await self.disturb())
         await asyncio.sleep(0.5)
@@ -71,7 +80,8 @@ class Soak:
         return "; ".join(steps)
 
     async def disturb(self) -> str:
-        cluster, name = self.cluster, self.rng.choice(self.cluster.names)
+        cluster = self.cluster
+        name = self.rng.choice([each for each in cluster.names if each in cluster.backings])
         fault = self.rng.choice(["kill", "kill", "pause", "kill the member of", "power cut"])
         if fault == "pause":
             cluster.signal(name, signal.SIGSTOP)
@@ -82,7 +92,7 @@ class Soak:
         elif fault == "kill":
             await cluster.kill(name)
         else:
-            await cluster.kill(*cluster.names)
+            await cluster.kill(*cluster.backings)
             return fault
         return f"{fault} {name}"
 
@@ -102,8 +112,9 @@ class Soak:
 
 
 async def soak(options: argparse.Namespace, folder: Path) -> int:
-    async with replicas(folder, options.replicas) as cluster:
-        run = Soak(cluster, options.seed)
+    log_settings = {"take_vote_after_s": TAKE_VOTE_AFTER_S} if options.absences else {}
+    async with replicas(folder, options.replicas, **log_settings) as cluster:
+        run = Soak(cluster, options.seed, options.absences)
         async with running(*(run.write() for _ in range(WRITERS))):
             for number in range(options.rounds):
                 did = await run.round()
@@ -125,6 +136,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=30)
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3)
+    parser.add_argument("--absences", action="store_true", help="begin each round with a vote being taken")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         raise SystemExit(uvloop.run(soak(options, Path(folder))))

@@ -38,7 +38,11 @@ _START_TIMEOUT_S = 600.0  # a first start compiles
 
 @contextlib.contextmanager
 def site_running(
-    folder: Path, num_nodes: int = 3, broken: str | None = None, small: bool = False
+    folder: Path,
+    num_nodes: int = 3,
+    broken: str | None = None,
+    small: bool = False,
+    take_vote_after_s: float | None = None,
 ) -> Iterator[tuple[Site, dict[str, Machine]]]:
     folder.mkdir(parents=True, exist_ok=True)
     options = ["--dir", folder, f"--nodes={num_nodes}", f"--port={ports_for_a_site()[0]}"]
@@ -60,10 +64,13 @@ def site_running(
                 command = [sys.executable, "-m", "bench.promises.broken", broken, *arguments]
             machines[node["name"]] = Machine(site, node["name"], command)
             machines[node["name"]].adopt(node["pid"])
+        settings = folder / "soundfix.toml"
+        if take_vote_after_s:
+            setting = f"[log]\ntake_vote_after_s = {take_vote_after_s}\n"
+            settings.write_text(settings.read_text().replace("[log]\n", setting, 1))
         if small:
-            settings = folder / "soundfix.toml"
             settings.write_text(settings.read_text().replace("[calibration]\n", _SMALL, 1))
-        if broken or small:
+        if broken or small or take_vote_after_s:
             cause("kill:all", site, machines, None)
         yield site, machines
     finally:
@@ -105,6 +112,7 @@ def main() -> None:
     parser.add_argument("--faults", default=USUAL_FAULTS, help="taken in turn")
     parser.add_argument("--first-fault", type=int, default=150, help="seconds from the start")
     parser.add_argument("--fault-every", type=int, default=30, help="seconds")
+    parser.add_argument("--take-vote-after", type=float, help="seconds of a replica's silence")
     either = parser.add_mutually_exclusive_group()
     either.add_argument("--broken", choices=BREAKAGES, help="put a bug into the nodes")
     either.add_argument("--apart", action="store_true", help="give each node a network, a disk and a clock")
@@ -117,7 +125,7 @@ def main() -> None:
     plan = [(args.first_fault / 2, "copy:all"), *zip(times_s, itertools.cycle(args.faults.split()))]
     load = Load.of(args)
     site = args.record.absolute() / "site"
-    together = site_running(site, args.nodes, args.broken, args.small)
+    together = site_running(site, args.nodes, args.broken, args.small, args.take_vote_after)
     running = rack_running(site, args.nodes) if args.apart else together
     if args.round_trip:
         running = distant_running(site, args.nodes, args.round_trip, args.far)
