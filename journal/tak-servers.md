@@ -24,3 +24,18 @@ The greeting has the type of a pong, because no map draws one. A friendly unit a
 
 The withdrawal is sent twice, stale after 300 s and then after 3 s. With only the short one, a server whose clock is 3 s ahead would ignore it and keep the
 ghost for four hours. With only the long one, latecomers would see it for five minutes.
+
+## Rangers' edits
+
+An update replaced a ranger's edit, because CoT's stream cannot be asked anything. But the servers' web API can.
+
+| Option | Why it lost |
+|---|---|
+| `GET /Marti/api/cot/xml/UID`, the first plan | OpenTAKServer's source answers that with the first row that it finds, which is our own opening. And an edit that one blind update had replaced would be gone for good. |
+| Listen on a lasting connection | It misses whatever is shared during a failover or a break. |
+| Never update a marker | A false position would stand. |
+| Digests of what was sent, in the log, as for EarthRanger | A restore takes them back, and our own later positions would then pass for a ranger's. |
+
+**Chosen.** The whole history is read, at `/all`, and each marker states its own fields in a `<soundfix>` detail. A value that no version
+states is a ranger's. That needs no order of versions, so a phone's wrong clock does no harm. It costs one request an update, and up to 3 s
+when the API is silent. An edit that a ranger undoes comes back. This has met no real server: the stand-in follows OpenTAKServer's source.

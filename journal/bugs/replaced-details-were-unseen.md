@@ -7,3 +7,5 @@
 - **Fix.** After such a write, the event's history is checked for another user's change of the details, and a note asks for a check, as for a title.
 - **Left.** The edit is still replaced. Never to update an event would avoid that, but would leave false positions standing.
 - **Test.** `test_details_that_are_saved_between_a_look_and_an_edit_are_pointed_out`.
+
+**Since 0.7.0.** TAK servers do keep a marker's history, and [rangers' edits are now read from it](../tak-servers.md#rangers-edits).

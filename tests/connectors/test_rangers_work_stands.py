@@ -14,7 +14,6 @@ from soundfix.connectors.earthranger import event_id
 from tests.support.connectors.alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.support.connectors.outbox import DAY_S, Run
 from tests.support.connectors.tools_end_right import alert_of, send
-from tests.support.open_bugs import open_bug
 from tests.support.web.maps import Axes, adopt, beat, shot
 from tests.support.web.scripted import Author, wait_for
 
@@ -133,12 +132,12 @@ def test_a_location_that_is_set_between_a_look_and_an_edit_stays(site):  # noqa:
     assert site.event["location"] == VISITED
 
 
-@open_bug("journal/bugs/replaced-details-were-unseen.md")
 def test_a_ranger_s_remarks_on_a_tak_marker_outlast_an_update(site):  # noqa: F811
     def remarks():
         (marker,) = (each for each in site.tak.items.values() if each.get("type") == "a-u-G")
         return marker.find("detail/remarks")
 
+    site.edit('tool = "cot",', f'tool = "cot", api_url = "{site.tak.api.url}",')
     author = Author()
     send(site, "tak", alert_of("opened", first := author.line()))
     remarks().text += " Ada found two cartridges."

@@ -13,6 +13,7 @@ from soundfix.cluster.files.settings import (
     CotSettings,
     EarthRangerSettings,
     MqttSettings,
+    SiteSettings,
     WebhookSettings,
 )
 from soundfix.cluster.service import Service
@@ -23,6 +24,7 @@ from soundfix.connectors.earthranger import EarthRangerTool
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.mqtt import Place, Subscription, sender_of
 from soundfix.connectors.mqtt_sessions import Sessions
+from soundfix.connectors.pings import Pinger
 from soundfix.connectors.tables import Table, destinations_of
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.connectors.webhook import WebhookTool
@@ -55,11 +57,12 @@ def open_tables(settings: AlertSettings, locale: Locale) -> list[Table]:
 
 
 def add_couriers(
-    service: Service, tools: Sequence[AlertSettings], locale: Locale, backup_days: float
+    service: Service, tools: Sequence[AlertSettings], locale: Locale, site: SiteSettings
 ) -> None:
     """Call it before the service runs, so that its first term as leader has its couriers."""
     destinations = destinations_of(table for settings in tools for table in open_tables(settings, locale))
-    service.while_leading(Dispatch(service, destinations, locale, backup_days).run)
+    service.while_leading(Dispatch(service, destinations, locale, site.backup_days).run)
+    service.while_leading(Pinger(service, site.ping_url).run)
 
 
 class Radios:

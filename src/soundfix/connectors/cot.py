@@ -7,14 +7,19 @@ the server has read the alert. A server that answers no pings shows it by closin
 
 import asyncio
 import contextlib
+import logging
 import re
 import secrets
-from xml.etree.ElementTree import Element, SubElement, tostring
+from xml.etree.ElementTree import Element, ParseError, SubElement, fromstring, tostring
+
+import msgspec
 
 from soundfix.cluster.files.settings import CotSettings, join_address
 from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Traits, Undelivered
+from soundfix.connectors.cot_edits import Edits, find_edits, is_work, keep_edits, state_fields
+from soundfix.connectors.http import HttpTool
 from soundfix.connectors.resolver import Resolver
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
@@ -23,7 +28,7 @@ from soundfix.site.feed.incidents import Incident
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"
-_SENDER = "soundfix"
+_SENDER, _TAKEN_BACK = "soundfix", "RETRACTED"
 _START_TAG = re.compile(rb"<event\s[^<>]*>")
 _ATTRIBUTE = re.compile(rb"""\s(uid|type)\s*=\s*["']([^"']*)""")
 _MOST_TAG_BYTES = 4096
@@ -41,6 +46,46 @@ _LINGER_S = 0.3
 _PONG_WAIT_S = 2.0
 # TLS cannot close one side alone, so an answer that came after that would count as a failure.
 _TLS_PONG_WAIT_S = 5.0
+_READ_S = 3.0  # An update waits no longer than this to learn of rangers' edits.
+_NOT_FOUND = 404
+
+_logger = logging.getLogger(__name__)
+
+
+class _Kept(msgspec.Struct, array_like=True):
+    """An incident's `Memo`."""
+
+    edits: Edits = {}
+    lat_lon: tuple[float, float] | None = None
+    """Where it was last drawn."""
+
+
+class _Api(HttpTool):
+    """A TAK server's web API, which keeps every version of a marker."""
+
+    def __init__(self, settings: CotSettings, url: str) -> None:
+        super().__init__(settings)
+        self._name, self._url, self._trouble = settings.name, url.rstrip("/"), ""
+
+    async def edits_of(self, uid: str) -> Edits:
+        """Return none if they cannot be read: a position must not wait, and a later update finds them."""
+        edits, trouble = Edits(), ""
+        try:
+            async with asyncio.timeout(_READ_S):
+                # Without `/all`, OpenTAKServer gives the oldest version.
+                url = f"{self._url}/Marti/api/cot/xml/{uid}/all"
+                answer = await self._call("GET", url, {"Accept": "*/*"}, None)
+            if answer.status != _NOT_FOUND:
+                answer.check()
+                edits = find_edits(
+                    each for each in fromstring(answer.body).iter("event") if each.get("uid") == uid
+                )
+        except (Undelivered, TimeoutError, ParseError) as error:
+            trouble = str(error) or f"it did not answer in {_READ_S:.0f} s"
+        if trouble and trouble != self._trouble:
+            _logger.warning("%s: cannot read rangers' edits, so check `api_url`: %s", self._name, trouble)
+        self._trouble = trouble
+        return edits
 
 
 class CotTool:
@@ -50,19 +95,42 @@ class CotTool:
         self._host, self._port = settings.host, settings.port or (8089 if settings.tls else 8087)
         self.address = join_address(self._host, self._port)
         self._tls = client_tls(settings) if settings.tls else None
-        self._resolver = Resolver()
+        self._resolver, api_url = Resolver(), settings.api_url
+        if not api_url and self._port == (8089 if settings.tls else 8087):
+            # A server that has its stream at the usual port has its API at the usual one too.
+            api_url = "https://{}" if settings.tls else "http://{}"
+            api_url = api_url.format(join_address(self._host, 8443 if settings.tls else 8080))
+        self._api = _Api(settings, api_url) if api_url else None
         self.traits = Traits(last_write_wins=True, shown_for_s=settings.stale_s)
 
     def can_show(self, incident: Incident) -> bool:
         return Area.of(incident) is not None
 
     async def send(self, alert: Alert, memo: Memo) -> None:
-        """Draw the incident, or delete it."""
-        incident, area = alert.incident, None if alert.news == "retracted" else alert.area
-        drawn = area and _drawing(incident.incident, area, alert.title, _remarks(alert), _RED)
-        await self._write(
-            _render(incident.incident, drawn, alert.time_s, self.traits.shown_for_s), alert.time_s
-        )
+        """Draw the incident, or delete it. Rangers' edits of its marker stay."""
+        name, area = alert.incident.incident, None if alert.news == "retracted" else alert.area
+        uid, stale_s = _uids(name)[0], self.traits.shown_for_s
+        kept = msgspec.msgpack.decode(memo.note, type=_Kept) if memo.note else _Kept()
+        if self._api and alert.news in ("updated", "retracted"):
+            kept.edits |= await self._api.edits_of(uid)
+        if area:
+            kept.lat_lon, drawn = (
+                (area.lat, area.lon),
+                _drawing(name, area, alert.title, _remarks(alert), _RED),
+            )
+        elif is_work(kept.edits) and kept.lat_lon:
+            drawn = [_marker(name, *kept.lat_lon, _UNKNOWN, _TAKEN_BACK, "")]
+        else:
+            drawn = []
+        if drawn:
+            state_fields(drawn[0])
+            keep_edits(drawn[0], kept.edits)
+        if drawn and not area and "callsign" in kept.edits:
+            # The new name is ours, so that it is not taken for a further edit.
+            keep_edits(drawn[0], renamed := {"callsign": f"{_TAKEN_BACK}: {kept.edits['callsign']}"})
+            state_fields(drawn[0], renamed)
+        memo.note = msgspec.msgpack.encode(kept) if self._api else b""
+        await self._write(_render(name, drawn, alert.time_s, stale_s), alert.time_s)
 
     async def notify(self, notice: Notice, time_s: float, memo: Memo) -> None:
         """Draw the ground that has a problem, or delete it. A map has no place for any other notice."""
@@ -70,7 +138,7 @@ class CotTool:
             remarks = f"Since {format_time(notice.since)}. {notice.link}"
             drawn = _drawing(notice.id, Area.round(notice.bbox), notice.title, remarks, _AMBER)
             await self._write(
-                _render(notice.id, None if notice.over else drawn, time_s, _NOTICE_STALE_S), time_s
+                _render(notice.id, [] if notice.over else drawn, time_s, _NOTICE_STALE_S), time_s
             )
 
     async def _write(self, events: bytes, now_s: float) -> None:
@@ -94,7 +162,9 @@ class CotTool:
             raise Undelivered(explain(error)) from None
 
     async def aclose(self) -> None:
-        """No connection outlives its alert."""
+        """Release the connections to the API. No other outlives its alert."""
+        if self._api:
+            await self._api.aclose()
 
 
 async def _hear_pong(reader: asyncio.StreamReader, ping_uid: str, wait_s: float) -> bool:
@@ -131,14 +201,12 @@ async def _hear_close(reader: asyncio.StreamReader, writer: asyncio.StreamWriter
         await writer.wait_closed()
 
 
-def _render(name: str, drawn: list[Element] | None, now_s: float, stale_s: float) -> bytes:
-    """Return the events that draw something or delete it. Clients ignore one that is outdated."""
-    if drawn is None:
-        uids = _uids(name)
-        events = [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in uids]
-        events += [(_deletion(uid), stale_s) for uid in uids]
-    else:
-        events = [(event, stale_s) for event in drawn]
+def _render(name: str, drawn: list[Element], now_s: float, stale_s: float) -> bytes:
+    """Return the events that draw a marker and its ellipse, and delete whichever is not drawn."""
+    gone = _uids(name)[len(drawn) :]
+    events = [(event, stale_s) for event in drawn]
+    events += [(_withdrawal(uid), last_s) for last_s in _WITHDRAWN_STALE_S for uid in gone]
+    events += [(_deletion(uid), stale_s) for uid in gone]
     return _dated(events, now_s)
 
 
@@ -180,14 +248,17 @@ def _remarks(alert: Alert) -> str:
     )
 
 
-def _drawing(name: str, area: Area, title: str, remarks: str, colours: tuple[str, str]) -> list[Element]:
-    """Return a marker and its ellipse."""
-    (marker_uid, ellipse_uid), ellipse = _uids(name), area.ellipse
-    marker, detail = _event(
-        marker_uid, _MARKER, area.lat, area.lon, f"{ellipse.semi_major_m / SIGMAS_95:.1f}"
-    )
+def _marker(name: str, lat: float, lon: float, ce: str, title: str, remarks: str) -> Element:
+    marker, detail = _event(_uids(name)[0], _MARKER, lat, lon, ce)
     SubElement(detail, "contact", callsign=f"{title} [{name}]")
     SubElement(detail, "remarks").text = remarks.strip()
+    return marker
+
+
+def _drawing(name: str, area: Area, title: str, remarks: str, colours: tuple[str, str]) -> list[Element]:
+    """Return a marker and its ellipse."""
+    ellipse_uid, ellipse = _uids(name)[1], area.ellipse
+    marker = _marker(name, area.lat, area.lon, f"{ellipse.semi_major_m / SIGMAS_95:.1f}", title, remarks)
     outline, detail = _event(ellipse_uid, _ELLIPSE, area.lat, area.lon, _UNKNOWN)
     # ATAK reads these as whole axes.
     major, minor = f"{2 * ellipse.semi_major_m:.2f}", f"{2 * ellipse.semi_minor_m:.2f}"

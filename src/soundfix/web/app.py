@@ -105,7 +105,7 @@ def create_app(
     site = site or SiteSettings()
     app[sections.LOCALE] = locale = Locale.read(site, node_urls[0] if node_urls else "")
     app[problems.BACKUP_DAYS] = site.backup_days
-    add_couriers(service, tools, locale, site.backup_days)
+    add_couriers(service, tools, locale, site)
     for call in CALLS:
         app.router.add_route(call.method, call.path, call.serve)
     LeanPath(app, CALLS)

@@ -60,7 +60,8 @@ class HttpServer(Server):
                     self.send_header("Retry-After", owner.retry_after)
                 self.end_headers()
                 envelope = {"data": data, "status": {"code": status}}
-                self.wfile.write(b"<h1>No</h1>" if owner.status else json.dumps(envelope).encode())
+                text = data if isinstance(data, bytes) else json.dumps(envelope).encode()
+                self.wfile.write(b"<h1>No</h1>" if owner.status else text)
 
             do_POST = do_PATCH = do_GET
 
@@ -210,6 +211,21 @@ class EarthRanger(HttpServer):
         return list(self.events.values())
 
 
+class TakApi(HttpServer):
+    """After cot_marti_api.py in OpenTAKServer, which gives the oldest version unless it is asked for all."""
+
+    def __init__(self, history):
+        self._history = history
+        super().__init__()
+
+    def answer(self, request, body):
+        uid, _, wish = request.path.removeprefix("/Marti/api/cot/xml/").partition("/")
+        (events := ElementTree.Element("events")).extend(
+            each for each in self._history if each.get("uid") == uid
+        )
+        return 200, ElementTree.tostring(events if wish == "all" else events[0])
+
+
 class Tak(Server):
     """A TAK server's stream, and the map that ATAK's importers would draw from it.
 
@@ -220,7 +236,8 @@ class Tak(Server):
 
     def __init__(self, tls=None):
         self.items, self.replayed, self._senders, self.clock_ahead_s = {}, {}, {}, 0.0
-        owner = self
+        self.history = []
+        self.api, owner = TakApi(self.history), self
 
         class Handler(socketserver.StreamRequestHandler):
             def handle(self):
@@ -238,7 +255,12 @@ class Tak(Server):
 
         super().__init__(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler), tls)
 
+    def close(self):
+        self.api.close()
+        super().close()
+
     def _take(self, event):
+        self.history.append(event)
         assert {"version", "uid", "type", "time", "start", "stale", "how"} <= set(event.attrib)
         assert set(event.find("point").attrib) == {"lat", "lon", "hae", "ce", "le"}
         if not event.get("type").startswith("t-"):

@@ -206,6 +206,8 @@ class CotSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag
     port: Port | None = None
     tls: bool = True
     stale_s: Annotated[float, Meta(ge=60, le=7 * 86_400)] = 4 * 3600.0
+    api_url: Url | None = None
+    """The server's web API, from which rangers' edits are read."""
 
 
 class AppriseSettings(ToolSettings, frozen=True, kw_only=True, tag_field="tool", tag="apprise"):
@@ -222,6 +224,8 @@ class SiteSettings(Section, frozen=True):
     page_url: Url | None = None
     backup_days: Annotated[float, Meta(ge=0)] = 7.0
     """A newest backup that is older is a problem. With 0 it never is."""
+    ping_url: Url | None = None
+    """A monitor's, which is called every minute while the site takes reports."""
 
 
 class Settings(Section, frozen=True, kw_only=True):
@@ -352,6 +356,8 @@ listen = {_toml(http.listen)}
 # page_url = "https://soundfix.example.org"
 # A newest backup that is older than this is a problem. With 0 it never is.
 # backup_days = 7
+# Called every minute while the site takes reports, so that a monitor can tell you when it is down.
+# ping_url = "https://hc-ping.com/your-uuid"
 
 # A LoRaWAN server's MQTT broker, to take uplinks from. There is none until one is added: see docs/radios.md.
 # [[mqtt]]
