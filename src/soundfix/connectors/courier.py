@@ -26,6 +26,7 @@ from soundfix.connectors.problems import FAILING_PREFIX, RESTORED_KEY
 from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, page_of, pages_of
+from soundfix.model.location import MayBe
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
@@ -54,6 +55,8 @@ _ROUND_S = 3 * TIMEOUT_S
 # Each store is a record on every node. With nothing sent, a stale place only costs a successor some reading.
 _STORE_GAP_S, _IDLE_STORE_GAP_S = 0.25, 10.0
 _REST_AFTER_FAILURE_S = 0.5
+# Within this time of its sound, most of what may be noise is retracted, or is borne out by further reports.
+_NOISE_WAIT_S = 5.0
 _FLOOD_LOOK_S = 1.0
 _FLOOD_END_LOOK_S = 30.0
 _FEW_FOLDED = 40
@@ -301,6 +304,10 @@ class Courier:
         fitting = [table for kind in (incident.kind, told.kind) for table in tables if table.takes(kind)]
         table = (fitting or tables)[0]
         can_show = table.tool.can_show(incident)
+        proven_s = min(incident.first_time or 0.0, told.heard_s) + _NOISE_WAIT_S
+        if incident.may_be == MayBe.NOISE and not told.sent and now_s < proven_s:
+            outbox.put_back(incident.incident, proven_s)
+            return None
         if outbox.is_opening(incident, can_show) or outbox.repeats_opening(incident):
             willing = [each for each in fitting if each.opens(incident, told.heard_s)]
             if not told.sent and self._declines(outbox, incident, fitting, bool(willing)):
