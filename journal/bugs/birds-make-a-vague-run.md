@@ -41,3 +41,5 @@ It must not be extended to saws as it is. In `saws+outage` seed 1, by a count ma
 Not tried: letting a second look learn the chorus from the minute before its window. That would address the cause, and would cover birds that are called saws.
 
 The one ghost of seed 8007 is probably not of birds. It is of kind `gunshot`, from three arrays, and no array beyond 900 m reported within 8 s of it. It resembles [a volley's run](volley-leftovers-become-a-run.md).
+
+**Since.** A second look now reads the minute before, and seed 8013 has no such run. See [what else a line may be](../what-else-a-line-may-be.md).

@@ -5,3 +5,5 @@
 - **Cause:** Not traced. [Chance meetings on vague clocks](chance-bangs-on-vague-clocks.md) are the likeliest.
 - **Fix:** None has been tried.
 - **Test:** `test_a_new_site_s_first_noise_makes_no_ghosts` is expected to fail.
+
+**Since.** Both were traced. Drizzle's ghosts came from second looks that knew no background, and are gone. The saws' lines mix neighbouring saws, and most say `may_be: several`. See [what else a line may be](../what-else-a-line-may-be.md).

@@ -34,3 +34,5 @@ With no shots, the scan made no line in 24 worlds each of rain, chorus, helicopt
 - **A changed test.** The test of a shot in rain gave each array one clock for its strays, and another for the shot that was up to 3 s away. Both now use one clock. The shot and the rain are the same. The old input still fails, and is kept as an expected failure.
 - **A second attempt at far shots.** Seven of eight such lines in one world came from the scan. Asked with all the reports of shots of their moment, and not only the scanned ones, three of those were from afar.
   For the rest, a far and a near source were within one unit of log odds. It was not kept: the lines are of real shots, and a wrong verdict among strays would silence a near one.
+
+**Since.** A line that the scan finds says `may_be: distant`. See [what else a line may be](../what-else-a-line-may-be.md).

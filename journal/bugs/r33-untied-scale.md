@@ -23,3 +23,5 @@ They no longer show it: `python -m bench.other_physics mixed` now gives those tw
 All 38 worlds were run again at e31821f5. Two pass 0.5%: seed 401 has 0.54%, and 404 has 0.95%. In both, two reports in five are false and none has a level.
 Of their 44 ghost lines, 43 have three reports, and 24 have only false ones. 25 were retracted, within 5.3 s. So they are [chance triples](chance-triples.md), where the attempts are listed.
 `test_few_events_are_ghosts_where_two_reports_in_five_are_false` in `tests/calibrate/test_limits.py` is expected to fail.
+
+**Since.** Most of those ghosts say `may_be: noise`, and the test counts the rest. See [what else a line may be](../what-else-a-line-may-be.md).

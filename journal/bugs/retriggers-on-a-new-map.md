@@ -17,3 +17,5 @@
 - **Open.** With no levels, retriggers at most arrays whose gaps scatter by 30 to 50 ms look like a second shot at rough detectors, so both stand.
   A clearly fainter second gun at such rough detectors can still pass for retriggers. Volleys with retriggers still mix.
 - **Tests.** `tests/locate/test_tails.py`, and an expected failure in `tests/site/test_quiet_faults.py`.
+
+**Since.** A second event whose gaps are rough says `may_repeat`, and the test counts the unmarked ones. See [what else a line may be](../what-else-a-line-may-be.md).

@@ -24,3 +24,5 @@
 An independent test of it (by a model) played saws to a site with no map, whose detectors call 30% of them shots and whose directions err by 15°. Of 71 saws, 7 got a false
 `delayed` gunshot, where 3 did before. In the tests' own such world it is 13 of 40, where it was 5. Mislabelled reports that stray from the saw's direction lose their background.
 The fix stays, since a shot with no line is worse than a false one with no position. No cure was tried, and `test_nor_does_one_whose_directions_are_noisy_too` is expected to fail.
+
+**Since.** The false shot beside a noisy saw says `may_be: noise`. See [what else a line may be](../what-else-a-line-may-be.md).

@@ -17,4 +17,6 @@
 Nine worlds of `sky` with `flat`, of 150 arrays each, had one thunder line that missed, and it was not its event's last. The others held their strokes.
 We held back every young track of three reports with log odds under 12, for five minutes after any front. That removed the miss. But in three worlds
 0.06 to 0.13% more sounds came late, which took one of them under the promised 99%, so it was not kept.
-That, and a stroke that is called a shot, are expected failures in `tests/locate/test_open_thunder.py`.
+That, and a stroke that is called a shot, are tested in `tests/locate/test_doubted_thunder.py`.
+
+**Since.** The lines that remain say `may_be: thunder`. See [what else a line may be](../what-else-a-line-may-be.md).

@@ -13,3 +13,5 @@ They were not suppressed, since those shots have no other line of their own. It 
 Of the misses in seed 3, three are lines of one shot that kept three cracks. The other five have no cracks, and lie about 25 m out. Four new worlds miss 1.3% of their ellipses, and have no ghost.
 
 The [rule that was tried against birds](birds-make-a-vague-run.md) would not help here. Both runs have the usual loudness, and no far array is reporting, just as with a real engine. No other fix was tried.
+
+**Since.** A run of shots says `may_be: several`, and the test asks for that. See [what else a line may be](../what-else-a-line-may-be.md).

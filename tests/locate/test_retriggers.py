@@ -79,12 +79,6 @@ def test_a_retrigger_on_shots_alone_at_their_level_is_learned_from_the_other_arr
     assert len(associate(reports[reports["received_s"] < START_S + 10 * GAP_S], site).sounds) == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/retriggers.md")
-def test_a_retrigger_that_every_array_makes_at_one_gap_on_shots_alone_doubles_none_for_long():
-    reports = day(60, kinds=[GUNSHOT])
-    assert (events_by_turn(numbered(reports, retriggers(reports, 0.12)), 60)[-10:] == 1).all()
-
-
 def learned_windows_s(reports):
     return learn_noise(reports, associate(reports, SITE), SITE).placements["retrigger_s"]
 

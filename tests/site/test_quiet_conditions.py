@@ -3,7 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
-from tests.support.open_bugs import open_bug, open_case
+from tests.support.site.doubts import ghost_doubts, lines_of
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
 
@@ -34,19 +34,25 @@ def test_a_hard_first_day_keeps_every_limit(tmp_path, name, seed, days):
     assert run_trial(tmp_path, name, seed, 0, days).failures == []
 
 
-@open_bug("journal/bugs/ghosts-in-drizzle-and-among-saws.md")
-@pytest.mark.parametrize(("name", "seed", "days"), [("drizzle", 8013, 0.3), ("saws", 8012, 1)])
-def test_a_new_site_s_first_noise_makes_no_ghosts(tmp_path, name, seed, days):
-    assert run_trial(tmp_path, name, seed, 0, days).counts["ghosts"] == 0
+def test_a_new_site_s_first_drizzle_makes_no_ghosts(tmp_path):
+    assert run_trial(tmp_path, "drizzle", 8013, 0, 0.3).counts["ghosts"] == 0
+
+
+def test_a_line_that_mixes_the_first_saws_of_a_new_site_has_a_doubt(tmp_path):
+    run_trial(tmp_path, "saws", 8012, 0, 1)
+    assert all(ghost_doubts(tmp_path))
 
 
 def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):
     assert run_trial(tmp_path, "drifting-storm", 1002, 0, 1).failures == []
 
 
-@pytest.mark.parametrize(
-    ("name", "seed"),
-    [("thunder", 24), open_case("drifting-storm", 29, reason="journal/bugs/thunder-on-a-tied-map.md")],
-)
-def test_the_storm_of_a_new_site_gets_no_line(tmp_path, name, seed):
-    assert run_trial(tmp_path, name, seed, 0, 0.02).counts["events"] == 0
+def test_the_storm_of_a_new_site_gets_no_line(tmp_path):
+    assert run_trial(tmp_path, "thunder", 24, 0, 0.02).counts["events"] == 0
+
+
+def test_a_clap_that_does_get_one_may_be_thunder_from_its_first_line(tmp_path):
+    run_trial(tmp_path, "drifting-storm", 29, 0, 0.02)
+    assert all(
+        line.get("may_be") == "thunder" for line in lines_of(tmp_path) if line["status"] != "retracted"
+    )

@@ -9,7 +9,6 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
-from tests.support.open_bugs import open_bug
 
 
 @pytest.fixture
@@ -40,10 +39,11 @@ def test_ellipses_hold(replayed, condition, seed):
     assert replayed(condition, seed).share("missed") <= LIMITS["missed"][1]
 
 
-@open_bug("With no levels, retriggers at nearly every array pass for a second shot")
-def test_a_shot_is_one_event_though_detectors_fire_twice(replayed):
+def test_a_shot_is_one_sure_event_though_detectors_fire_twice(replayed, tmp_path):
     counts = replayed("retriggers", 2).counts
-    assert counts["events"] <= counts["shots"] + 1
+    lines = list(map(json.loads, (tmp_path / "result" / "locations.jsonl").read_text().splitlines()))
+    newest = {line["event"]: line for line in lines if line["status"] != "retracted"}
+    assert sum(not line.get("may_repeat") for line in newest.values()) == counts["shots"] == counts["located"]
 
 
 def test_two_devices_under_one_name_are_noticed(replayed, tmp_path):

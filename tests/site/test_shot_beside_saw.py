@@ -43,12 +43,14 @@ def test_a_saw_that_is_often_called_a_shot_gets_no_line_as_one(seed):
     assert set(told(saw(seed, 0.2))) == {"chainsaw"}
 
 
-@open_bug("Mislabelled reports whose directions stray pass for a shot beside the saw.")
-def test_nor_does_one_whose_directions_are_noisy_too():
+def test_if_its_directions_are_noisy_too_such_a_line_may_be_noise_and_a_real_shot_s_may_not():
     reports = saw(2, 0.3)
     ways = reports["doa"] + np.random.default_rng(2).normal(0, 0.26, reports["doa"].shape)
     reports["doa"] = ways / np.linalg.norm(ways, axis=1, keepdims=True)
-    assert "gunshot" not in told(reports)
+    for parts, doubt in (([reports], "noise"), ([saw(1), hear(GROVE, 300.0, -250.0, SAW_S + 40, 8)], None)):
+        stage = stage_of(*parts)
+        stage.until(150)
+        assert {line.may_be for line in stage.standing("delayed") if line.kind == "gunshot"} == {doubt}
 
 
 @pytest.mark.parametrize(

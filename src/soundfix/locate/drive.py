@@ -2,7 +2,7 @@
 
 import math
 
-from soundfix.locate.proposal import Fix, Proposal, Sort
+from soundfix.locate.proposal import RUN_DOUBTS, Fix, Proposal, Sort
 from soundfix.locate.state.memory import NOBODY, Memory
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.stream import advance
@@ -56,11 +56,12 @@ def _take_proposals(memory: Memory) -> list[Proposal]:
         odds,
         heir,
         sort,
+        doubt,
         kin,
     ) in lines:
         fix = None if math.isnan(xx) else Fix(x_m, y_m, z_m, (xx, xy, yy), odds)
         merged_into = None if heir == NOBODY else heir
-        run = (Sort(sort), tuple(ids[stop : stop + kin])) if sort else ()
+        run = (Sort(sort), tuple(ids[stop : stop + kin]), RUN_DOUBTS[doubt]) if sort else ()
         proposals.append(
             Proposal(track, decided_s, ids[first:stop], kind, time_s, region, fix, merged_into, *run)
         )

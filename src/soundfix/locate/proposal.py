@@ -6,6 +6,8 @@ from typing import Literal
 
 import msgspec
 
+from soundfix.model.location import MayBe
+
 
 class Sort(IntEnum):
     """The model that a source was located with."""
@@ -17,6 +19,10 @@ class Sort(IntEnum):
 
 SORT_NAMES: tuple[Literal["lasting", "moving"] | None, ...] = (None, "lasting", "moving")
 """By sort, its `sort` on the feed."""
+
+
+RUN_DOUBTS = (None, MayBe.ENGINE, MayBe.SEVERAL)
+"""By the number that compiled code gives a run's doubt."""
 
 
 class Fix(msgspec.Struct, frozen=True, gc=False):
@@ -56,3 +62,5 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     sort: Sort = Sort.BANG
     kin_ids: tuple[int, ...] = ()
     """For a source that lasts, some of its reports from just before these. Their events are its incident."""
+    may_be: MayBe | None = None
+    """What else it may be, as far as its finder knows. Any run that has not stayed put may be an engine."""

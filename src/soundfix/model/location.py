@@ -18,7 +18,7 @@ class MayBe(StrEnum):
     THUNDER = "thunder"
     """It was heard in a storm, and detectors take thunder for other things."""
     ENGINE = "engine"
-    """It is called a saw, but has not stayed put on the ground for as long as no vehicle or aircraft does."""
+    """It is called a saw, but has yet to stay put on the ground, and so may be a vehicle or an aircraft."""
     NOISE = "noise"
     """Its reports are so few or so vague that unrelated ones may have met by chance."""
     SEVERAL = "several"
@@ -110,7 +110,7 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     """True if its ellipse holds only as long as something untested is right. That is a survey which sounds
     have yet to bear out, ties that cannot check each other, or a map that is deafened or loses sounds."""
     may_repeat: bool | None = None
-    """True if it may be a second event of a sound that its incident has already, and not a new sound."""
+    """True if it may be a second event of a sound that is published already, and not a new sound."""
     may_be: str | None = None
     """What else it may be of: a word of `MayBe`, or one that a later release has added."""
     lat: float | None = None

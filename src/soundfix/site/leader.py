@@ -32,6 +32,7 @@ from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.places import Places
 from soundfix.site.feed.arbiter import Arbiter
+from soundfix.site.feed.doubts import Later
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.lone_pairs import LonePairs
 from soundfix.site.feed.published import Published
@@ -192,6 +193,7 @@ class Leader:
         if ground.continues(covered) or np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
         gained, head = own & ~was_own, self._history.head()
+        self._feed_writer.doubts.has_gap |= bool(gained.any())
         for some, checkpoint in last_checkpoints(head.checkpoints, ground, np.flatnonzero(gained[:-1])):
             self.backfill.owe(some, checkpoint.done_report_id if checkpoint else 0, next_report_id)
             if checkpoint:
@@ -227,6 +229,7 @@ class Leader:
             reports = rows_of(reports, np.flatnonzero(self._ground.owns(reports["array"])))
         if len(reports):
             self.backfill.note(reports, self._epoch, read_s)
+            self._feed_writer.doubts.storms.hear(reports)
 
     def skip(self, next_report_id: int) -> None:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
@@ -261,6 +264,8 @@ class Leader:
             self.backfill.owe(self._own_arrays(), ids.start, ids.stop)
         self._owe_reports(self._lone_pairs.take(heard_s))
         self.backfill.seek_copies(self._feed_writer.repeats.take_copies(heard_s))
+        for later in self._feed_writer.doubts.take_later(heard_s, self._epoch):
+            self._dealer.deal(partial(self._doubt, later))
         self.backfill.plan(
             heard_s,
             next_report_id,
@@ -306,6 +311,10 @@ class Leader:
             return None
         self._dealer.close(batch := self._next_batch())
         return batch
+
+    def _doubt(self, later: Later) -> None:
+        """A deal may be made again, by which time another epoch may be in force."""
+        self._feed_writer.doubt(later, self._epoch)
 
     def _work_on_the_past(self, heard_s: float) -> None:
         self._invalidations.work(heard_s)

@@ -181,9 +181,10 @@ def revise(memory: Memory, number: int, line: Record, covariance: tuple[float, f
 
 
 @kernel
-def mark_as_run(memory: Memory, sort: int) -> None:
+def mark_as_run(memory: Memory, sort: int, doubt: int) -> None:
     """Make the newest proposal a run's."""
-    memory.proposed[memory.scratch["num_proposed"] - 1]["sort"] = sort
+    proposal = memory.proposed[memory.scratch["num_proposed"] - 1]
+    proposal["sort"], proposal["doubt"] = sort, doubt
 
 
 @kernel

@@ -108,6 +108,7 @@ RUN = extended(
     ("label_odds", "f8", FAMILIES),  # of each, against a chance report's
     ("kinds", "i4", FAMILIES),  # the newest label in each family
     ("extent_odds", "f8", 3),  # log odds on each extent, from its earlier lines: see sustained/fit.py
+    ("several_odds", "f8"),  # the same on its being several sources well apart
     ("loudness", "f8"),  # a factor on its family's half range
     ("rate_hz", "f8"),  # how often an array that hears it well reports it
     ("began_s", "f8"),

@@ -40,6 +40,7 @@ PROPOSED = np.dtype(
         ("log_odds", "f8"),
         ("merged_into", "i8"),
         ("sort", "i8"),
+        ("doubt", "i8"),  # a run's, as a place in RUN_DOUBTS
         ("num_kin", "i8"),  # they follow its reports
     ]
 )

@@ -25,6 +25,7 @@ from soundfix.locate.sustained.workspace import MOVING, Workspace
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, has_heading
 from soundfix.model.jit import compiled_whole
+from soundfix.model.location import MayBe
 
 _SPAN_S = 2 * STILL_SLOT_S  # the reports of one line were heard within this, their ways included
 _GUESS_SIGMA_M = 100.0
@@ -52,7 +53,8 @@ def fit_again(reports: Table, calibration: Calibration, sort: Sort) -> Proposal 
         return None
     report_ids = sorted(reports["id"][line["members"][: line["count"]] - 1].tolist())
     (x_m, y_m, z_m, time_s), kind, region = line["source"].tolist(), int(line["kind"]), int(line["region"])
-    return Proposal(0, 0.0, report_ids, kind, time_s, region, Fix(x_m, y_m, z_m, covariance), sort=sort)
+    fix = Fix(x_m, y_m, z_m, covariance)
+    return Proposal(0, 0.0, report_ids, kind, time_s, region, fix, sort=sort, may_be=MayBe.ENGINE)
 
 
 @compiled_whole

@@ -34,6 +34,11 @@ _REPEATING_SHARE = 0.7
 _STEADY_TONE_RAD = math.radians(1.5)
 # The sigmas of a run's extent, with their chances: one sawyer, or several whom directions cannot tell apart.
 _EXTENTS = ((3.0, 0.8), (12.0, 0.15), (25.0, 0.05))
+APART_M = 60.0
+"""Several sources that pass for one run lie about this far from it, along each axis."""
+# A line is of several if their jumps, as of a source of this extent, give it these log odds.
+_SEVERAL_EXTENT_M, _SEVERAL_ODDS = 100.0, 1.0
+_MOST_SEVERAL_ODDS = 4.0  # A line passes on no more than this, since any of the sources may stop.
 # At most this share of a lone saw's variance of direction is new in each report.
 _JUMPING_SHARE = 0.5
 # Each line keeps this share of the evidence on the extent, so an ellipse shrinks once one of two saws stops.
@@ -63,6 +68,7 @@ def begin(scene: Scene, memory: Memory, run: Record, x_m: float, y_m: float, sig
         run["sort_odds"][sort] = math.log(_SORT_SHARES[sort])
     for index in range(len(_EXTENTS)):
         run["extent_odds"][index] = 0.0
+    run["several_odds"] = 0.0
 
 
 @kernel
@@ -149,19 +155,48 @@ def learn_extent(scene: Scene, memory: Memory, line: Record) -> None:
     """
     odds = line["extent_odds"]
     for k in range(line["count"]):
-        array, before = at(memory.heard, line["members"][k])["array"], k - 1
-        while before >= 0 and at(memory.heard, line["members"][before])["array"] != array:
-            before -= 1
-        if before < 0:
+        jump_rad, variance, range_m = _jump(scene, memory, line, k)
+        if math.isnan(jump_rad):
             continue
-        residual_rad, variance, range_m = _bearing_error(scene, memory, line, k)
-        jump_rad = (residual_rad - _bearing_error(scene, memory, line, before)[0]) / math.sqrt(2)
         variance *= _JUMPING_SHARE
         for index in range(1, len(_EXTENTS)):
             odds[index] += _odds_on_extent(scene, jump_rad, variance, _EXTENTS[index][0] / range_m)
             odds[index] -= _odds_on_extent(scene, jump_rad, variance, _EXTENTS[0][0] / range_m)
     for index in range(len(_EXTENTS)):
         odds[index] = max(_EXTENT_KEPT * odds[index], 0.0)
+
+
+@kernel
+def are_several(scene: Scene, memory: Memory, run: Record, line: Record) -> bool:
+    """Return whether a fitted line's arrays point now one way and now another, as to sources well apart.
+
+    Rough headings let one run take the reports of them all. A heading's error drops out of a jump.
+    """
+    odds, source = run["several_odds"], line["source"]
+    fitted = source[0], source[1], source[2], source[3]
+    for k in range(line["count"]):
+        jump_rad, variance, range_m = _jump(scene, memory, line, k)
+        if not math.isnan(jump_rad):
+            variance -= at(memory.heard, line["members"][k])["heading_var"]
+            worth = _odds_on_extent(scene, jump_rad, variance, _SEVERAL_EXTENT_M / range_m)
+            worth -= _odds_on_extent(scene, jump_rad, variance, _EXTENTS[1][0] / range_m)
+            # Half of the jumps are between two reports of one of the sources.
+            odds += math.log((1 + math.exp(worth)) / 2)
+    source[0], source[1], source[2], source[3] = fitted
+    run["several_odds"] = min(max(_EXTENT_KEPT * odds, 0.0), _MOST_SEVERAL_ODDS)
+    return bool(odds > _SEVERAL_ODDS)
+
+
+@kernel
+def _jump(scene: Scene, memory: Memory, line: Record, k: int) -> tuple[float, float, float]:
+    """Return `_bearing_error` with the change since the array's member before, which is NaN for its first."""
+    array, before = at(memory.heard, line["members"][k])["array"], k - 1
+    while before >= 0 and at(memory.heard, line["members"][before])["array"] != array:
+        before -= 1
+    if before < 0:
+        return math.nan, math.nan, math.nan
+    residual_rad, variance, range_m = _bearing_error(scene, memory, line, k)
+    return (residual_rad - _bearing_error(scene, memory, line, before)[0]) / math.sqrt(2), variance, range_m
 
 
 @kernel

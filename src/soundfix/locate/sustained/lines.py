@@ -10,16 +10,26 @@ from soundfix.locate.associate.events import add_kin, event_of, mark_as_run, nam
 from soundfix.locate.beams import swerve_var
 from soundfix.locate.fit.ellipse import map_covariance
 from soundfix.locate.fit.fuse import remove_member
+from soundfix.locate.fit.hills import is_on_hill
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.proposal import Sort
+from soundfix.locate.proposal import RUN_DOUBTS, Sort
 from soundfix.locate.state.memory import BEAMS, MAX_KIN, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
 from soundfix.locate.sustained.crags import may_be_crag
-from soundfix.locate.sustained.fit import aloft_by_loudness, count_arrays, fit_as, learn_extent, move_to
+from soundfix.locate.sustained.fit import (
+    APART_M,
+    aloft_by_loudness,
+    are_several,
+    count_arrays,
+    fit_as,
+    learn_extent,
+    move_to,
+)
 from soundfix.locate.sustained.listen import NEVER, listen
 from soundfix.locate.sustained.volley import volley_odds
 from soundfix.locate.sustained.workspace import ALOFT, LAG_S, MOVING, ON_TRIAL, STILL
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.location import MayBe
 from soundfix.model.report import OTHER_KIND
 
 # A still run has a line in each slot of the first length, and any other in each of the second.
@@ -34,6 +44,9 @@ _PERHAPS_ALOFT = math.log(0.05)
 _FASTEST_MPS = 25.0
 # A run is not still until it has stayed put this long since it was found, and this long since it last moved.
 _FIRST_STAY_S, _STAY_S = 10.0, 30.0
+# A run may be any engine until it has stayed put this long.
+_SAW_STAY_S = 20.0
+_NO_DOUBT, _ENGINE, _SEVERAL = map(RUN_DOUBTS.index, (None, MayBe.ENGINE, MayBe.SEVERAL))
 # A run has moved when it is this far from its anchor, and this many sigmas more. A sawyer keeps to one tree.
 _MOVED_M, _MOVED_SIGMAS = 20.0, 2.5
 # A motorbike on a rough track makes about this speed.
@@ -92,6 +105,14 @@ def _is_settled(run: Record) -> bool:
     """
     unseen_s = least_move_m(2 * run["anchor"][2]) / _SLOW_VEHICLE_MPS + STILL_SLOT_S / 2
     return is_still(run) and bool(run["state_s"] > run["born_s"] + min(unseen_s, _STAY_S))
+
+
+@kernel
+def _has_stayed(run: Record) -> bool:
+    """Return whether a run has stayed put for longer than a vehicle seems to, and is not hovering."""
+    unseen_s = max(least_move_m(2 * run["anchor"][2]) / _SLOW_VEHICLE_MPS, _SAW_STAY_S)
+    is_raised = run["state"][2] > run["ground_m"] and is_on_hill(run, run["state"][2] - run["ground_m"])
+    return is_still(run) and bool(run["state_s"] >= run["born_s"] + unseen_s) and not is_raised
 
 
 @kernel
@@ -158,8 +179,11 @@ def propose(
     run["shown_s"] = memory.scratch["now_s"]
     mistaken, first = work["mistaken"], run["number"] == NOBODY
     number = name_run(memory, run, mistaken[0] if first and work["num_mistaken"] else NOBODY)
+    doubt = _NO_DOUBT if _has_stayed(run) else _ENGINE
+    if are_several(scene, memory, run, line):
+        doubt, covariance = _SEVERAL, (covariance[0] + APART_M**2, covariance[1], covariance[2] + APART_M**2)
     revise(memory, number, line, covariance)
-    mark_as_run(memory, Sort.MOVING.value if is_moving(run) else Sort.LASTING.value)
+    mark_as_run(memory, Sort.MOVING.value if is_moving(run) else Sort.LASTING.value, doubt)
     for k in range(run["num_kin"]):
         add_kin(memory, run["kin_ids"][k])
     _remember_kin(memory, run, line)

@@ -12,6 +12,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.state.slices import associate_in_slices
@@ -21,9 +22,9 @@ from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
-from soundfix.model.location import Ellipse
+from soundfix.model.location import Ellipse, MayBe
 from soundfix.model.numbering import Numbering, arrays_known
-from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.backfill.backfill_queue import in_spans
 from soundfix.site.backfill.listeners import silent_listeners
@@ -34,12 +35,18 @@ from soundfix.site.backfill.unread_reports import find_doubts
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.refit import read_reports
+from soundfix.site.feed.storms import RUMBLE_S, Storms
 from soundfix.site.storage.history import History, Revision
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
 BEFORE_S, AFTER_S = 6.0, 4.0
 # Arrays that hear one sound are within this many half-ranges of each other.
 _WHOLE_BOX = (2.5, 2.5, (BEFORE_S + AFTER_S) / 2)
+# The live locator knows a noise from this long before a sound, and from the arrays in this box round it.
+_LEAD_IN_S, _DISTRICT_BOX = 60.0, (6.0, 6.0, 1.0)
+# In a noise, a fix with a longer semi-major is doubted, and needs one label on this share of its reports.
+_VAGUE_IN_NOISE_M, _ONE_LABEL_SHARE = 500.0, 0.7
+_MOST_QUIET_SOUNDS = 30  # A window with more is of a busy spell, and too dear to look at twice.
 # A report's source is about this far along its bearing, and the nearest others to hear it are in this box.
 _SOURCE_HALF_RANGES, _SOURCE_BOX = 0.6, (1.5, 1.5, 3.0)
 # Missed reports fewer than this share of those of their time are stragglers, not a backlog.
@@ -160,7 +167,13 @@ def look_again(
         wanted[wanted] = ~past.fit_located(wanted)
         new = np.isin(past.reports["id"], _ids_of(past.sounds_among_free(wanted)))
         wanted = misread | wanted & (new | past.held)
-    return _parcels(past.sounds_among_all(wanted), past.reports)
+    sounds = past.sounds_among_all(wanted)
+    if past.are_in_noise(sounds):
+        wider = window._replace(since_s=window.since_s - _LEAD_IN_S, until_s=window.until_s + RUMBLE_S)
+        wanted_ids = np.intersect1d(past.reports["id"][wanted], _ids_of(sounds))
+        past = _Past(opener(), calibration, wider, shunned, workers)
+        sounds = past.sounds_in_noise(np.isin(past.reports["id"], wanted_ids))
+    return _parcels(sounds, past.reports)
 
 
 def look_round(
@@ -317,16 +330,53 @@ class _Past:
             level / np.where(aimed, length, np.nan)[:, None],
         )
 
-    def sounds_among_all(self, wanted: Mask) -> list[Proposal]:
-        """Return the sounds that hold a wanted report.
+    def are_in_noise(self, sounds: list[Proposal]) -> bool:
+        """Return whether these sounds and the events explain few of a quiet district's reports."""
+        is_quiet = any(frame.by_receipts for frame in self._epoch.calibration.frames)
+        if not (is_quiet and 0 < len(sounds) <= _MOST_QUIET_SOUNDS):
+            return False
+        found = np.isin(self.reports["id"], _ids_of(sounds))
+        return bool(np.mean((found | self.held)[self._in_district(found)]) < 1 / 2)
+
+    def _in_district(self, chosen: Mask) -> Mask:
+        """Return the detections of the arrays that share their weather with those of some reports."""
+        places = self._points * (1, 1, 0)
+        is_detection: Mask = self.reports["kind"] != HEARTBEAT_KIND
+        return _near(places, places[chosen], _DISTRICT_BOX) & is_detection
+
+    def sounds_in_noise(self, wanted: Mask) -> list[Proposal]:
+        """Return `sounds_among_all`, as one who had listened to their district all along would have them."""
+        sounds = self.sounds_among_all(wanted, self._in_district(wanted))
+        storms = Storms()
+        storms.begin(self._window.since_s)
+        storms.hear(self.reports)
+        storms.advance(self._window.until_s, self._epoch)
+        return [judged for sound in sounds if (judged := self._judged_in_noise(sound, storms))]
+
+    def _judged_in_noise(self, sound: Proposal, storms: Storms) -> Proposal | None:
+        """Now and then a dozen strays of a noise fit some far place by their times. Their labels differ."""
+        if sound.sort != Sort.BANG or sound.fix is None:
+            return sound
+        own = self.reports.compress(np.isin(self.reports["id"], sound.report_ids))
+        is_vague = Ellipse.from_covariance(*sound.fix.covariance_m2).semi_major_m > _VAGUE_IN_NOISE_M
+        if is_vague and np.mean(own["kind"] == sound.kind) < _ONE_LABEL_SHARE:
+            return None
+        is_named = sound.kind in (GUNSHOT_KIND, CHAINSAW_KIND)
+        if storms.may_be_thunder(sound.time_s, lambda: own["array"], is_named=is_named):
+            return replace(sound, may_be=MayBe.THUNDER)
+        return replace(sound, may_be=MayBe.NOISE) if is_vague else sound
+
+    def sounds_among_all(self, wanted: Mask, near: Mask | None = None) -> list[Proposal]:
+        """Return the sounds that hold a wanted report, among these or those that could share its sound.
 
         An event is not broken up on the word of vague clocks, unless those of its own time were vaguer.
         """
         if not wanted.any():
             return []
-        near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
-        whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
-        near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
+        if near is None:
+            near, centres = wanted.copy(), self._points[wanted] - (0.0, 0.0, (BEFORE_S - AFTER_S) / 2)
+            whole = wanted.sum() > _WHOLE_WINDOW_SHARE * len(wanted)
+            near[~wanted] = whole or _near(self._points[~wanted], centres, _WHOLE_BOX)
         vague_ids = set(self.reports["id"][near & (self._sigmas_s > VAGUE_S)].tolist())
         wanted_ids = set(self.reports["id"][wanted].tolist())
         arrays = dict(self.reports[["id", "array"]][self.held].tolist())

@@ -15,13 +15,14 @@ from msgspec.structs import force_setattr, replace
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
-from soundfix.model.location import Ellipse, Location, RegionReason, RegionState
+from soundfix.model.location import Ellipse, Location, MayBe, RegionReason, RegionState
 from soundfix.model.report import Roster
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import USUAL_DOUBT_S, Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
 from soundfix.site.feed.dealer import Dealer
+from soundfix.site.feed.doubts import Doubts, Later
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
 from soundfix.site.feed.packed.layout import ANY_ARRAY
 from soundfix.site.feed.published import Published
@@ -50,6 +51,7 @@ class Unlocated(NamedTuple):
     """West, south, east and north in degrees."""
     earliest_s: float = math.inf
     """If it came late and no clock dates it: a time that it may have been as early as."""
+    may_be: MayBe | None = None
 
 
 class FeedWriter:
@@ -71,6 +73,7 @@ class FeedWriter:
         self._reasons: dict[str, str | None] = {}
         self.lost_sounds = LostSounds()
         self.repeats = Repeats(published, labels)
+        self.doubts = Doubts(published, labels)
         self.outages = Outages(Epoch(0, Calibration()), [])
         self._wide: dict[int, tuple[Revision, Onsets]] = {}
         self._undated: list[tuple[Proposal, Revision, Epoch]] = []
@@ -171,11 +174,12 @@ class FeedWriter:
             cursor=str(cursor),
         )
         revision = Revision(location, ids)
+        force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
             name = self._published.incidents.choose(location, old, [(kin.location, n) for kin, n in owners])
             force_setattr(location, "incident", name or make_id("i", cursor))
-            if location.sort is None and self.repeats.may_repeat(revision, old):
+            if location.sort is None and self.repeats.may_repeat(revision, old, frame.by_receipts):
                 force_setattr(location, "may_repeat", True)
         if self._undated and solved is not self._undated[0][2]:
             self._date()
@@ -222,7 +226,16 @@ class FeedWriter:
             heard_by=len(sound.report_ids),
             cursor=str(cursor),
         )
-        self._published.record(Revision(location, sound.report_ids, self.labels.numbered(reports)))
+        revision = Revision(location, sound.report_ids, self.labels.numbered(reports))
+        force_setattr(location, "may_be", self.doubts.of_unlocated(revision, sound.may_be))
+        self._published.record(revision)
+
+    def doubt(self, later: Later, epoch: Epoch) -> None:
+        """Publish some lines again, with a doubt that has only since arisen."""
+        self._date()
+        for each in self.doubts.lines_lacking(later, epoch):
+            may_repeat = each.location.may_repeat or later.may_be == MayBe.ECHO or None
+            self._amend(each, may_be=later.may_be, may_repeat=may_repeat)
 
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
         """Withdraw an event, which frees its reports."""

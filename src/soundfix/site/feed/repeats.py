@@ -7,14 +7,17 @@ so such an event is published, and is marked if it has one of these signs:
   incident's last few sounds may be the other, and any time may lie between them.
 - It is a shot of the same moment as the other, and far vaguer. The other's cracks and echoes may make it.
 - Nearly every recent shot has been followed at once by another, as when detectors fire twice.
+- It follows the other at once on a quiet site, and not by the same gap at every array.
+- It may be the echo of a shot, which then has another incident: see `doubts.py`.
 """
 
 from collections import deque
 
+import numpy as np
 from cachetools import LRUCache
 
 from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
-from soundfix.model.location import Location
+from soundfix.model.location import Location, MayBe
 from soundfix.site.dating.link_lags import LONGEST_FALL_S
 from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
 from soundfix.site.feed.places import SHOT
@@ -30,6 +33,9 @@ _KEPT_SHARE = 0.95  # Each incident of gunfire leaves the earlier ones this weig
 _PRIOR_SINGLES = 1.0  # So many single shots are assumed at first. Three double ones outweigh that.
 _SAME_EVENT_S = 0.04  # Revisions move an event's time by less than this, and no gun fires so fast.
 _DEAF_S = 0.5  # Two real sounds within this time may share no array, as detectors stay deaf. Both must stand.
+_FEWEST_GAPS, _ROUGH_GAP_S = 3, 0.006  # Half of a second shot's gaps are this near to their median.
+_RETRIGGER_S = 0.7  # Few detectors that fire again in a shot's tail take longer.
+_MOST_QUIET_EVENTS = 20  # Among more in some seconds, the arrays soon learn their own gaps.
 _SETTLED_S = 10.0  # By this time after its first line, an event has all its prompt reports.
 _HIDDEN_STEP_S = 4.0  # The receipts of even a slow radio show a longer step.
 _LOUD_REPORTS = 6
@@ -54,8 +60,13 @@ class Repeats:
         """Whether `take_copies` will have something once time has passed."""
         return bool(self._copies)
 
-    def may_repeat(self, new: Revision, old: Location | None) -> bool:
-        """Return whether to mark a line that revises `old`, if any. Only a first fix can gain the mark."""
+    def may_repeat(self, new: Revision, old: Location | None, is_quiet: bool) -> bool:
+        """Return whether to mark a line that revises `old`, if any."""
+        is_marked = self._repeats_incident(new, old) or new.location.may_be == MayBe.ECHO
+        return is_marked or (is_quiet and new.location.kind == SHOT and self._may_be_retriggers(new))
+
+    def _repeats_incident(self, new: Revision, old: Location | None) -> bool:
+        """Only a first fix can gain the mark by these signs."""
         line, is_first = new.location, old is None or old.ellipse is None
         if old and not (is_first or old.may_repeat):
             return False
@@ -104,6 +115,25 @@ class Repeats:
         if not (others and len(others) == len(names) and _may_be_one(new, others[0])):
             return False
         return self._arrays(new).isdisjoint(set().union(*map(self._arrays, others)))
+
+    def _may_be_retriggers(self, new: Revision) -> bool:
+        """A quiet site's arrays have had no time to show their habits, so each pair of events is judged."""
+        line, time_s = new.location, new.location.time or 0.0
+        others = self._published.between(time_s, time_s)
+        return len(others) <= _MOST_QUIET_EVENTS and any(
+            self._has_rough_gaps(new, other)
+            for other in others
+            if (shot := other.location).incident == line.incident and shot.event != line.event
+            if shot.ellipse and not (shot.sort or shot.may_repeat)
+            if abs((shot.time or 0.0) - time_s) < _RETRIGGER_S
+        )
+
+    def _has_rough_gaps(self, new: Revision, other: Revision) -> bool:
+        """Each array times the gap between two events on its own clock, so all find one gun's the same."""
+        ones, others = (self._labels.reports(each.report_ids) for each in (new, other))
+        _, rows, other_rows = np.intersect1d(ones["array"], others["array"], return_indices=True)
+        gaps_s = ones["array_time_s"][rows] - others["array_time_s"][other_rows]
+        return len(gaps_s) >= _FEWEST_GAPS and np.median(np.abs(gaps_s - np.median(gaps_s))) > _ROUGH_GAP_S
 
     def _arrays(self, line: Revision) -> set[int]:
         return set(line.arrays if line.labels else self._labels.arrays(line.report_ids).tolist())

@@ -14,6 +14,7 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.location import MayBe
 from soundfix.model.report import Roster
 from soundfix.site.bursts.dissent import dissent, heard_apart, point_alike
 from soundfix.site.bursts.live import LONGEST_WAY_S, Bursts
@@ -242,19 +243,20 @@ class Unplaced:
             return
         kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst.hearers)
         earliest_s = burst.heard_s - _FLIGHT_S - _TIME_DOUBT_S
+        may_be = MayBe.DISTANT if burst.has_strays and area else None
         earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
         event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
         if event and (line := event.location).time is not None and self._reads_all(event):
             if abs(time_s - line.time) < LONGEST_WAY_S and (more := _anchored_ids(free, line.time, epoch)):
                 more, area = sorted([*event.report_ids, *more]), line.region_bbox or area
                 sound = Unlocated(
-                    more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s
+                    more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s, may_be
                 )
                 self._feed_writer.write_unlocated(sound, event, line.incident)
         elif self._paid_until_s <= self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S and (
             ids := _anchored_ids(free, time_s, epoch)
         ):
-            sound = Unlocated(ids, kind, time_s, _TIME_DOUBT_S, area, earliest_s)
+            sound = Unlocated(ids, kind, time_s, _TIME_DOUBT_S, area, earliest_s, may_be)
             self._paid_until_s = max(self._paid_until_s, self._feed_writer.now_s) + _EVENT_GAP_S
             incident = incident or self._resting_saw(sound, free) or self._incident_of(sound)
             self._feed_writer.write_unlocated(sound, None, incident)
