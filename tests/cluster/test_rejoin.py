@@ -18,6 +18,7 @@ from soundfix.cluster.quorum.rejoin import (
     majority,
     may_lose,
     needs_new_log,
+    ordered_after,
     proved_outside,
     strangers,
     way_on,
@@ -151,6 +152,9 @@ def test_an_operators_word_covers_only_what_had_been_served_before_it(word, serv
     live = replace(LIVE, served_s=served_s, wall_s=wall_s)
     origin = choose_origin({"a": replace(ORDERED, untried=word), "b": live, "c": live})
     assert origin == ORDERED.origin if wins else isinstance(origin, Wait)
+    assert ordered_after(live.origin, {"a": replace(ORDERED, untried=word), "b": live}) == (
+        "a" if wins else None
+    )
 
 
 def test_an_operators_word_for_one_history_does_not_count_for_a_later_trial():

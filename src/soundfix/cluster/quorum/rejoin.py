@@ -143,6 +143,19 @@ def served_since(holding: Holding, holdings: Mapping[str, Holding]) -> float | N
     return max(each.served_s for each in others)
 
 
+def ordered_after(origin: Origin, holdings: Mapping[str, Holding]) -> str | None:
+    """Returns a replica on which the operator has begun a later log, after the others last served."""
+    for name, each in holdings.items():
+        if (
+            each.origin > origin
+            and each.untried
+            and each.untried.replaces
+            and served_since(each, holdings) is None
+        ):
+            return name
+    return None
+
+
 def strangers(holdings: Mapping[str, Holding], origin: Origin) -> set[str] | Wait:
     """Returns the replicas whose disks are another site's. All sites begin with the same origin."""
     sites = {name: each.site for name, each in holdings.items() if each.site and each.origin == origin}

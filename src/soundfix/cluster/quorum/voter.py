@@ -42,6 +42,7 @@ from soundfix.cluster.quorum.rejoin import (
     decide,
     is_twin,
     majority,
+    ordered_after,
     proved_outside,
     served_since,
     strangers,
@@ -442,9 +443,9 @@ class Voter:
         if any(each.voting for each in (await self._replicas.ask(self._replicas.others)).values()):
             return None
         holdings = await self._peers.holdings(self._replicas.nodes)
-        for name, each in holdings.items():
-            if each and each.origin > self._folder.origin and each.untried and each.untried.replaces:
-                raise LogReplaced(f"{name} has begun a new log")
+        answers = {name: each for name, each in holdings.items() if each}
+        if name := ordered_after(self._folder.origin, answers):
+            raise LogReplaced(f"{name} has begun a new log")
         return explain_silence(holdings)
 
     async def _find_place(self) -> tuple[Majority, Place] | None:
