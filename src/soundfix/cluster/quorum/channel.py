@@ -180,10 +180,10 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
     @web.middleware
     async def while_open(request: web.Request, handler: Handler) -> web.StreamResponse:
         # A connection that was still being set up outlives the runner, and must not speak for a later run.
-        if not runner.sites and request.transport:
-            request.transport.abort()
-            raise web.HTTPServiceUnavailable
-        return await handler(request)
+        if runner.sites:
+            return await handler(request)
+        (refusal := web.Response(status=503)).force_close()
+        return refusal
 
     app = web.Application(middlewares=[while_open])
     app.add_routes(
