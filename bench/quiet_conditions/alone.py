@@ -71,11 +71,12 @@ class Feed:
         reports, names = self._recording.reports[ids], self._recording.roster.arrays.names
         line |= {"status": "located", "incident": f"i{sound.number}", "kind": "gunshot", "delayed": True}
         line |= {"time": time_s, "frame": frame.name, "region": "r1", "solved_epoch": 1, "heard_by": len(ids)}
-        line |= {"x": x, "y": y, "z": float(sound.state[2]), "lat": lat, "lon": lon}
+        hand = 1 if frame.origin_lat_lon else -1  # Mirrored ties are read with their longitudes reversed.
+        line |= {"x": x, "y": y, "z": float(sound.state[2]), "lat": lat, "lon": hand * lon}
         line["reports"] = [
             [names[array], *rest] for array, *rest in reports[["array", "boot", "seq"]].tolist()
         ]
-        azimuth_deg = float(np.degrees(np.arctan2(*axes[:, 1])) % 180)
+        azimuth_deg = float(hand * np.degrees(np.arctan2(*axes[:, 1])) % 180)
         line["ellipse"] = {
             "semi_major_m": major_m2**0.5,
             "semi_minor_m": minor_m2**0.5,

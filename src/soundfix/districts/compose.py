@@ -71,6 +71,7 @@ class Composer:
             frames=_with_surveyed_regions(stitch, versions),
             arrays=table,
             noise=noise,
+            solutions=whole.solutions[:0],  # They are in their districts' frames, and lack the seams' errors.
             last_numbers=stitch.last_numbers,
             strayed_m=stitch.strayed_m,
             radio_delays_s=tuple(np.median(delays_s, axis=0).tolist()) if delays_s else (),

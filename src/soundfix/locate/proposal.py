@@ -64,3 +64,5 @@ class Proposal(msgspec.Struct, frozen=True, gc=False):
     """For a source that lasts, some of its reports from just before these. Their events are its incident."""
     may_be: MayBe | None = None
     """What else it may be, as far as its finder knows. Any run that has not stayed put may be an engine."""
+    is_joint: bool = False
+    """It was solved together with the map, so it is a better opinion than a locator's on the same reports."""

@@ -20,7 +20,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled, inlined
 from soundfix.model.noise import Noise
-from soundfix.model.sightings import KEPT_SOUND, LINK_DELAY, SIGHTING
+from soundfix.model.sightings import KEPT_SOUND, LINK_DELAY, SIGHTING, SOLUTION
 
 
 class State(IntEnum):
@@ -357,6 +357,7 @@ class Calibration:
     kept_sounds: Table = field(default_factory=lambda: np.zeros(0, KEPT_SOUND))
     sightings: Table = field(default_factory=lambda: np.zeros(0, SIGHTING))
     link_delays: Table = field(default_factory=lambda: np.zeros(0, LINK_DELAY))
+    solutions: Table = field(default_factory=lambda: np.zeros(0, SOLUTION))
     moves_found_s: dict[int, float] = field(default_factory=dict)
     """By its number in `changes`: when a move or a turn was first published, if that is known."""
     forgotten: tuple[str, ...] = ()

@@ -41,3 +41,17 @@ SIGHTING = np.dtype(
     ],
     align=True,
 )
+
+# One report of a recent shot that the calibrator has located along with the map. In order of shot.
+SOLUTION = np.dtype(
+    [
+        ("array", "i4"),
+        ("report_id", "i8"),
+        ("num_reports", "i4"),  # this and the rest are the shot's, and alike in all its rows
+        ("kind", "i4"),
+        ("time_s", "f8"),  # site time
+        ("position_m", "f4", 3),
+        ("covariance_m2", "f4", 3),  # horizontal xx, xy and yy, whole
+    ],
+    align=True,
+)

@@ -19,6 +19,7 @@ from soundfix.calibrate.estimator.observations import Linearised, Observations
 from soundfix.calibrate.estimator.options import AssociationOptions
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.report import GUNSHOT_KIND
 
 _TAKEN_LOG_GAIN = -50.0
 _MOST_LOG_GAIN = 300.0
@@ -127,7 +128,9 @@ class Association:
         heard = detection(ranges_m, half_ranges_m[:, None, None], SHARP_FADE)
         chances, own = 1 - heard, heard[..., : len(hearers)]
         chances[..., : len(hearers)] = np.where(is_direct, own, 1 - own + own * indirect)
-        loudness = np.log(half_ranges_m / patch.learned.half_range_m) / laws.half_range_log_sigma
+        is_shot = sound.kind == GUNSHOT_KIND and sound.noted_m is None
+        log_sigma = laws.half_range_log_sigma if is_shot else laws.other_half_range_log_sigma
+        loudness = np.log(half_ranges_m / patch.learned.half_range_m) / log_sigma
         among = detection(ranges_m.min(axis=1), options.among_arrays_m, _OUTSIDE_FADE) + options.outside_share
         return np.asarray(
             np.log(chances).sum(axis=2) + log_softmax(-(loudness**2) / 2)[:, None] + np.log(among)

@@ -10,7 +10,8 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.estimator.options import EstimatorOptions
+from soundfix.calibrate.estimator.gaussians import correlation
+from soundfix.calibrate.estimator.options import EstimatorOptions, PriorOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import joined
@@ -47,10 +48,12 @@ PLACED = np.dtype(
         ("variance", "f8", TERMS),
         ("own_variance", "f8", TERMS),  # against its neighbours
         ("shared_m2", "f8", (2, 2)),  # what a fix beside it inherits beyond the arrays' own variances
+        ("disputed_m", "f8", 2),  # how far a layout that sounds have yet to refute would move such a fix
         ("sighted_array_time_s", "f8"),  # of its newest direct report, or NaN
         ("sighted_boot", "i8"),
         ("sighted_offset_s", "f8"),  # its lead then, with that lead's error and its lag
         ("lag_offset_covariance_s2", "f8", (2, 2)),  # of the lag and that offset, against its neighbours
+        ("tested_sigma_m", "f8"),  # with which its reports alone would place it, in its worst direction
         ("num_direct", "i8"),
         ("num_aimed", "i8"),
         ("is_stale", "?"),  # no fit has had its present prior
@@ -157,6 +160,8 @@ class Belief:
     """A placement at each tie, in the survey's order. Its array is NO_ROW until that has reported."""
     told_sigma_mps: float = 1.0
     """By how much all the sounds' `told_speed_mps` may be wrong alike."""
+    lag_sigma_s: float = 0.1
+    """By how much the receipts suggest that lags differ."""
 
     @classmethod
     def first(cls, options: EstimatorOptions, true_clocks: bool) -> "Belief":
@@ -190,10 +195,26 @@ class Belief:
         return np.asarray(weights @ places_m[:, 2] / weights.sum(axis=1))
 
     def wind_variance_mps2(self) -> float:
-        priors = self.options.priors
-        return float(
-            np.dot(self.learned.shares.get("wind", priors.wind_shares), np.square(priors.wind_sigmas_mps))
-        )
+        """Return the variance of the newest sound's wind along one axis, before any report."""
+        return float(self.wind_covariance_mps2(np.zeros(1), 0.0)[0, 0])
+
+    def wind_covariance_mps2(self, times_s: Floats, newest_s: float) -> Floats:
+        """Return the prior covariance of the wind along one axis among some times."""
+        covariances, shares = wind_priors(self.options.priors, times_s, newest_s)
+        return np.tensordot(self.learned.shares.get("wind", shares), covariances, 1)
+
+
+def wind_priors(
+    options: PriorOptions, times_s: Floats, newest_s: float
+) -> tuple[list[Floats], tuple[float, ...]]:
+    """Return the rival covariances of the wind along one axis among some times, and their shares."""
+    prevailing, changing, gusts = options.wind_parts
+    weather, own = correlation(times_s, options.weather_s), np.eye(len(times_s))
+    usual = [sigma**2 * (prevailing + changing * weather + gusts * own) for sigma in options.wind_sigmas_mps]
+    risen_mps = options.gale_sigma_mps * np.exp(-(((times_s - newest_s) / options.gale_s) ** 2) / 2)
+    gale = np.outer(risen_mps, risen_mps) * ((1 - gusts) * weather + gusts * own)
+    shares = np.outer([1 - options.gale_share, options.gale_share], options.wind_shares)
+    return usual + [each + gale for each in usual], tuple(shares.ravel())
 
 
 def new_label(placements: Table, column: str, array: int) -> int:

@@ -5,9 +5,11 @@ them. The same move places an array that has no tie, and corrects a first headin
 """
 
 import math
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial.distance import cdist
 from scipy.special import logsumexp
 
 from soundfix.calibrate.estimator import grid
@@ -76,18 +78,19 @@ class Trial:
 
     def __init__(self, belief: Belief, array: int) -> None:
         self._belief, self._array, self._options = belief, array, belief.options.faults
-        own = np.flatnonzero(belief.placements["array"] == array)
+        placements = belief.placements
+        own = np.flatnonzero((placements["array"] == array) & (placements["from_s"] < placements["until_s"]))
         self._last = int(own[belief.placements["from_s"][own].argmax()]) if len(own) else NO_ROW
         self._is_placed = bool(len(own)) and belief.placements["until_s"][self._last] == np.inf
         end = "from_s" if self._is_placed else "until_s"
         self._since_s = float(belief.placements[end][self._last]) if len(own) else -math.inf
-        sounds = [sound for sound in belief.sounds if sound.time_s >= self._since_s]
+        sounds = from_distinct_spots([each for each in belief.sounds if each.time_s >= self._since_s], belief)
         rows = [np.flatnonzero(sound.candidates["array"] == array) for sound in sounds]
         heard = [number for number, each in enumerate(rows) if len(each)][-self._options.most_sounds :]
         self.is_possible = len(heard) >= (2 if self._is_placed else self._options.fewest_sounds - 1)
         if not self.is_possible:
             return
-        self._sounds, self._earlier = sounds[heard[0] :], sounds[: heard[0]]
+        self._sounds = sounds[heard[0] :]
         self._rows = [
             each[
                 np.argsort(-sound.candidates["log_gain"][each] - sound.candidates["chance"][each])[
@@ -267,8 +270,10 @@ class Trial:
 
     def _take(self, start: int, is_timed: Mask, is_aimed: Mask) -> None:
         """Put the reports that fit the move into the next fit, in the place of the array's others."""
-        for sound in self._sounds[start:] + self._earlier * (not start):
-            _release(sound, self._array)
+        from_s = self._sounds[start].time_s if start else self._since_s
+        for sound in self._belief.sounds:
+            own = (sound.candidates["array"] == self._array) & (sound.time_s >= from_s)
+            sound.candidates["chance"][own] = sound.candidates["weight"][own] = 0.0
         for number in np.unique(self._sound[is_timed]).tolist():
             report = int(np.flatnonzero(is_timed & (self._sound == number))[0])
             candidate = self._sounds[number].candidates[
@@ -278,6 +283,8 @@ class Trial:
             candidate["weight"][AZIMUTH] = is_aimed[report] * _FIRST_SIGMAS[AZIMUTH] ** -2
 
 
-def _release(sound: Sound, array: int) -> None:
-    own = sound.candidates["array"] == array
-    sound.candidates["chance"][own] = sound.candidates["weight"][own] = 0.0
+def from_distinct_spots(sounds: list[Sound], belief: Belief) -> list[Sound]:
+    """Return each spot's newest sound. All a spot's sounds have one echo, so they prove no change."""
+    places_m = np.reshape([sound.state[:2] for sound in sounds], (-1, 2))
+    has_later = np.triu(cdist(places_m, places_m) < belief.options.patch.spot_m, 1).any(axis=1)
+    return list(compress(sounds, ~has_later))

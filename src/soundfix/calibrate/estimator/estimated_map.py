@@ -2,15 +2,18 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from soundfix.calibrate.epochs.straying import Straying
-from soundfix.calibrate.estimator import stored, tables
+from soundfix.calibrate.estimator import doubts, stored, tables
 from soundfix.calibrate.estimator.belief import Belief
 from soundfix.calibrate.estimator.detectors import Detectors
 from soundfix.calibrate.estimator.estimator import Estimator
 from soundfix.calibrate.estimator.options import EstimatorOptions
+from soundfix.calibrate.estimator.reboots import reboots_of
+from soundfix.calibrate.estimator.solutions import solutions_of
 from soundfix.calibrate.estimator.survey import Survey
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort, Task
@@ -22,8 +25,16 @@ from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.shared_names import SharedNames
-from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, Calibration, Reason, State, last_numbers
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import (
+    NO_ROW,
+    UNKNOWN_HEADING_RAD,
+    Calibration,
+    Frame,
+    Reason,
+    State,
+    last_numbers,
+)
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.model.tables import extended, recast
@@ -154,6 +165,7 @@ class EstimatedMap:
         effort.spend(Task.SOLVE_OBSERVATION, _CLOCK_OBSERVATIONS * len(receipts.heard))
         self._detecting = set()
         estimator.told_speed_mps, belief.told_sigma_mps = self._habits.told_speed()
+        belief.lag_sigma_s = receipts.first_lag_sigma_s
         is_new_frame = self._survey.lay_out(belief, receipts.heard)
         if len(belief.placements):
             self._habits.note_sensing(belief.placements)
@@ -169,11 +181,26 @@ class EstimatedMap:
                 known_sounds.noted(() if self._hand.is_mirrored else self._test_sounds, origin)
             )
 
+    def _add_doubts(self, placements: Table, now_s: float) -> tuple[Frame, Floats]:
+        """Add what no sound has tested to `PLACEMENT` rows. Return the frame, and the added covariances."""
+        belief, (frame,) = self.belief, self._survey.frames
+        if not len(placements) or not frame.origin_lat_lon:
+            return frame, np.zeros((len(placements), 2, 2))
+        chances = doubts.turn_chances(belief, reboots_of(self._receipts.runs))
+        shifts = doubts.tie_doubts(belief, self._survey.stays, frame.origin_lat_lon, chances, now_s)
+        placements["shared_covariance_m2"] += shifts.covariance_m2
+        # An array that may face another way may also hang on another spot, so its tie is untested again.
+        is_doubted = chances > belief.options.faults.withheld_chance
+        placements["heading_sigma_rad"][is_doubted] = UNKNOWN_HEADING_RAD
+        placements["provisional"][is_doubted], placements["num_observations"][is_doubted] = True, 0
+        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2
+
     def _calibration(self, now_s: float, effort: Effort) -> Calibration:
         belief, receipts, survey = self.belief, self._receipts, self._survey
         self._estimator.refresh(effort)
         placements, clocks = tables.placements_of(belief, survey.regions), tables.clocks_of(belief, receipts)
         self._detectors.describe(placements)
+        frame, doubts_m2 = self._add_doubts(placements, now_s)
         arrays = tables.arrays_of(belief, receipts, clocks, len(self._roster.arrays))
         # A shared name stays in use. One device stands at the tie, and fits leave the other's reports out.
         shared = np.setdiff1d(self._shared_names.arrays, np.flatnonzero(arrays["state"] == State.SUSPECT))
@@ -183,7 +210,7 @@ class EstimatedMap:
         stations = recast(placements, extended(placements.dtype, ("placed", "?")))
         stations["placed"] = True
         return Calibration(
-            survey.frames,
+            (frame,),
             tables.regions_of(
                 belief, int(survey.regions.max(initial=0)) + 1, self._estimator.told_speed_mps, now_s
             ),
@@ -196,7 +223,9 @@ class EstimatedMap:
             last_numbers=dict(survey.numbers),
             ties=ties,
             radio_delays_s=receipts.known_delays_s,
+            lapsed_loans=survey.loans.lapsed,
             link_delays=link_delays_of(receipts.runs),
             kept_sounds=sounds,
             sightings=sightings,
+            solutions=solutions_of(belief, doubts_m2, receipts.usual_delay_s, now_s),
         )

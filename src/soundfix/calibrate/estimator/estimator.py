@@ -8,18 +8,22 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator import faults, volleys
 from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.bursts import find_burst
 from soundfix.calibrate.estimator.detections import Detections, Window
 from soundfix.calibrate.estimator.fit import Fit, learn_laws, solve
+from soundfix.calibrate.estimator.grid import Air
+from soundfix.calibrate.estimator.groups import GroupFaults
 from soundfix.calibrate.estimator.marginals import summarise
 from soundfix.calibrate.estimator.patches import Patch
 from soundfix.calibrate.estimator.reboots import reboots_of
-from soundfix.calibrate.estimator.rivals import rival_log_odds
-from soundfix.calibrate.estimator.search import Search
+from soundfix.calibrate.estimator.rivals import is_no_bang, rival_log_odds
+from soundfix.calibrate.estimator.search import Search, expected_speed_mps
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.known_sounds import NOTED
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.report import CHAINSAW_KIND
 
 _MOST_AT_ONCE = 3  # So many sounds may be found in one window of one patch.
 _TOGETHER_HALF_RANGES = 1.6  # Arrays within so many half ranges of each other may have heard one sound.
@@ -37,6 +41,7 @@ class Estimator:
         self.is_mirrored = False
         """The directions have shown the ties to be the site's mirror image."""
         self._tests, self._search = np.zeros(0, NOTED), Search(receipts)
+        self._groups = GroupFaults(belief, receipts)
         self._last_number = max((sound.number for sound in belief.sounds), default=0)
 
     def set_test_sounds(self, tests: Table) -> None:
@@ -121,29 +126,49 @@ class Estimator:
             (self._tests["from_s"] < span_s[1]) & (self._tests["until_s"] > span_s[0] - search.earliest_s)
         ]
         for _ in range(_MOST_AT_ONCE):
-            found = self._search.propose(patch, window, span_s, self.told_speed_mps, tests, effort)
-            if not found or rival_log_odds(found.sound, found.reports, patch.belief) > 0:
+            # A crew's horn may be far quieter than a gun.
+            half_ranges_m = [
+                patch.belief.learned.half_range_m,
+                *options.reports.half_ranges_m[: len(tests) > 0],
+            ]
+            airs = (Air(self.told_speed_mps, each) for each in half_ranges_m)
+            proposals = (self._search.propose(patch, window, span_s, air, tests, effort) for air in airs)
+            found = next(filter(None, proposals), None)
+            if not found:
                 break
-            if not self._try(patch, found.sound, now_s, effort):
+            self._pin(sound := found.sound)
+            is_rival = (
+                sound.kind == CHAINSAW_KIND
+                or rival_log_odds(sound.kind, sound.time_s, found.reports, patch.belief) > 0
+            )
+            if is_rival and sound.noted_m is None:
                 break
-            self._settle(patch, [found.sound], effort)
+            if not self._try(patch, sound, now_s, effort):
+                break
+            self._settle(patch, [sound], effort)
             patch, has_learned = self._patch(centre_m), True
         self.belief.learned.thunder_s = patch.belief.learned.thunder_s
-        return has_learned
+        burst, speed_mps = (
+            find_burst(window, centre_m, options.groups),
+            expected_speed_mps(self.belief, self.told_speed_mps),
+        )
+        if burst and (since_s := self._groups.mend(burst, patch.arrays, speed_mps, effort)) < math.inf:
+            self.detections.date(self.receipts)
+            self.detections.examine_again(since_s, math.inf)
+            return True
+        return has_learned or (burst is not None and bool(self.belief.placements["disputed_m"].any()))
 
     def _try(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> bool:
         """Fit a proposed sound with the patch, and return whether it is believed."""
         belief = patch.belief
         sound.number = self._last_number = self._last_number + 1
         belief.sounds = sorted([*belief.sounds, sound], key=lambda each: each.time_s)
-        self._pin(sound)
         self._reopen(patch, sound, now_s)
         fit = solve(belief, self.receipts, [(), [sound], [sound]], effort)
         if sound.log_odds > 0 and self._reopen(patch, sound, now_s):
             fit = solve(belief, self.receipts, [[sound], [sound]], effort)
-        if sound.log_odds < belief.options.association.accepted_log_odds or self._is_foreign(
-            patch, sound, now_s
-        ):
+        is_rival = is_no_bang(sound, self._window(patch.arrays, sound, now_s), belief)
+        if is_rival or sound.log_odds < belief.options.association.accepted_log_odds:
             return False
         learn_laws(belief, fit)
         return True
@@ -183,10 +208,6 @@ class Estimator:
             return True
         sound.candidates = before
         return False
-
-    def _is_foreign(self, patch: Patch, sound: Sound, now_s: float) -> bool:
-        rows = self._window(patch.arrays, sound, now_s).rows
-        return rival_log_odds(sound, rows[np.isin(rows["id"], sound.direct["id"])], patch.belief) > 0
 
     def _pin(self, sound: Sound) -> None:
         """Give a sound the noted place of the test sound that it is, if any."""

@@ -9,9 +9,10 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.belief import Belief, Sound, stand_at
 from soundfix.calibrate.estimator.changes import Trial
 from soundfix.calibrate.estimator.laws import bearing_ratio
+from soundfix.calibrate.estimator.silences import set_absent_aside
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
@@ -33,7 +34,8 @@ def mend(belief: Belief, fresh: Sequence[Sound], reboots: Table, effort: Effort)
     misfits, newest = _misfits(belief, arrays)
     rows = belief.rows_at(arrays, np.inf)
     chances = belief.options.faults.change_chance + change_shares(belief, rows, newest, fresh[-1].time_s)
-    has_changed = False
+    has_changed = set_absent_aside(belief, reboots) | _return_to_ties(belief)
+    rows = belief.rows_at(arrays, np.inf)
     for array, row, count, chance in zip(arrays.tolist(), rows, misfits, chances, strict=True):
         if (count or row == NO_ROW) and (trial := Trial(belief, array)).is_possible:
             reboots_s = reboots["on_s"][reboots["array"] == array]
@@ -41,6 +43,19 @@ def mend(belief: Belief, fresh: Sequence[Sound], reboots: Table, effort: Effort)
                 row == NO_ROW or count >= _MISFITS_TO_MOVE, chance, reboots_s, effort
             )
     return has_changed
+
+
+def _return_to_ties(belief: Belief) -> bool:
+    free = np.flatnonzero(belief.placements["tie"] == NO_ROW)
+    row, tie = equal_pairs(belief.placements["array"][free], belief.ties["array"])
+    apart_m = np.linalg.norm(
+        belief.placements["state"][free[row], :2] - belief.ties["prior_m"][tie, :2], axis=1
+    )
+    is_at = apart_m < belief.options.faults.at_tie_m
+    placements = belief.placements[rows := free[row[is_at]]]
+    stand_at(placements, belief.ties[tie[is_at]])
+    belief.placements[rows] = placements
+    return bool(len(rows))
 
 
 def change_shares(belief: Belief, rows: Ints, misfits: Floats, now_s: float) -> Floats:

@@ -16,6 +16,7 @@ from soundfix.calibrate.estimator.priors import Prior
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats
+from soundfix.model.report import GUNSHOT_KIND
 
 _NOISE_FACTORS = np.exp(np.linspace(-0.3, 0.3, 7))  # One sound changes a learned sigma by no more than these.
 _FIRST_SOUNDS = 2  # The first guess of the half range counts as so many sounds.
@@ -87,6 +88,8 @@ def learn_laws(patch: Belief, fit: Fit) -> None:
     learned.azimuth_sigma_rad = likeliest(
         AZIMUTH, own["aimed"], learned.azimuth_sigma_rad, laws.azimuth_sigma_rad
     )
-    half_ranges_m = [laws.half_range_m] * _FIRST_SOUNDS + [sound.half_range_m for sound in patch.sounds]
+    half_ranges_m = [laws.half_range_m] * _FIRST_SOUNDS + [
+        sound.half_range_m for sound in patch.sounds if sound.kind == GUNSHOT_KIND
+    ]
     learned.half_range_m = float(np.exp(np.log(half_ranges_m).mean()))
     learned.shares = learned.shares | fit.prior.reweighed(fit.state, fit.covariance)

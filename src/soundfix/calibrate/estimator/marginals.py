@@ -16,6 +16,7 @@ from soundfix.calibrate.estimator.observations import report_noise
 from soundfix.calibrate.estimator.prediction import predict
 from soundfix.model.arrays import Floats, Ints
 
+_SOUND_SIGMA_M = 4.0  # The other arrays leave a sound's place about so uncertain.
 _TRIAL_OFFSET_M = 100.0  # A trial fix stands so far from its array, away from the neighbours.
 _TRIAL_SIGMAS = (1000.0, 1000.0, 20.0, 100.0)  # of its x, y, z and time, before any report
 
@@ -43,8 +44,23 @@ def summarise(patch: Belief, fit: Fit) -> None:
     observed, rows = fit.observations.candidates, fit.observations.placement
     placements["num_direct"] = np.bincount(rows, observed["chance"] > 0.5, count)
     placements["num_aimed"] = np.bincount(rows, observed["aimed"] > 0.5, count)
-    placements["is_stale"] = False
+    placements["tested_sigma_m"], placements["is_stale"] = _tested_sigmas_m(patch, fit), False
     _note_offsets(patch, fit, against)
+
+
+def _tested_sigmas_m(patch: Belief, fit: Fit) -> Floats:
+    """With an unknown lag and heading, only the differences between a placement's reports test its tie."""
+    observations, terms = fit.observations, [0, 1, HEADING, LAG]
+    slopes, weights = fit.linearised.slopes[:, :2], observations.candidates["weight"][:, :2]
+    doubts = _SOUND_SIGMA_M**2 * np.square(slopes[:, :, :2]).sum(axis=2)
+    weighted = slopes[:, :, terms] * (weights / (1 + weights * doubts))[..., None]
+    lag_sigma_s = patch.options.priors.true_lag_sigma_s if patch.true_clocks else 2 * patch.lag_sigma_s
+    free_m = patch.options.priors.untied_sigma_m
+    information = np.tile(
+        np.diag(np.power([free_m, free_m, np.pi, lag_sigma_s], -2)), (len(patch.placements), 1, 1)
+    )
+    np.add.at(information, observations.placement, weighted.mT @ slopes[:, :, terms])
+    return np.asarray(np.sqrt(np.linalg.eigvalsh(np.linalg.inv(information)[:, :2, :2])[:, 1]))
 
 
 def _note_offsets(patch: Belief, fit: Fit, against: Floats) -> None:

@@ -39,6 +39,8 @@ class ReportOptions:
     half_range_m: float = 750.0
     """Half the arrays at this range report the usual sound."""
     half_range_log_sigma: float = 0.25
+    other_half_range_log_sigma: float = 0.6
+    """Of shots, and of other bangs and test sounds."""
     half_ranges_m: tuple[float, ...] = (300, 420, 540, 640, 740, 840, 950, 1100, 1300, 1600)
     """The loudnesses that are summed over."""
 
@@ -65,8 +67,10 @@ class PriorOptions:
     slope_sigma: float = 0.25
     ground_shares: tuple[float, ...] = (0.9, 0.05, 0.05)
     """Of sites with hills alone, with a slope too, and with mountains too."""
-    own_lag_sigmas_s: tuple[float, ...] = (0.03, 0.06, 0.1, 0.16, 0.3)
-    own_lag_shares: tuple[float, ...] = (0.1, 0.3, 0.3, 0.25, 0.05)
+    own_lag_sigmas_s: tuple[float, ...] = (0.03, 0.06, 0.1, 0.16, 0.3, 0.6, 1.2)
+    own_lag_share: float = 0.7
+    own_lag_log_sigma: float = 0.6
+    """The likeliest of those is that share of what receipts suggest, give or take this logarithm."""
     lag_field_sigmas_s: tuple[tuple[float, float], ...] = ((0, 0), (0.05, 0.05), (0.1, 0.15), (0.15, 0.6))
     """A radio's lag may grow with the distance from its gateway. Each pair is over `lag_field_scales_m`."""
     lag_field_scales_m: tuple[float, float] = (450.0, 900.0)
@@ -80,6 +84,10 @@ class PriorOptions:
     wind_shares: tuple[float, ...] = (0.45, 0.3, 0.15, 0.1)
     wind_parts: tuple[float, float, float] = (0.3, 0.45, 0.25)
     """The shares of the wind's variance that prevail, that change with the weather, and that are gusts."""
+    gale_sigma_mps: float = 7.0
+    gale_share: float = 0.02
+    gale_s: float = 3 * 3600.0
+    """On a site with any of those winds, a gale may have risen within about this time."""
     free_place_sigma_m: float = 500.0
     free_time_sigma_s: float = 3.0
     """These two only keep a sound's fit solvable. Its odds are corrected for them."""
@@ -212,13 +220,20 @@ class RivalOptions:
     thunder_log_odds: float = 5.0
     thunder_hearers: int = 9
     """A sound overhead with those odds and so many hearers begins a storm, which favours more thunder."""
+    other_kind_share: float = 0.7
+    """A bang that is not labelled as a shot must explain this share of the arrays that broke a silence."""
+    loud_half_ranges: float = 1.4
+    least_share: float = 0.55
+    sign_log_odds: float = 3.0
+    """Three signs each favour a rival by this: a place outside the arrays, a reach of so many usual half
+    ranges, and direct reports from less than that share of the arrays that broke a silence."""
     retrigger_shares: tuple[float, float] = (0.15, 0.8)
     """The share of reports that closely follow another: of a new sound, and of retriggers."""
 
 
 @dataclass(frozen=True, slots=True)
 class FaultOptions:
-    """Changes of an array's heading, lag or place, alone or in a group."""
+    """Changes of an array's heading, lag or place."""
 
     change_chance: float = math.exp(-5)
     """That an array changes between two sounds."""
@@ -226,6 +241,10 @@ class FaultOptions:
     """The same, if it has rebooted between them."""
     usual_misfit_share: float = 0.15
     """If more of its neighbours' newest reports misfit, the excess is added to that chance."""
+    rehung_share: float = 0.3
+    """Of arrays that reboot with all their neighbours, those that face another way afterwards."""
+    withheld_chance: float = 0.2
+    """A heading that is wrong with more chance is not given to the locators."""
     most_sounds: int = 12
     time_sigma_s: float = 0.025
     bearing_sigma_rad: float = 0.11
@@ -244,14 +263,66 @@ class FaultOptions:
     fewest_sounds: int = 3
     ahead_s: float = 20.0
     """With no reboot to date it, a change is put so long before the first sound that shows it."""
+    shadowed_share: float = 0.15
+    stray_share: float = 0.03
+    """Of sounds, those that the ground hides from an array, and those beside which it reports a stray."""
+    absent_log_odds: float = -9.0
+    """That an array is not at its place, and cannot be found."""
+    at_tie_m: float = 30.0
+    """An array that sounds put so near to its own tie takes that tie back."""
     mirror_log_odds: float = 10.0
-    most_bursts: int = 12
-    burst_hearers: int = 6
-    run_log_odds: float = 18.0
-    """By which bursts must favour a run of arrays that each stand at the next one's place."""
+
+
+@dataclass(frozen=True, slots=True)
+class GroupOptions:
+    """Faults of many arrays at once. They are judged by bursts, which need not have been located."""
+
+    burst_hearers: int = 7
+    onset_hz: float = 0.08
+    """A burst has so many arrays whose reports were expected at less than this rate."""
+    crossing_s: float = 3.5
+    """They report within this time of their median."""
+    burst_gap_s: float = 60.0
+    """Bursts that are nearer in time may have one cause."""
+    most_bursts: int = 10
+    explained_share: float = 0.7
+    """A burst with fewer direct reports of a believed sound calls for a trial."""
+    cell_m: float = 60.0
+    tried_cells: int = 400
+    time_sigma_s: float = 0.08
+    lag_sigma_s: float = 0.12
+    testing_sounds: int = 4
+    """An array's lag is taken to be known once it has pointed at so many sounds."""
+    run_log_odds: float = -18.0
+    longer_run_log_odds: float = -3.0
+    """Of a run of arrays that each stand at the next one's place, and of a proven run's going on."""
     shortest_run: int = 3
-    crew_gap_s: float = 16 * 3600.0
+    doubted_chance: float = 0.2
+    sure_chance: float = 0.8
+    """An array loses its place at the first chance of being in a run, and moves at the second."""
+    smallest_group: int = 5
+    misfits_to_move: int = 2
+    """So many arrays can show a new link, or that they were moved, if each misfits so many bursts."""
+    least_width_m: float = 40.0
+    """Ties with a smaller sigma across their main axis stand in a line, where opposite slips fit alike."""
+    end_log_odds: float = 2.0
+    """That a run goes on to either end of its order."""
+    disputing_log_odds: float = 6.0
+    """A run that the bursts favour by so much, but do not prove, widens its arrays' ellipses."""
+    row_log_odds: float = -0.05
+    crew_log_odds: float = 1.0
+    """That a run takes in one more row of a file, or one more array of a crew's round."""
+    crew_gap_s: float = 3 * 86_400.0
     """Reboots that are farther apart are not of one round."""
+    search_gain_s: float = 3.0
+    """A report that misfits costs a search about the logarithm of this over its sigma."""
+    least_link_s: float = 0.3
+    same_link_s: float = 0.1
+    """Links differ by at least the first of these, and the arrays behind one agree within the second."""
+    new_link_log_odds: float = -14.0
+    known_link_log_odds: float = -1.0
+    member_log_odds: float = -1.5
+    """Of a link with a new delay, of one whose delay is known, and of each array's being behind it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -294,6 +365,11 @@ class ScheduleOptions:
     urgent_gap_s: float = 30.0
     urgent_share: float = 0.1
     """While this share of the arrays wait for a clock, epochs come that often."""
+    most_solutions: int = 12
+    solved_after_s: float = 9.0
+    solved_until_s: float = 6 * 3600.0
+    fewest_solved: int = 4
+    """Epochs offer the shots of so many of the newest sounds, between those ages, if so many heard them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -306,5 +382,6 @@ class EstimatorOptions:
     association: AssociationOptions = AssociationOptions()
     rivals: RivalOptions = RivalOptions()
     faults: FaultOptions = FaultOptions()
+    groups: GroupOptions = GroupOptions()
     patch: PatchOptions = PatchOptions()
     schedule: ScheduleOptions = ScheduleOptions()

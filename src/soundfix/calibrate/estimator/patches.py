@@ -39,8 +39,7 @@ class Patch:
     def commit(self) -> None:
         """Give the site what the patch has learned. Placements may have been added to it, but not removed."""
         site, patch, before = self._site, self.belief, self._before
-        if not self.is_whole_site:
-            self._keep_levels()
+        self._keep_levels()
         placements, old = patch.placements.copy(), patch.placements[: len(before)]
         distances_m = np.linalg.norm(old["state"][:, :2] - self.centre_m, axis=1)
         is_rim = (distances_m > site.options.patch.inner_share * self._radius_m) & (
@@ -82,11 +81,13 @@ class Patch:
     def _keep_levels(self) -> None:
         """No report shows a lag or a height that all share, so the patch keeps those of its surroundings."""
         patch, before = self.belief, self._before
-        if not (taught := np.flatnonzero(before["num_direct"] > 0)).size:
+        rows = np.flatnonzero((before["num_direct"] > 0) | self.is_whole_site | ~before["num_direct"].any())
+        rows = rows[patch.placements["spot"][rows] == before["spot"][rows]]
+        if not len(rows):
             return
-        changes = np.median(patch.placements["state"][taught] - before["state"][taught], axis=0)
+        changes = (patch.placements["state"][rows] - before["state"][rows]).mean(axis=0)
         rise_m = changes[HEIGHT] * np.isnan(before["prior_m"][:, HEIGHT]).all()
-        lag_s = changes[LAG] * (not patch.true_clocks)
+        lag_s = changes[LAG] * (not patch.true_clocks and not self.is_whole_site)
         patch.placements["state"][:, [HEIGHT, LAG]] -= rise_m, lag_s
         patch.placements["sighted_offset_s"] -= lag_s
         for sound in patch.sounds:

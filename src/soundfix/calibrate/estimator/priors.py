@@ -9,6 +9,7 @@ from itertools import product
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg import block_diag
 from scipy.special import softmax
 
 from soundfix.calibrate.estimator.belief import (
@@ -23,6 +24,7 @@ from soundfix.calibrate.estimator.belief import (
     WIND_X,
     WIND_Y,
     Belief,
+    wind_priors,
 )
 from soundfix.calibrate.estimator.gaussians import correlation, inverse
 from soundfix.calibrate.estimator.laws import wrapped
@@ -73,6 +75,12 @@ class Prior:
         for block, information in zip(self._blocks, self._informations, strict=True):
             self.information[np.ix_(block.unknowns, block.unknowns)] = information
             self._mean[block.unknowns] = block.mean
+            if block.name == "ground":
+                # The ground has no known level, so its mean is the one that suits the present heights best.
+                heights_m = np.append(placements["state"][:, HEIGHT], self._sound_states()[:, HEIGHT])
+                self._mean[block.unknowns] += np.average(
+                    heights_m - block.mean, weights=information.sum(axis=0)
+                )
         self._altitudes = self._add_altitudes()
 
     def gradient(self, state: Floats) -> Floats:
@@ -91,7 +99,7 @@ class Prior:
         for block, prior in zip(self._blocks, self._informations, strict=True):
             if len(block.shares) > 1:
                 posterior = inverse(covariance[np.ix_(block.unknowns, block.unknowns)])
-                data, pull = posterior - prior, posterior @ (state[block.unknowns] - block.mean)
+                data, pull = posterior - prior, posterior @ (state - self._mean)[block.unknowns]
                 sizes = np.array(block.covariances)
                 spreads = np.eye(len(pull)) + sizes @ data
                 fits = np.linalg.solve(spreads, (sizes @ pull)[..., None])[..., 0] @ pull
@@ -137,18 +145,10 @@ class Prior:
             sum(sigma_m**2 * correlation(xy_m, scale_m) for sigma_m, scale_m in fields)
             for fields in (options.hills, options.mountains)
         )
-        altitudes_m = placements["prior_m"][~np.isnan(placements["prior_m"][:, HEIGHT]), HEIGHT]
-        level = (
-            hills
-            + options.height_sigma_m**2 * np.eye(len(xy_m))
-            + _UNKNOWN_LEVEL_M**2 * bool(len(altitudes_m))
-        )
+        has_altitudes = not np.isnan(placements["prior_m"][:, HEIGHT]).all()
+        level = hills + options.height_sigma_m**2 * np.eye(len(xy_m)) + _UNKNOWN_LEVEL_M**2 * has_altitudes
         sloping = level + options.slope_sigma**2 * xy_m @ xy_m.T
-        # With no altitudes the level is arbitrary, so it stays where the patch's arrays have it.
-        mean_m = np.full(
-            len(xy_m), np.mean(altitudes_m if len(altitudes_m) else placements["state"][:, HEIGHT])
-        )
-        mean_m[len(placements) :] -= options.hanging_m
+        mean_m = np.repeat([options.hanging_m, 0.0], [len(placements), len(self._patch.sounds)])
         index = np.append(self._placement_index(), self._sound_index()) + HEIGHT
         return _Block(index, mean_m, [level, sloping, sloping + mountains], "ground", options.ground_shares)
 
@@ -178,7 +178,10 @@ class Prior:
             own_s**2 * own + near_s**2 * near + far_s**2 * far
             for own_s, (near_s, far_s) in product(options.own_lag_sigmas_s, options.lag_field_sigmas_s)
         ]
-        shares = np.outer(options.own_lag_shares, options.lag_field_shares).ravel()
+        misfits = np.log(np.divide(options.own_lag_sigmas_s, options.own_lag_share * self._patch.lag_sigma_s))
+        shares = np.outer(
+            softmax(-((misfits / options.own_lag_log_sigma) ** 2) / 2), options.lag_field_shares
+        ).ravel()
         return _Block(index, mean_s, covariances, "lag", tuple(shares))
 
     def _air(self) -> Iterator[_Block]:
@@ -189,12 +192,9 @@ class Prior:
         speeds = self._patch.told_sigma_mps**2 + options.speed_swing_mps**2 * weather
         told_mps = np.array([sound.told_speed_mps for sound in sounds])
         yield _Block(index + SPEED, told_mps, [speeds + options.speed_sigma_mps**2 * own])
-        prevailing, changing, gusts = options.wind_parts
-        winds = np.kron(np.eye(2), prevailing + changing * weather + gusts * own)
+        times_s = self._sound_states()[:, ORIGIN]
+        winds, shares = wind_priors(options, times_s, float(times_s.max()))
+        unknowns = np.append(index + WIND_X, index + WIND_Y)
         yield _Block(
-            np.append(index + WIND_X, index + WIND_Y),
-            np.zeros(len(winds)),
-            [sigma_mps**2 * winds for sigma_mps in options.wind_sigmas_mps],
-            "wind",
-            options.wind_shares,
+            unknowns, np.zeros(len(unknowns)), [block_diag(each, each) for each in winds], "wind", shares
         )

@@ -6,24 +6,57 @@ import numpy as np
 from scipy.special import betaln
 
 from soundfix.calibrate.estimator.belief import Belief, Sound
+from soundfix.calibrate.estimator.bursts import find_burst
+from soundfix.calibrate.estimator.detections import Window
 from soundfix.calibrate.estimator.laws import heavy_tailed
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.measurement import Sensing
+from soundfix.model.report import GUNSHOT_KIND
+from soundfix.model.tables import joined
 
 
-def rival_log_odds(sound: Sound, reports: Table, belief: Belief) -> float:
+def is_no_bang(sound: Sound, window: Window, belief: Belief) -> bool:
+    """Return whether a sound that fits its window is likelier to be something else. Note any thunder.
+
+    A map loses little by passing over a doubtful sound, and much by learning from thunder.
+    """
+    if sound.noted_m is not None:
+        return False
+    options, rows = belief.options.rivals, window.rows
+    burst, arrays_m = (
+        find_burst(window, sound.place_m, belief.options.groups),
+        belief.placements["state"][:, :2],
+    )
+    is_outside = (
+        np.linalg.norm(arrays_m - sound.place_m, axis=1).min() > belief.options.association.among_arrays_m
+    )
+    share = burst.share_of(sound) if burst else math.nan
+    if sound.kind != GUNSHOT_KIND and (is_outside or not share >= options.other_kind_share):
+        return True
+    is_loud = sound.half_range_m > options.loud_half_ranges * belief.learned.half_range_m
+    signs = int(is_outside) + int(is_loud) + int(share < options.least_share)
+    # The direct reports were chosen partly for their labels, so the other hearers' count too.
+    others = burst.onsets[~np.isin(burst.onsets["array"], sound.direct["array"])] if burst else rows[:0]
+    reports = joined(rows[np.isin(rows["id"], sound.direct["id"])], others[: len(others) * (signs > 0)])
+    is_rival = rival_log_odds(sound.kind, sound.time_s, reports, belief) + options.sign_log_odds * signs > 0
+    if is_rival and is_loud:
+        belief.learned.thunder_s = sound.time_s
+    return is_rival
+
+
+def rival_log_odds(kind: int, time_s: float, reports: Table, belief: Belief) -> float:
     """Return the odds that a sound's reports are of no bang, however well they fit. Note any thunder."""
     options, count = belief.options.rivals, len(reports)
-    right = int((reports["kind"] == sound.kind).sum())
+    right = int((reports["kind"] == kind).sum())
     others, bangs = (
         betaln(hits + right, misses + count - right) - betaln(hits, misses)
         for hits, misses in (options.labels_of_others, options.labels_of_bangs)
     )
-    aloft = _aloft_log_odds(sound, reports, belief)
-    is_storm = abs(sound.time_s - belief.learned.thunder_s) < options.storm_s
+    aloft = _aloft_log_odds(time_s, reports, belief)
+    is_storm = abs(time_s - belief.learned.thunder_s) < options.storm_s
     if aloft > options.thunder_log_odds and count >= options.thunder_hearers:
-        belief.learned.thunder_s = sound.time_s
+        belief.learned.thunder_s = time_s
     of_sounds, of_retriggers = options.retrigger_shares
     again = int(np.isfinite(reports["follows_s"]).sum())
     retriggers = again * math.log(of_retriggers / of_sounds)
@@ -32,9 +65,9 @@ def rival_log_odds(sound: Sound, reports: Table, belief: Belief) -> float:
     return options.log_odds + float(np.logaddexp(foreign, retriggers))
 
 
-def _aloft_log_odds(sound: Sound, reports: Table, belief: Belief) -> float:
+def _aloft_log_odds(time_s: float, reports: Table, belief: Belief) -> float:
     """Half of the rivals are overhead. Arrays that fold their elevations cannot show that."""
-    options, rows = belief.options.rivals, belief.rows_at(reports["array"], sound.time_s)
+    options, rows = belief.options.rivals, belief.rows_at(reports["array"], time_s)
     is_full = (rows != NO_ROW) & (belief.placements["sensing"][rows] == Sensing.FULL)
     elevations_rad = reports["elevation_rad"][is_full & ~np.isnan(reports["elevation_rad"])]
     if not len(elevations_rad):

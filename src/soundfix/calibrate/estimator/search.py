@@ -68,7 +68,7 @@ class Search:
         patch: Patch,
         window: Window,
         span_s: tuple[float, float],
-        told_speed_mps: float,
+        told: grid.Air,
         tests: Table,
         effort: Effort,
     ) -> Proposal | None:
@@ -86,8 +86,8 @@ class Search:
         ):
             return None
         arrivals = arrivals_of(belief, rows, belief.placements[placement[is_used]], gains_s, self._receipts)
-        air = grid.Air(expected_speed_mps(belief, told_speed_mps), belief.learned.half_range_m)
-        self._lay_grid(patch, window, span_s[0])
+        air = grid.Air(expected_speed_mps(belief, told.speed_mps), told.half_range_m)
+        self._lay_grid(patch, window, span_s[0], air.half_range_m)
         usual = math.exp(options.log_rate(kind))
         log_priors = np.log(usual + _noted_rates(self._cells_m, tests, options.cell_m).sum(axis=1))
 
@@ -124,16 +124,16 @@ class Search:
         if log_odds < options.least_log_odds or len(picked) < belief.options.association.fewest_hearers:
             return None
         state = np.array([*place_m, time_s, air.speed_mps, 0.0, 0.0])
-        sound = Sound(0, kind, state, told_speed_mps, air.half_range_m, candidates, window.listening)
+        sound = Sound(0, kind, state, told.speed_mps, air.half_range_m, candidates, window.listening)
         sound.log_rate = math.log(usual)
         return Proposal(sound, picked)
 
-    def _lay_grid(self, patch: Patch, window: Window, time_s: float) -> None:
+    def _lay_grid(self, patch: Patch, window: Window, time_s: float, half_range_m: float) -> None:
         belief, options = patch.belief, patch.belief.options.search
         rows = np.setdiff1d(
             belief.rows_at(np.union1d(window.listening, window.rows["array"]), time_s), NO_ROW
         )
-        arrays_m, half_range_m = belief.placements["state"][rows, :3], belief.learned.half_range_m
+        arrays_m = belief.placements["state"][rows, :3]
         centre_m = np.zeros(2) if patch.is_whole_site else patch.centre_m
         if (key := np.concatenate([arrays_m, centre_m, half_range_m], None).tobytes()) == self._key:
             return

@@ -21,6 +21,7 @@ from soundfix.calibrate.estimator.prediction import angles_of
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
+from soundfix.calibrate.tied.loans import Loans
 from soundfix.calibrate.tied.plan import REFUTED, is_from_ties
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, has_heading, last_numbers
@@ -47,8 +48,11 @@ class Survey:
         stored = previous.ties if self.frames and len(previous.placements) else previous.ties[:0]
         self._used = set(stored[["array", "lat", "lon"]].tolist())
         """The ties that have been given a placement, whatever has become of it since."""
+        rejected = (array for array, cause in previous.rejected_ties if cause == REFUTED)
+        self.loans = Loans(previous, roster, {*self._refuted, *rejected})
+        """The places that a map from sounds had found for arrays with no sound tie. They count as ties."""
         self._ties: Sequence[Tie] = ()
-        self._stays, self._causes = list[Stay](), dict[Tie, str]()
+        self.stays, self._causes = list[Stay](), dict[Tie, str]()
         self._heard, self._has_changed = set[int](), False
         self.regions = np.zeros(0, np.int64)
         """By tie: the index of its region."""
@@ -56,21 +60,27 @@ class Survey:
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties. An array whose tie was refuted gets another chance with a new one."""
         self._refuted = set() if self._ties else self._refuted
-        self._ties, (self._stays, self._causes), self._has_changed = ties, read_survey(ties), True
+        (stays, self._causes), lent = read_survey(ties), self.loans.granted(ties)
+        borrowers = {stay.tie.array for stay in lent}
+        self.stays = [stay for stay in stays if stay.tie.array not in borrowers] + lent
+        self._causes |= {tie: REFUTED for tie in ties if tie.array in borrowers}
+        self._refuted -= {self._roster.arrays.index[name] for name in borrowers}
+        self._ties, self._has_changed = ties, True
 
     def lay_out(self, belief: Belief, heard: set[int]) -> bool:
         """Bring the placements up to date with the ties and the arrays. Return whether the frame is new."""
-        if not self._stays or not (self._has_changed or heard != self._heard):
+        if not self.stays or not (self._has_changed or heard != self._heard):
             return False
         index, is_new_frame = self._roster.arrays.index, False
-        arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self._stays])
+        arrays = np.array([index.get(stay.tie.array, NO_ROW) for stay in self.stays])
         arrays[~np.isin(arrays, list(heard))] = NO_ROW
         if self._has_changed:
             is_new_frame = self._read_ties(belief, arrays)
+            _lift(belief)
         belief.ties["array"] = arrays
         keys = [
             (array, stay.tie.lat, stay.tie.lon)
-            for array, stay in zip(arrays.tolist(), self._stays, strict=True)
+            for array, stay in zip(arrays.tolist(), self.stays, strict=True)
         ]
         for row, key in enumerate(keys):
             if key[0] != NO_ROW and key not in self._used and key[0] not in self._refuted:
@@ -87,7 +97,7 @@ class Survey:
         index, causes, placements = self._roster.arrays.index, dict(self._causes), belief.placements
         standing = set(placements[["array", "tie"]].tolist())
         exchanged = set(placements["array"][placements["tie"] != NO_ROW].tolist())
-        for row, (array, stay) in enumerate(zip(belief.ties["array"].tolist(), self._stays, strict=False)):
+        for row, (array, stay) in enumerate(zip(belief.ties["array"].tolist(), self.stays, strict=False)):
             if (array, row) not in standing:
                 causes[stay.tie] = EXCHANGED if array in exchanged else REFUTED
         ties = (tie for tie in self._ties if index.get(tie.array) in self._heard)
@@ -96,12 +106,12 @@ class Survey:
     def _read_ties(self, belief: Belief, arrays: Ints) -> bool:
         """Begin a new frame, with nothing learned, if the origin or most first placements have moved."""
         before = self.frames[0].origin_lat_lon if self.frames else None
-        origin = origin_of([stay.tie for stay in self._stays], before)
-        belief.ties, self.regions = _placements_at(self._stays, origin)
+        origin = origin_of([stay.tie for stay in self.stays], before)
+        belief.ties, self.regions = _placements_at(self.stays, origin)
         ties, firsts = belief.ties, belief.placements[belief.placements["from_s"] == -np.inf]
         is_known = [
             (array, stay.tie.lat, stay.tie.lon) in self._used
-            for array, stay in zip(arrays, self._stays, strict=True)
+            for array, stay in zip(arrays, self.stays, strict=True)
         ]
         rows = np.flatnonzero(ties["from_s"] == -np.inf)
         _, old, new = np.intersect1d(firsts["array"], arrays[rows], return_indices=True)
@@ -193,3 +203,14 @@ def _attach(belief: Belief) -> None:
         else:
             stand_free(placement, belief)
     placements["is_stale"] = True
+
+
+def _lift(belief: Belief) -> None:
+    """Raise the map to its ties' altitudes. Until it had any, its level was arbitrary."""
+    placements, ties = belief.placements, belief.ties[~np.isnan(belief.ties["prior_m"][:, HEIGHT])]
+    if len(ties) and len(placements):
+        nearest = KDTree(placements["state"][:, :2]).query(ties["prior_m"][:, :2])[1]
+        rise_m = np.median(ties["prior_m"][:, HEIGHT] - placements["state"][nearest, HEIGHT])
+        placements["state"][:, HEIGHT] += rise_m
+        for sound in belief.sounds:
+            sound.state[HEIGHT] += rise_m

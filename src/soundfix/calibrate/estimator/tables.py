@@ -4,7 +4,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator.belief import HEADING, HEIGHT, LAG, TILT_X, TILT_Y, WIND_X, Belief
-from soundfix.calibrate.estimator.gaussians import correlation, positive_part
+from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.calibrate.estimator.offsets import foretell
 from soundfix.calibrate.estimator.prediction import frame_from_array
 from soundfix.calibrate.estimator.search import expected_speed_mps
@@ -25,8 +25,9 @@ from soundfix.model.fix_error import SIGMAS_68, shared_variance_m2
 from soundfix.model.tables import equal_pairs, recast
 
 _VAGUEST_HEADING_RAD = 0.5  # A heading with a larger sigma is of no use to a locator.
-_CONFIRMING_SIGHTINGS = 4  # So many rule out a gross blunder,
-_TESTING_SIGHTINGS = 7  # and so many a slight one.
+# So many direct reports, which alone would place an array to so many metres, rule out a gross blunder of its
+# tie, and a slight one. The figures are in journal/trusting-ties.md.
+_CONFIRMING, _TESTING = (4, 17.0), (7, 7.0)
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
 _WIND_SOUNDS = 20
 _WIND_SIGMA_MPS = 1.5  # One sound shows its wind about so well.
@@ -52,7 +53,7 @@ def placements_of(belief: Belief, regions: Ints) -> Table:
     bending_m2 = belief.options.patch.shared_margin * positive_part(own["shared_m2"] - bias_m2)
     placements["bending_covariance_m2"], placements["shared_covariance_m2"] = bending_m2, bending_m2 + bias_m2
     placements["provisional"], placements["num_observations"] = (
-        own["num_direct"] < _TESTING_SIGHTINGS,
+        _are_untested(own, _TESTING),
         own["num_aimed"],
     )
     return placements
@@ -110,10 +111,8 @@ def regions_of(belief: Belief, count: int, told_speed_mps: float, now_s: float) 
     regions["speed_mps"] = expected_speed_mps(belief, told_speed_mps)
     known_mps2 = 1 / (belief.told_sigma_mps**-2 + len(sounds) / (4 * priors.speed_swing_mps) ** 2)
     regions["speed_sigma_mps"] = np.sqrt(known_mps2 + priors.speed_swing_mps**2 + priors.speed_sigma_mps**2)
-    prevailing, changing, gusts = priors.wind_parts
     times_s = np.array([*(sound.time_s for sound in sounds), now_s])
-    shares = prevailing + changing * correlation(times_s, priors.weather_s) + gusts * np.eye(len(times_s))
-    winds_mps2 = belief.wind_variance_mps2() * shares
+    winds_mps2 = belief.wind_covariance_mps2(times_s, sounds[-1].time_s if sounds else now_s)
     gains = np.linalg.solve(
         winds_mps2[:-1, :-1] + _WIND_SIGMA_MPS**2 * np.eye(len(sounds)), winds_mps2[-1, :-1]
     )
@@ -122,8 +121,12 @@ def regions_of(belief: Belief, count: int, told_speed_mps: float, now_s: float) 
     return regions
 
 
+def _are_untested(placements: Table, limits: tuple[int, float]) -> Mask:
+    return np.asarray((placements["num_direct"] < limits[0]) | (placements["tested_sigma_m"] > limits[1]))
+
+
 def _are_unconfirmed(belief: Belief) -> Mask:
     """A site with true clocks was surveyed, so its arrays at their ties need no sound to bear them out."""
     placements = belief.placements
     is_surveyed = belief.true_clocks & (placements["tie"] != NO_ROW)
-    return np.asarray((placements["num_direct"] < _CONFIRMING_SIGHTINGS) & ~is_surveyed)
+    return np.asarray(_are_untested(placements, _CONFIRMING) & ~is_surveyed)

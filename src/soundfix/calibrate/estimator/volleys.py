@@ -161,11 +161,12 @@ def _likeliest_gap_s(sound: Sound, window: Window, gains_s: Floats, belief: Beli
     spreads_s2 = (options.retrigger_scatter * delays_s) ** 2 + 2 * options.gap_sigma_s**2
     densities = normal(follows_s - delays_s, spreads_s2) * (np.abs(errors_s) < delays_s / 2)
     rivals = np.where(can_retrigger, np.log(absent + (ratios * densities) @ by_hearer).sum(axis=1), -np.inf)
+    likeliest_s = float(delays_s[rivals.argmax(), 0])
     is_near = np.abs(tried_s - tried_s[:, None]) < np.where(can_retrigger[:, None], delays_s / 3, 1.0)
     rivals = np.where(is_near, rivals, -np.inf).max(axis=1)
     known = belief.learned.retriggers_s
     if (rivals - log_odds.clip(0)).max() > _PROVEN_LEAD and rivals.max() > _PROVEN_LOG_ODDS:
-        known[sound.number] = float(delays_s[rivals.argmax(), 0])
+        known[sound.number] = likeliest_s
         for number in list(known)[:-_MOST_REMEMBERED]:
             del known[number]
     is_known = can_retrigger[:, None] & (np.abs(np.log([*known.values()] / delays_s)) < _SAME_DELAY)

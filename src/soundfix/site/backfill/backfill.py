@@ -27,6 +27,7 @@ from soundfix.model.tables import joined
 from soundfix.site.backfill.backfill_queue import (
     LAST_ID,
     MOST_LISTED,
+    SPAN,
     BackfillQueue,
     Debtors,
     in_spans,
@@ -44,6 +45,7 @@ from soundfix.site.backfill.second_look import (
     look_again,
     open_parcel,
 )
+from soundfix.site.backfill.solutions import new_solutions
 from soundfix.site.backfill.unread_reports import (
     DOUBT,
     Cause,
@@ -105,7 +107,7 @@ class Backfill:
         self._debtors, self._doubts = Debtors({}), UnreadReports(np.zeros(0, DOUBT))
         self._noted: list[Table] = []
         self._read_s: list[Floats] = []
-        self._noted_epoch = jobs.epoch
+        self._noted_epoch = self._planned_epoch = jobs.epoch
         self._whole_from_s = whole_from_s
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
@@ -209,6 +211,11 @@ class Backfill:
         """
         epoch = self._jobs.epoch
         self._take_noted()
+        earlier, self._planned_epoch = self._planned_epoch, epoch
+        if epoch is not earlier and (sounds := new_solutions(earlier.calibration, epoch.calibration)):
+            reports = self._labels.reports(sorted(each for sound in sounds for each in sound.report_ids))
+            rest = self._misreadings.num_gross, self._num_releases, np.zeros(0, SPAN)
+            self._sweeps.insert(0, self._offer(_Found(sounds, reports, epoch, *rest)))
         lifted, misread_s = self._doubts.lift(epoch, leapt)
         if len(lifted):
             self._debtors.owe(lifted["array"], lifted["first_id"], lifted["last_id"], lifted["since_s"])

@@ -35,6 +35,8 @@ _SHARPER = 0.5
 _CORRECTING_REPORTS, _CORRECTED_SEMI_MAJORS = 5, 2.0
 _UNMIXED_SHARE = 0.8  # an event is of one sound if a second look keeps this share of its reports
 _SPEED_MPS = 340.0
+# A joint solution revises a line that it moves by this share of its semi-major, or shrinks to that.
+_JOINT_MOVE, _JOINT_SHRINK = 0.3, 0.75
 _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its clocks have been corrected
 
 
@@ -278,6 +280,9 @@ def _is_sharper(proposal: Proposal, event: Revision, solved: Epoch) -> bool:
         return True
     same_frame = old.frame == solved.region_frames[proposal.region].name
     moved = same_frame * math.hypot(fix.x_m - old.x, fix.y_m - old.y) / old.ellipse.semi_major_m
+    if proposal.is_joint and same_frame:
+        ratio = new.semi_major_m / old.ellipse.semi_major_m
+        return moved > _JOINT_MOVE or not _JOINT_SHRINK < ratio < 1 / _JOINT_SHRINK**2
     if old.solved_epoch == solved.number:
         return more and moved > 1
     enough = len(proposal.report_ids) >= min(len(event.report_ids), _CORRECTING_REPORTS)

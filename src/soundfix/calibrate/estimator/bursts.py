@@ -1,0 +1,44 @@
+"""Notes the moments at which many neighbours broke a silence together, whether or not the map explains them.
+
+A map that is wrong for a whole group of arrays finds no sounds by which to mend itself. Bursts are the
+evidence against it.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from soundfix.calibrate.estimator.belief import Sound
+from soundfix.calibrate.estimator.detections import Window
+from soundfix.calibrate.estimator.options import GroupOptions
+from soundfix.model.arrays import Floats, Ints, Table
+
+_MOMENT_S = 8.0
+
+
+class Burst(NamedTuple):
+    time_s: float
+    centre_m: Floats
+    onsets: Table
+    """Each hearer's first `DETECTION` row."""
+    listening: Ints
+
+    def share_of(self, sound: Sound) -> float:
+        """Return the share of its hearers that have a direct report of a sound."""
+        return float(np.isin(self.onsets["array"], sound.direct["array"]).mean())
+
+    def sounds_among(self, sounds: list[Sound]) -> list[Sound]:
+        """Return the sounds of its moment that any of its hearers heard, with the largest share first."""
+        own = (each for each in sounds if abs(each.time_s - self.time_s) < _MOMENT_S and self.share_of(each))
+        return sorted(own, key=self.share_of, reverse=True)
+
+
+def find_burst(window: Window, centre_m: Floats, options: GroupOptions) -> Burst | None:
+    """Return the window's burst, if it has one."""
+    rows = window.rows[np.unique(window.rows["array"], return_index=True)[1]]
+    onsets = rows[rows["clutter_hz"] < options.onset_hz]
+    if len(onsets) < options.burst_hearers:
+        return None
+    time_s = float(np.median(onsets["time_s"]))
+    onsets = onsets[np.abs(onsets["time_s"] - time_s) < options.crossing_s]
+    return Burst(time_s, centre_m, onsets, window.listening) if len(onsets) >= options.burst_hearers else None

@@ -1,0 +1,122 @@
+"""The likelihood of some bursts under a layout, with nothing that a fit has learned of headings.
+
+A layout gives each array a place at each burst, or NaN. Each burst is put where a grid search finds it. An
+array's likelihood is then that of its silences, its times, and the agreement of its directions on a heading.
+"""
+
+import numpy as np
+from scipy.special import logsumexp
+
+from soundfix.calibrate.estimator import grid
+from soundfix.calibrate.estimator.belief import LAG, Belief
+from soundfix.calibrate.estimator.bursts import Burst
+from soundfix.calibrate.estimator.laws import VAGUE_FADE, bearing_ratio, detection, normal
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
+
+_INDIRECT_SHARE, _INDIRECT_S = 0.2, 0.5
+_STRAY_HZ = 2e-3
+_UNPLACED_SHARE, _UNPLACED_SPAN_S = 0.3, 2.5  # An array with no place hears so many, at any time within that.
+_EARLIEST_S = 4.0
+_GATE_SIGMAS, _FARTHEST_HALF_RANGES = 2.0, 1.5
+
+
+class Layouts:
+    """Tables have a row for each of the arrays, which are sorted, and a column for each burst."""
+
+    def __init__(
+        self, belief: Belief, bursts: list[Burst], arrays: Ints, reboots: Table, speed_mps: float
+    ) -> None:
+        self._belief, self._options, self.arrays = belief, belief.options.groups, arrays
+        self._air = grid.Air(speed_mps, belief.learned.half_range_m)
+        self.times_s = np.array([burst.time_s for burst in bursts])
+        self._heard_s, self._azimuths_rad = np.full((2, len(arrays), len(bursts)), np.nan)
+        self._is_listening = np.column_stack([np.isin(arrays, burst.listening) for burst in bursts])
+        for array, off_s, on_s in reboots[np.isin(reboots["array"], arrays)].tolist():
+            self._is_listening[arrays.searchsorted(array)] &= (self.times_s < off_s) | (self.times_s > on_s)
+        rows = np.column_stack([belief.rows_at(arrays, time_s) for time_s in self.times_s])
+        self.present_m = np.where(rows[..., None] != NO_ROW, belief.placements["state"][rows, :2], np.nan)
+        """The belief's own layout."""
+        # A fit on a wrong layout bends its lags to suit, so only well tested ones are taken.
+        is_tested = (rows != NO_ROW) & (belief.placements["num_aimed"][rows] >= self._options.testing_sounds)
+        lags_s = np.where(is_tested, belief.placements["state"][rows, LAG], 0.0)
+        lag_sigmas_s = np.where(is_tested | belief.true_clocks, 0.0, self._options.lag_sigma_s)
+        self._sigmas_s = np.hypot(lag_sigmas_s, self._options.time_sigma_s)
+        for column, burst in enumerate(bursts):
+            own = burst.onsets[np.isin(burst.onsets["array"], arrays)]
+            at = arrays.searchsorted(own["array"]), column
+            self._heard_s[at], self._azimuths_rad[at] = own["time_s"] - lags_s[at], own["azimuth_rad"]
+        self.has_heard = np.asarray(~np.isnan(self._heard_s).all(axis=1))
+        """An array that has heard no burst is far from them all, wherever it is."""
+        ties_m = belief.ties["prior_m"][np.isin(belief.ties["array"], arrays), :2]
+        places_m = np.vstack(
+            [belief.placements["state"][np.isin(belief.placements["array"], arrays), :2], ties_m]
+        )
+        self._cells_m = grid.lattice_m(places_m, self._options.cell_m, belief.options.search.beyond_m)
+
+    def locate(self, layout_m: Floats, effort: Effort) -> Floats:
+        """Return (bursts, 3): the likeliest x, y and time of each."""
+        fixes = np.zeros((len(self.times_s), 3))
+        for column, time_s in enumerate(self.times_s.tolist()):
+            places_m, heard_s = layout_m[:, column], self._heard_s[:, column]
+            is_placed = ~np.isnan(places_m[:, 0])
+            has_heard = is_placed & ~np.isnan(heard_s)
+            arrivals = np.zeros(has_heard.sum(), grid.ARRIVAL)
+            arrivals["array"], arrivals["position_m"][:, :2] = self.arrays[has_heard], places_m[has_heard]
+            arrivals["time_s"], arrivals["sigma_s"] = heard_s[has_heard], self._sigmas_s[has_heard, column]
+            arrivals["bearing_variance"], arrivals["gain_s"] = np.inf, self._options.search_gain_s
+            cells_m = np.column_stack([self._cells_m, np.zeros(len(self._cells_m))])
+            origins_s, scores = grid.scan(
+                cells_m, arrivals, self._air, time_s - _EARLIEST_S, time_s, self._belief.options.search.step_s
+            )
+            tried = np.argsort(-scores)[: self._options.tried_cells]
+            working_m = places_m[is_placed & (self._is_listening[:, column] | has_heard)]
+            best = tried[
+                np.argmax(scores[tried] + grid.log_silence(cells_m[tried], working_m, self._air.half_range_m))
+            ]
+            fixes[column] = *cells_m[best, :2], origins_s[best]
+            effort.spend(Task.SEARCH_PAIR, len(cells_m) * len(arrivals))
+        return fixes
+
+    def timed_share(self, layout_m: Floats, fixes: Floats) -> float:
+        """Return the share of the newest burst's placed hearers whose times fit it."""
+        ranges_m = np.linalg.norm(fixes[-1, :2] - layout_m[:, -1], axis=1)
+        errors = (self._heard_s[:, -1] - fixes[-1, 2] - ranges_m / self._air.speed_mps) / self._sigmas_s[
+            :, -1
+        ]
+        fits = (np.abs(errors) < _GATE_SIGMAS) & (ranges_m < _FARTHEST_HALF_RANGES * self._air.half_range_m)
+        return float(fits.sum() / max(np.isfinite(errors).sum(), 1))
+
+    def log_likelihoods(self, layout_m: Floats, fixes: Floats, since_s: Floats) -> Floats:
+        """Return each array's. It has one heading before its `since_s`, and any other from then on."""
+        paths_m = fixes[:, :2] - layout_m
+        ranges_m = np.linalg.norm(paths_m, axis=2) + 1
+        heard = detection(ranges_m, self._air.half_range_m, VAGUE_FADE)
+        heard = np.where(np.isnan(heard), _UNPLACED_SHARE * self.has_heard[:, None], heard)
+        errors_s = self._heard_s - fixes[:, 2] - ranges_m / self._air.speed_mps
+        direct = np.nan_to_num((1 - _INDIRECT_SHARE) * normal(errors_s, self._sigmas_s**2))
+        indirect = _INDIRECT_SHARE * np.exp(-np.abs(errors_s) / _INDIRECT_S) / (2 * _INDIRECT_S)
+        indirect = np.nan_to_num(indirect, nan=1 / _UNPLACED_SPAN_S)
+        # The axes are the array, the report that gives it its heading, and the burst.
+        headings_rad = np.arctan2(paths_m[..., 1], paths_m[..., 0]) - self._azimuths_rad
+        blurs = (
+            self._belief.options.faults.bearing_sigma_rad**2 / 2 + (self._options.cell_m / 2 / ranges_m) ** 2
+        )
+        pointing = bearing_ratio(
+            headings_rad[:, None] - headings_rad[:, :, None], blurs[:, None] + blurs[:, :, None]
+        )
+        is_later = self.times_s > since_s[:, None]
+        is_pair = (is_later[:, None] == is_later[:, :, None]) & ~np.eye(len(fixes), dtype=bool)
+        pointing = np.where(is_pair, np.nan_to_num(pointing, nan=1.0), 1.0)
+        reports = heard[:, None] * (direct[:, None] * pointing + indirect[:, None]) + _STRAY_HZ
+        silences = 1 - heard * self._is_listening
+        logs = np.log(np.where(np.isnan(self._heard_s)[:, None], silences[:, None], reports))
+        totals = np.zeros(len(self.arrays))
+        for era in (is_later, ~is_later):
+            anchors = era & ~np.isnan(headings_rad)
+            anchors = np.where(anchors.any(axis=1, keepdims=True), anchors, True)
+            totals += logsumexp(
+                np.vecdot(logs, era[:, None]), axis=1, b=anchors / anchors.sum(axis=1, keepdims=True)
+            )
+        return totals

@@ -1,0 +1,39 @@
+"""Writes the newest shots as the estimator has solved them, so that they can revise the locators' lines."""
+
+from itertools import compress
+
+import numpy as np
+
+from soundfix.calibrate.estimator.association import ellipse_covariance_m2
+from soundfix.calibrate.estimator.belief import HEIGHT, Belief
+from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import NO_ROW
+from soundfix.model.sightings import SOLUTION
+from soundfix.model.tables import joined
+
+
+def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s: float) -> Table:
+    """Return `Calibration.solutions`. `doubts_m2` is what no sound can show, by placement."""
+    options, tables = belief.options.schedule, [np.zeros(0, SOLUTION)]
+    for sound in belief.sounds[-options.most_solutions :]:
+        direct = sound.direct
+        # Until the locator has finished with a sound, its next line would replace the solution.
+        if not options.solved_after_s < now_s - sound.last_s < options.solved_until_s or not len(direct):
+            continue
+        doubt_m2 = doubts_m2[belief.rows_at(direct["array"], sound.time_s)].mean(axis=0)
+        (xx, xy), (_, yy) = ellipse_covariance_m2(sound, belief.options.association) + doubt_m2
+        # Where detectors are known to fire twice, only the locator may call a close follower a shot.
+        is_close = np.diff(sound.gaps_s, prepend=-np.inf) < belief.options.clutter.retrigger_s
+        is_offered = ~(is_close & bool(belief.learned.retriggers_s))
+        for gap_s, ids in compress(zip(sound.gaps_s, direct["shot_ids"].T, strict=False), is_offered):
+            if (count := int((ids != NO_ROW).sum())) >= options.fewest_solved:
+                rows = np.zeros(count, SOLUTION)
+                rows["array"], rows["report_id"] = direct["array"][ids != NO_ROW], ids[ids != NO_ROW]
+                rows["num_reports"], rows["kind"] = count, sound.kind
+                rows["time_s"] = sound.time_s + gap_s - usual_delay_s
+                rows["position_m"], rows["covariance_m2"] = (
+                    (*sound.place_m, sound.state[HEIGHT]),
+                    (xx, xy, yy),
+                )
+                tables.append(rows)
+    return joined(*tables)
