@@ -134,11 +134,11 @@ def test_a_slow_link_may_last_through_a_reboot_or_end_unseen_in_it(link_s):
     assert woods.wait(2 * HOUR_S).shoot_between_halves().crack_s() < 0.08
 
 
-@pytest.mark.xfail(strict=True, reason="So slight a change is followed as if the clocks had wandered.")
-def test_sounds_show_a_link_that_has_turned_slightly_slower():
+@pytest.mark.parametrize(("link_s", "step_s"), [(0.15, 0.0), (0.0, -0.15)])
+def test_sounds_tell_a_slightly_slower_link_from_a_slight_step(link_s, step_s):
     woods = settled()
     woods.volley(12)
-    woods.links_s[woods.east] = 0.15
+    woods.links_s[woods.east], woods.steps_s[woods.east] = link_s, step_s
     assert woods.wait(6 * HOUR_S).shoot_between_halves().shoot_between_halves().crack_s() < 0.05
 
 
@@ -200,6 +200,21 @@ def test_sounds_show_two_links_that_have_always_been_slower():
     for _ in range(8):
         woods.shoot_between_halves()
     assert np.quantile(np.abs(woods.errors_s(woods.log[-1])), 0.8) < 0.5
+
+
+@pytest.mark.parametrize("link_s", [0.2, -0.15])
+def test_a_slight_change_of_one_link_needs_no_sound_and_outlasts_a_restart(link_s):
+    woods = settled(2)
+    woods.links_s[woods.east] = link_s
+    assert woods.wait(5 * HOUR_S).crack_s() < 0.05
+    woods.restart()
+    assert woods.wait(HOUR_S).crack_s() < 0.05
+
+
+def test_slight_steps_of_unlike_sizes_are_put_down_to_no_link():
+    woods = Unsteady(3).wait(12 * HOUR_S)
+    woods.steps_s += woods.rng.normal(-0.1, 0.12, NUM_ARRAYS)
+    assert not woods.wait(6 * HOUR_S).last.link_delays["link_s"].any()
 
 
 def test_ellipses_hold_after_a_step_that_sounds_show_before_receipts_do():

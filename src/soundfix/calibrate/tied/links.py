@@ -5,6 +5,7 @@ by the right reading, and two by the wrong one. Every such burst is tried both w
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tied.bursts import FEWEST_HEARERS, Burst
+from soundfix.calibrate.tied.slight_steps import SLIGHT_S
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.sightings import LINK_DELAY
@@ -22,6 +24,14 @@ _TOGETHER_S = 3 * 3600.0  # and their first receipts come within this time.
 _OPEN_S = 14 * 86_400.0  # An older step has had its sounds, and is not tried again.
 _MOST_TRIALS = 3  # for one burst
 _LEAST_GAIN = 2.0  # The other reading must join more than so many times as many hearers.
+_FEWEST_JOINED, _LEAST_NATS = 3, 4.0  # Or else it must join so many, and fit them so much better.
+
+
+class _Sound(NamedTuple):
+    hearers: int
+    joined: int
+    """The lesser of the numbers of hearers inside and outside a group of arrays."""
+    log_odds: float
 
 
 def link_delays_of(runs: Table) -> Table:
@@ -42,6 +52,36 @@ def first_link_s(run: Table, runs: Table) -> float:
     return float(known_s[apart_s.argmin()] if is_known else run["former_link_s"])
 
 
+def first_shared_links(rows: Ints, runs: Table) -> tuple[Ints, Floats]:
+    """Return the runs that one slight step has begun, and their `link_s` until a sound shows another.
+
+    Clocks seldom step by so little all alike, so it is their link's. Any that showed it alone, before the
+    new `rows` did, are read the same way. But if those are the most, their reading stands.
+    """
+    first = runs[rows[0]]
+    earlier = _are_alike(runs, first) & (runs["step_s"] * first["step_s"] > 0)
+    earlier[rows] = False
+    by_clock = np.flatnonzero(earlier & (runs["link_s"] == runs["former_link_s"]))
+    rows = rows[:0] if len(by_clock) > len(rows) else np.append(by_clock, rows)
+    return rows, np.array([_slightly_changed_s(row, -first["step_s"], runs) for row in rows.tolist()])
+
+
+def _slightly_changed_s(row: int, slower_s: float, runs: Table) -> float:
+    """Return a run's `link_s` if its link has changed slightly, given the last such change of that link.
+
+    A change back may pass for the clock's wander. So a second one in the same direction is taken to mend
+    that, and errors cannot add up. One that about undoes the last does so exactly.
+    """
+    own, former_s = runs[:row][runs["array"][:row] == runs["array"][row]], float(runs["former_link_s"][row])
+    changes_s = own["link_s"] - own["former_link_s"]
+    for last_s in changes_s[(changes_s != 0) & (np.abs(changes_s) <= SLIGHT_S[1])][-1:].tolist():
+        if last_s * slower_s > 0:
+            return former_s
+        if abs(last_s + slower_s) < abs(last_s) / 2:
+            return former_s - float(last_s)
+    return former_s + slower_s
+
+
 def misread_steps(
     burst: Burst, runs: Table, present: Ints, calibration: Calibration, effort: Effort
 ) -> tuple[Ints, Floats]:
@@ -60,23 +100,23 @@ def misread_steps(
         links_s = group["former_link_s"] - by_clock * np.median(group["step_s"])
         clocks, own = calibration.clocks.copy(), calibration.arrays["clock"][group["array"]]
         clocks["offset_s"][own[own != NO_ROW]] += (links_s - group["link_s"])[own != NO_ROW]
-        hearers_now, joined_now = _largest_sound(burst, group["array"], calibration, effort)
-        other = replace(calibration, clocks=clocks)
-        hearers_then, joined_then = _largest_sound(burst, group["array"], other, effort)
-        if hearers_then >= max(FEWEST_HEARERS, hearers_now + 1) and joined_then > max(
-            _LEAST_GAIN * joined_now, len(group) > 1
-        ):
+        now = _largest_sound(burst, group["array"], calibration, effort)
+        other = _largest_sound(burst, group["array"], replace(calibration, clocks=clocks), effort)
+        joins = other.hearers > now.hearers and other.joined > max(_LEAST_GAIN * now.joined, len(group) > 1)
+        # A slight step leaves the sound whole by either reading, but it fits the right one better.
+        fits = other.joined >= _FEWEST_JOINED and other.log_odds > now.log_odds + _LEAST_NATS
+        if other.hearers >= max(FEWEST_HEARERS, now.hearers) and (joins or fits):
             return rows[together], links_s
         rows = rows[~together]
     return rows[:0], np.zeros(0)
 
 
-def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: Effort) -> tuple[int, int]:
-    """Return the number of its hearers, and the lesser of those inside and outside a group of arrays."""
+def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: Effort) -> _Sound:
     heard = Association.of(burst.reports, WorkingMap.resume(calibration), effort).trusted()
     largest = np.bincount(heard.matches["sound"], minlength=1).argmax()
     inside = np.isin(np.unique(heard.reports["array"][heard.matches["sound"] == largest]), group)
-    return len(inside), int(min(inside.sum(), (~inside).sum()))
+    log_odds = float(heard.sounds["log_odds"][largest]) if len(inside) else 0.0
+    return _Sound(len(inside), int(min(inside.sum(), (~inside).sum())), log_odds)
 
 
 def _stepped_s(runs: Table) -> Floats:

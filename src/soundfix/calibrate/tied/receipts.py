@@ -17,10 +17,11 @@ from soundfix.calibrate.tied.beat_waits import Waits, find_waits
 from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.delay_law import DelayLaw
 from soundfix.calibrate.tied.envelope import envelope_s
-from soundfix.calibrate.tied.links import first_link_s
+from soundfix.calibrate.tied.links import first_link_s, first_shared_links
 from soundfix.calibrate.tied.runs import (
     RECEIPT,
     RUN,
+    hastened,
     leads_s,
     least_delays_s,
     made_s,
@@ -28,6 +29,7 @@ from soundfix.calibrate.tied.runs import (
     runs_of,
     standing_for,
 )
+from soundfix.calibrate.tied.slight_steps import find_slight_step
 from soundfix.calibrate.tied.steps import find_steps
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, clock_sigma_s
@@ -91,7 +93,9 @@ class Receipts:
         self._base_s = np.zeros(0)
         self.log_scatters = np.zeros(0)
         """By array: the logarithm of how much more than the site's law its delays are spread."""
-        self._swing_s = self._fitted_s = -np.inf
+        self.unclear_step_s = 0.0
+        """The size of a slight step that some leads have taken, while it is not yet clear which."""
+        self._swing_s = self._fitted_s = self._sought_s = -np.inf
         self.waits = Waits()
         self._law_learned, self._num_fitted, self._num_daily = False, 0, 0
 
@@ -182,8 +186,7 @@ class Receipts:
         slower_s[rows], runs["link_s"][rows] = links_s - runs["link_s"][rows], links_s
         runs["offset_s"] += slower_s
         runs["heard_s"] -= slower_s
-        for name, sign in (("received_s", -1), ("lead_s", 1), ("fitted_s", 1)):
-            receipts[name] += sign * slower_s[receipts["run"]]
+        self._receipts = hastened(receipts, slower_s[receipts["run"]])
         fitted = self._fit_rows != NO_ROW
         self._base_s[self._fit_rows[fitted]] += slower_s[fitted]
 
@@ -239,6 +242,8 @@ class Receipts:
         elif len(arrivals):
             self._receipts = joined(self._receipts, arrivals)
             self.log_scatters = widened(self.log_scatters, int(self.runs["array"].max()) + 1)
+            if now_s >= self._sought_s + _FIT_GAP_S:
+                self._split_at_slight_step(now_s)
             self._split_at_steps()
             # A late receipt of a remembered run is from a backlog, or else its clock has gone back. That will
             # show as a step. Meanwhile the row must stay, since it dates the sounds of the past.
@@ -296,24 +301,58 @@ class Receipts:
         single = receipts[(receipts["pooled"] == 0) & (self.runs["fitted"] | ended)[receipts["run"]]]
         lasting = ended | (np.bincount(receipts["run"], receipts["pooled"], len(self.runs)) > 0)
         for first, step_s in find_steps(single, self.runs, self.law, np.exp(self.log_scatters), lasting):
-            row, time_s = int(first["run"]), float(made_s(first))
-            later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
-            before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max(
-                initial=self.runs["last_s"][row] if ended[row] else -np.inf
-            )
-            run = self.runs[[row]]
-            run["ended"] = run["stored"] = False
-            run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
-            run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
-            run["from_array_time_s"] = min(time_s, before_s + step_s)
-            run["last_s"], run["heard_s"] = made_s(receipts[later]).max(), receipts["received_s"][later].max()
-            self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
-            self.runs["heard_s"][row] = first["received_s"]
-            self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
-            run["former_link_s"], run["step_s"] = run["link_s"], step_s * (abs(step_s) < LONGEST_DELAY_S)
-            self._add(run)
-            if (link_s := first_link_s(run[0], self.runs)) != run["link_s"][0]:
-                self.set_links(np.array([len(self.runs) - 1]), np.array([link_s]))
+            # The first clocks to show a shared step alone are those that overstate it.
+            if abs(step_s) < 2 * self.unclear_step_s:
+                continue
+            row = self._split(first, step_s)
+            if (link_s := first_link_s(self.runs[row], self.runs)) != self.runs["link_s"][row]:
+                self.set_links(np.array([row]), np.array([link_s]))
+
+    def _split_at_slight_step(self, now_s: float) -> None:
+        """Do the same for the runs that have taken a slight step together."""
+        receipts, present = self._receipts, self.present(int(self.runs["array"].max()) + 1)
+        usable = np.isin(np.arange(len(self.runs)), present) & self.runs["fitted"] & ~self._remembered
+        single = (receipts["pooled"] == 0) & ~receipts["coarse"] & (receipts["beat"] | (not self.has_beats))
+        step = find_slight_step(
+            receipts[single & usable[receipts["run"]]], self.runs, self.law.spread_s, self.crystals
+        )
+        self.unclear_step_s, self._sought_s = abs(step.step_s) if step and not step.is_clear else 0.0, now_s
+        if not (step and step.is_clear):
+            return
+        own, is_later = np.isin(receipts["run"], step.runs), receipts["received_s"] >= step.received_s
+        is_later &= receipts["id"] > self.runs["first_id"][receipts["run"]]
+        before, later = receipts[own & ~is_later & ~are_queued(receipts)], receipts[own & is_later & single]
+        if not len(later):
+            return
+        rows = np.full(len(self.runs), NO_ROW)
+        for first in later[np.unique(later["run"], return_index=True)[1]]:
+            rows[first["run"]] = self._split(first, step.step_s)
+        # So many runs measure the step closely, so each new one goes on from the receipts of the old.
+        # Without them, it could not show a change back for hours.
+        before = hastened(before[rows[before["run"]] != NO_ROW], step.step_s)
+        before["run"] = rows[before["run"]]
+        self._receipts = joined(before, receipts)
+        self.set_links(*first_shared_links(rows[rows != NO_ROW], self.runs))
+
+    def _split(self, first: Table, step_s: float) -> int:
+        """Return the row of a new run, which has this receipt and the later ones of its run."""
+        row, time_s, receipts = int(first["run"]), float(made_s(first)), self._receipts
+        later = (receipts["run"] == row) & (receipts["id"] >= first["id"])
+        before_s = made_s(receipts[(receipts["run"] == row) & ~later]).max(
+            initial=self.runs["last_s"][row] if self._remembered[row] else -np.inf
+        )
+        run = self.runs[[row]]
+        run["ended"] = run["stored"] = False
+        run["first_id"], run["first_s"], run["fitted"] = first["id"], time_s, False
+        run["offset_s"], run["reference_array_time_s"] = first["fitted_s"] + step_s, time_s
+        run["from_array_time_s"] = min(time_s, before_s + step_s)
+        run["last_s"], run["heard_s"] = made_s(receipts[later]).max(), receipts["received_s"][later].max()
+        self.runs["until_array_time_s"][row] = max(time_s - step_s, np.nextafter(before_s, np.inf))
+        self.runs["heard_s"][row] = first["received_s"]
+        self.runs["last_s"][row], receipts["run"][later] = before_s, len(self.runs)
+        run["former_link_s"], run["step_s"] = run["link_s"], step_s * (abs(step_s) < LONGEST_DELAY_S)
+        self._add(run)
+        return len(self.runs) - 1
 
     def _refit(self, now_s: float) -> None:
         receipts, runs = self._receipts, self.runs

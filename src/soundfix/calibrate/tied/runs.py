@@ -49,6 +49,14 @@ def least_delays_s(receipts: Table) -> Floats:
     return np.asarray(delays_s - delays_s.clip(0, 1) * receipts["coarse"])
 
 
+def hastened(receipts: Table, sooner_s: Floats | float) -> Table:
+    """Return `RECEIPT` rows as if they had come this much sooner, and their lines had followed."""
+    receipts = receipts.copy()
+    for name, sign in (("received_s", -1), ("lead_s", 1), ("fitted_s", 1)):
+        receipts[name] += sign * sooner_s
+    return receipts
+
+
 def leads_s(runs: Table, array_times_s: Floats) -> Floats:
     """Return each run's lead at one time, by its row."""
     return np.asarray(runs["offset_s"] + runs["drift"] * (array_times_s - runs["reference_array_time_s"]))

@@ -7,6 +7,7 @@ from soundfix.calibrate.tied.checks import Checks
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.receipts import Receipts, write_lines
 from soundfix.calibrate.tied.stations import present
+from soundfix.calibrate.tied.unsteadiness import COVERED_SHARE
 from soundfix.calibrate.tied.wind import present_wind_mps
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import ARRAY, CLOCK, NO_ROW, PLACEMENT, REGION, Reason, Refusal, State
@@ -83,6 +84,7 @@ def clocks_of(stations: Table, receipts: Receipts, unsteadiness_s: float) -> Tab
         write_lines(
             sharp, sharp["reference_array_time_s"], own["offsets_s"][live], own["offset_covariance_s2"][live]
         )
+        unsteadiness_s = max(unsteadiness_s, COVERED_SHARE * receipts.unclear_step_s)
         sharp["offset_sigma_s"] = np.hypot(sharp["offset_sigma_s"], unsteadiness_s)
         clocks[live] = sharp
         clocks["offset_s"] += receipts.usual_delay_s

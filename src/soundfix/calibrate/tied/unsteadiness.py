@@ -24,7 +24,7 @@ _FEWEST_ARRAYS = 4  # Fewer that are early may have wrong ties.
 # Of so many sounds' sightings, right clocks make a smaller share than this early by so many sigmas. Near
 # the border between two links a few are very early. On it, the sound's fit leaves many that are slightly so.
 _EARLY_TESTS = (_SOUNDS, 0.03, 3.0), (8, 0.05, 2.0)
-_COVERED_SHARE = 0.6  # Neighbours are out alike, so only this share of the gap, as a sigma, covers a fix.
+COVERED_SHARE = 0.6  # Neighbours are out alike, so only this share of the gap, as a sigma, covers a fix.
 
 
 def unsteadiness_s(evidence: Evidence) -> float:
@@ -32,7 +32,7 @@ def unsteadiness_s(evidence: Evidence) -> float:
     if not len(sounds := evidence.sounds[-_SOUNDS:]) or np.ptp(sounds["time_s"]) < _QUIET_S:
         return 0.0
     gaps_s = [_early_s(evidence, *test) for test in _EARLY_TESTS]
-    return _COVERED_SHARE * max(*gaps_s, float(sounds["twin_s"].max()))
+    return COVERED_SHARE * max(*gaps_s, float(sounds["twin_s"].max()))
 
 
 def note_twins(evidence: Evidence, heard: Association) -> None:
