@@ -8,7 +8,6 @@ import pytest
 from soundfix.model.calibration import ClockIndex
 from tests.support.calibrate.driving import calibrated
 from tests.support.calibrate.plain import Plain
-from tests.support.open_bugs import open_bug
 
 LARGER, SMALLER, END_S = range(25), range(25, 45), 420.0
 
@@ -41,11 +40,9 @@ def test_all_arrays_stay_calibrated_and_no_report_comes_before_its_sound(slow, l
     assert len(calibrated(drive.last)) == len(LARGER) + len(SMALLER)
 
 
-def test_a_smaller_half_on_a_slower_link_is_joined():
-    assert len(driven(SMALLER, 15).last.frames) == 1
-
-
-@open_bug("journal/bugs/rare-faults-in-any-order.md")
-@pytest.mark.parametrize(("slow", "lag_s"), [(LARGER, 15), (SMALLER, 50)])
-def test_a_larger_or_far_slower_half_is_joined(slow, lag_s):
-    assert len(driven(slow, lag_s).last.frames) == 1
+@pytest.mark.parametrize(("slow", "lag_s"), [(LARGER, 15), (SMALLER, 15), (SMALLER, 50)])
+def test_the_halves_are_joined_on_the_time_of_the_faster(slow, lag_s):
+    drive = driven(slow, lag_s)
+    delays_s = drive.reports["received_s"] - ClockIndex(drive.last.clocks).read(drive.reports)[1]
+    assert len(drive.last.frames) == 1
+    assert np.nanmax(np.abs(delays_s - lag_s * np.isin(drive.reports["array"], slow))) < 1

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.clocks.receipts.radio_delay import FAST_SHARE
 from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.merge.aligner import Aligner, Unaligned
@@ -22,6 +23,7 @@ from soundfix.calibrate.merge.rigid_fit import RigidFit
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import is_large
+from soundfix.calibrate.state.sim3 import Sim3
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Ints, Mask, Table
@@ -139,24 +141,23 @@ class Merger:
 
     def _try(self, frame: int, effort: Effort) -> bool:
         for host in self._larger(frame)[:_HOSTS]:
-            found = self._align(frame, host, 0.0, effort)
+            found, link_s = self._align(frame, host, 0.0, effort), 0.0
             if isinstance(found, Unaligned) and (link_s := self._link_s(frame, host)):
                 found = self._align(frame, host, link_s, effort)
             if not isinstance(found, Unaligned):
                 if not self._end_straggler(found):
-                    self._absorb(frame, host, found)
+                    self._absorb(frame, host, found, link_s)
                 return True
         return False
 
     def _link_s(self, frame: int, host: int) -> float:
-        """Return the lag of a frame on a slower link than the host's, if it is safe to join them; or 0.
+        """Return how much slower the host's link is than a frame's, if the two can keep one time; or 0.
 
-        The joined frame keeps the time of its median array. Were that a slow one, the fast arrays' reports
-        would come before their sounds, and be lost.
+        That is the faster link's, and a few arrays cannot hold a whole frame to it.
         """
-        if 2 * len(self._working_map.members(host)) <= self._num_linkable():
-            return 0.0
-        return min(link_lag_s(self._sounds(frame), self._sounds(host)), 0.0)
+        link_s = link_lag_s(self._sounds(frame), self._sounds(host))
+        num_own, num_other = (len(self._working_map.members(each)) for each in (frame, host))
+        return link_s if link_s < 0 or num_own > FAST_SHARE * (num_own + num_other) else 0.0
 
     def _num_linkable(self) -> int:
         return int(np.count_nonzero(self._working_map.arrays["num_reports"] >= MIN_REPORTS))
@@ -214,7 +215,8 @@ class Merger:
 
     def _withhold(self, frame: int) -> None:
         working_map, guest = self._working_map, self._sounds(frame)
-        shared = (shared_places_m(guest, self._sounds(host)) for host in self._larger(frame))
+        hosts = map(self._sounds, self._larger(frame))
+        shared = (shared_places_m(guest, host, link_lag_s(guest, host)) for host in hosts)
         shared_m = np.concatenate([np.zeros((0, 2)), *shared])
         rows = np.flatnonzero(working_map.frame_of_placements() == frame)
         away_m = KDTree(shared_m).query(working_map.placements["position_m"][rows, :2])[0]
@@ -228,7 +230,7 @@ class Merger:
     def _sounds(self, frame: int) -> Table:
         return self._evidence.landmarks.compress(self._evidence.landmarks["frame"] == frame)
 
-    def _absorb(self, frame: int, host: int, found: RigidFit) -> None:
+    def _absorb(self, frame: int, host: int, found: RigidFit, link_s: float) -> None:
         host_from_guest, shift_s = found.alignment
         working_map = self._working_map
         working_map.transform(frame, host_from_guest)
@@ -236,7 +238,21 @@ class Merger:
         working_map.shift_time(frame, shift_s, was_right=not is_guessed)
         self._evidence.transform(frame, host_from_guest, shift_s, into=host)
         self._open_seam(frame, host, found)
+        if link_s and not is_guessed:
+            self._keep_faster_time(frame, host, -shift_s)
         working_map.absorb_frame(frame, host)
+
+    def _keep_faster_time(self, frame: int, host: int, slower_s: float) -> None:
+        """Put two aligned frames on the time of the faster link, given how much slower the guest's is.
+
+        On the other time, the fast arrays' reports would come before their sounds, and be lost.
+        """
+        working_map, shift_s = self._working_map, min(slower_s, 0.0)
+        for each, lag_s in ((frame, slower_s - shift_s), (host, -shift_s)):
+            arrays = np.flatnonzero(working_map.frame_of_arrays() == each)
+            working_map.radio.links.add_lag(arrays, lag_s, working_map.radio.usual_s)
+            working_map.shift_time(each, shift_s)
+        self._evidence.transform(host, Sim3(), shift_s)
 
     def _open_seam(self, frame: int, host: int, found: RigidFit) -> None:
         """Loosen the guest's arrays beside the host, so that a pass matches sounds across the misfit."""

@@ -10,7 +10,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 # Frames are on the service's clock to within the first. With no times of receipt, it is the second.
 _USUAL_LAG_S = 0.4
 _LONGEST_LAG_S = 3.5
-_LONGEST_LINK_S = 20.0  # one map does not stay whole with many arrays on a link that is slower by more
+_LONGEST_LINK_S = 60.0  # no link holds every report for longer, and each for just as long
 _SAME_LAG_S = 0.12  # of two doubles; a sound that is placed too far off is also too early
 _MAX_COINCIDENCES = 150_000  # bounds the work on a large frame
 # Sounds are compared in squares of about one earshot, and only the guest's newest so many.
@@ -27,12 +27,15 @@ TELLING_SOUNDS = _MIN_SHARED / _SHARED_SHARE
 """A frame with fewer sounds can share more than that share of them, and yet too few to show it."""
 
 
-def shared_places_m(guest: Table, host: Table) -> Floats:
+def shared_places_m(guest: Table, host: Table, link_s: float = 0.0) -> Floats:
     """Return (n, 2): where the guest locates sounds that the host does too, if those are more than a few.
 
-    It counts near coincidences by the square that each frame puts the sound in.
+    It counts near coincidences by the square that each frame puts the sound in. `link_s` is the lag
+    that `link_lag_s` gives.
     """
-    in_guest, in_host = _coincidences(guest := guest[-_MAX_SHARED_SOUNDS:], host, _LONGEST_LAG_S)
+    guest = guest[-_MAX_SHARED_SOUNDS:].copy()
+    guest["time_s"] += link_s * (abs(link_s) > _LONGEST_LAG_S / 2)
+    in_guest, in_host = _coincidences(guest, host, _LONGEST_LAG_S)
     squares = (
         np.column_stack([guest["position_m"][in_guest, :2], host["position_m"][in_host, :2]]) // _SQUARE_M
     )

@@ -61,7 +61,7 @@ class Tracker:
     @property
     def wait_s(self) -> float:
         """How long after a report the rest of its sound has arrived."""
-        return _FLIGHT_SPREAD_S + max(self._working_map.radio.slow_s, _LEAST_RADIO_WAIT_S)
+        return _FLIGHT_SPREAD_S + max(self._working_map.radio.slowest_s, _LEAST_RADIO_WAIT_S)
 
     def advance(self, now_s: float, effort: Effort, is_alert: bool = False) -> list[Association]:
         """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes.

@@ -66,6 +66,12 @@ class Radio:
         return float(self._delays_s[4])
 
     @property
+    def slowest_s(self) -> float:
+        """The same, unless some link is known to be too slow for its delays to count among those."""
+        longest_s = self.links.longest_s
+        return max(self.slow_s, longest_s * (longest_s > LONGEST_DELAY_S))
+
+    @property
     def sigma_s(self) -> float:
         """The error of a clock read from receipts. More reports do not help, as each link has its own lag."""
         return max(float(self._delays_s[3] - self._delays_s[1]), _LEAST_SIGMA_S)

@@ -15,11 +15,12 @@ LONGEST_LAG_S = 4.0
 """Reports that are later than usual by more than this are not tracked. A whole site's is taken for a step."""
 LAG_DOUBT = 0.5
 """The share of a lag by which a clock that allows for it is unsure, since it may have ended."""
+FAST_SHARE = 0.25
+"""Of the links. Fewer that seem faster than the rest may be clocks that are ahead."""
 
 _KEPT = 3
 _ALIKE_SHARE = 0.5  # of a lag; delays that differ by more are those of reports that were held up
 _STEADY_S = 10.0  # the reports of one stall all come within this
-_FAST_SHARE = 0.25  # of the links; fewer that seem faster than the rest may be clocks that are ahead
 _LINK = np.dtype(
     [
         ("count", "i8"),
@@ -51,6 +52,16 @@ class Links:
             self._rows["count"], self._rows["delays_s"] = _KEPT, usual_s
             self._rows["delays_s"][lags["array"]] = lags["delay_s"][:, None]
 
+    def add_lag(self, arrays: Ints, lag_s: float, usual_s: float) -> None:
+        """Take some links to be so much slower than their own receipts showed, as sounds have proved."""
+        delays_s = usual_s + self.lags_s(arrays, usual_s) + lag_s
+        self._rows["count"][arrays], self._rows["delays_s"][arrays] = _KEPT, delays_s[:, None]
+
+    @property
+    def longest_s(self) -> float:
+        """The steady delay of the slowest link."""
+        return float(self._rows["delays_s"][self._rows["count"] >= _KEPT].min(axis=1).max(initial=0.0))
+
     def follow_clocks(self, num_arrays: int, present: Table) -> None:
         """Forget the arrays whose clocks were replaced within a boot. Until then a step passes for a lag."""
         rows, arrays = widened(self._rows, num_arrays), present["array"]
@@ -77,7 +88,7 @@ class Links:
         rows = self._of(arrays)
         if not len(known := rows[rows["count"] >= _KEPT]):
             return np.zeros(len(arrays), bool)
-        fast_s = np.quantile(np.median(known["delays_s"], axis=1), _FAST_SHARE, method="higher")
+        fast_s = np.quantile(np.median(known["delays_s"], axis=1), FAST_SHARE, method="higher")
         return self.lags_s(arrays, float(fast_s)) > 0
 
     def lags_s(self, arrays: Ints, usual_s: float) -> Floats:

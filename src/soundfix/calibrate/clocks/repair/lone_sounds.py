@@ -15,6 +15,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.filters.receipts import CLOCK_SIGMAS, receipt_sigma_s
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report, read_by_runs
+from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.clocks.repair.queues import LONGEST_HELD_S, REACH_M
 from soundfix.calibrate.resect.search import DRIFT_SIGMA, pile_sizes
 from soundfix.calibrate.state.association import Association
@@ -99,6 +100,8 @@ class LoneSounds:
         frames, mapped = working_map.frame_of_arrays(), working_map.placement_states() > PlacementState.ROUGH
         mapped &= ~np.isin(frames, frames[working_map.are_unanchored()])
         mapped &= working_map.clock_states() != ClockState.FRESH
+        # Only sounds can have shown so slow a link, and its reports are never to be read at their receipts.
+        mapped &= working_map.radio.links.lags_s(np.arange(len(watched)), 0.0) < LONGEST_DELAY_S
         since_s = np.where(
             mapped, np.append(working_map.placements["from_s"], 0)[watched["placement"]], np.inf
         )
