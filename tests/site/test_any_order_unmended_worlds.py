@@ -1,6 +1,7 @@
 """Worlds of `test_any_order.py` that each have, or had, one wrong line."""
 
 import functools
+from collections import Counter
 
 import pytest
 
@@ -20,14 +21,16 @@ def test_a_first_line_that_has_one_report_of_another_shot_is_within_its_bounds()
 
 
 @functools.cache
-def faults_of_a_slower_half():
-    return faults_of(troubles.draw(11212, (*troubles.TROUBLES, "slow link")))
+def with_a_slower_half():
+    return Played(troubles.draw(11212, (*troubles.TROUBLES, "slow link")))
 
 
 def test_two_halves_whose_links_are_14_s_apart_join_again():
-    assert len(faults_of_a_slower_half().get("doubled", ())) < 20
+    assert len(with_a_slower_half().faults_at_the_end().get("doubled", ())) < 20
 
 
-@open_bug("journal/bugs/rare-faults-in-any-order.md")
-def test_a_link_that_turns_14_s_slower_for_half_the_arrays_in_quiet_weeks_doubles_no_shots():
-    assert "doubled" not in faults_of_a_slower_half()
+def test_the_copies_that_a_link_14_s_slower_leaves_from_quiet_weeks_say_so():
+    """Until shared sounds show the link, each is just like a second shot that only the other arrays heard."""
+    played = with_a_slower_half()
+    unmarked = [each for each in played.standing if each.report_ids and not each.location.may_repeat]
+    assert max(Counter(played.shot(each)[0] for each in unmarked).values()) == 1

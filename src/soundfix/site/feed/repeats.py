@@ -38,7 +38,7 @@ _RETRIGGER_S = 0.7  # Few detectors that fire again in a shot's tail take longer
 _MOST_QUIET_EVENTS = 20  # Among more in some seconds, the arrays soon learn their own gaps.
 _SETTLED_S = 10.0  # By this time after its first line, an event has all its prompt reports.
 _HIDDEN_STEP_S = 4.0  # The receipts of even a slow radio show a longer step.
-_LOUD_REPORTS = 6
+_LOUD_REPORTS = 9  # of both events
 _RECENT_SOUNDS, _RECENT_INCIDENTS = 4, 2000
 _MOST_COMPARED = 2  # Each look costs a job. A step that makes more is soon found, and swept.
 
@@ -142,7 +142,8 @@ class Repeats:
 def _may_be_one(new: Revision, other: Revision) -> bool:
     """A faint sound may share no array with its neighbours by chance, so it counts only at about one time."""
     apart_s = abs((new.location.time or 0.0) - (other.location.time or 0.0))
-    return apart_s < _HIDDEN_STEP_S or (apart_s < LONGEST_FALL_S and len(other.report_ids) >= _LOUD_REPORTS)
+    is_loud = len(new.report_ids) + len(other.report_ids) >= _LOUD_REPORTS
+    return apart_s < (LONGEST_FALL_S if is_loud else _HIDDEN_STEP_S)
 
 
 def _may_be_remains(line: Location, other: Location) -> bool:
