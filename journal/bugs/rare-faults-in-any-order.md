@@ -78,5 +78,5 @@ An independent test of that fix (by a model) found two regressions in cold start
 - **Figures.** Eight of the test's worlds with a slower larger half lose no shot, where the first fix lost 318 and 472cb4e9 none. They double about 30% of shots, as 472cb4e9 does. The world that was joined 230 m out has 2 misses.
   Three of its worlds with a slower smaller half still join, and double 1 shot against 678. Seed 11212 leaves 9 shots doubled, 9 misdated and one lost. The six quiet worlds were not run again.
 - **Tried in vain.** Shifting a slower host onto its guest's time still lost 2 or 3 shots in two worlds of three, and most lines of those two were dated late.
-- **What is left.** Some copies from before the frames join stay. Halves stay apart if the slower is not the smaller, or is over 20 s slower.
-- **Tests.** `tests/site/test_any_order_unmended_worlds.py` and `tests/calibrate/test_unequal_links.py` have the joining, and expected failures for what is left. `tests/calibrate/test_aligner.py` has the lag that is counted once.
+- **What is left.** Some copies from before the frames join stay. Halves stayed apart if the slower was not the smaller, or was over 20 s slower. [That is mended](../a-delay-for-each-link.md).
+- **Tests.** `tests/site/test_any_order_unmended_worlds.py` and `tests/calibrate/test_unequal_links.py` have the joining. `tests/calibrate/test_aligner.py` has the lag that is counted once.

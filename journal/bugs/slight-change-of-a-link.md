@@ -19,3 +19,5 @@
 **That fix is undone, and the bug is open.** A second independent test (by a model) made a link 0.25 s slower for half of every three hours. The changes that were put down to the link did not cancel,
 so those clocks were 7.5 s out after three days, and 29 of 69 shots stood twice. Probably the short runs had too few receipts to show the steps back. Snapping each change to a delay that the link has had, and
 bounding the sum that no sound has confirmed, have not been tried. The code and its tests are in commit eb575016. `test_a_slight_delay_that_comes_and_goes_does_not_add_up` fails with it.
+
+**It is in use again, and the bug is closed.** [A delay for each link](../a-delay-for-each-link.md) says what made the changes add up.

@@ -28,4 +28,4 @@ Worlds with deaf volleys, with steps alone, or with delays spread evenly over a 
 ## What is left
 
 - Until two sounds have been shared, one that only the slow arrays heard is dated late, beyond its bounds. Its reports are just those of a later shot on a fast link, so only stated ages could show it. Not all such lines are revised afterwards.
-- Only one slower link is learned. With a third, or with a delay of over 4 s, times can stay outside their bounds. `test_sounds_show_two_links_that_have_always_been_slower` is expected to fail.
+- [Any number of links](../a-delay-for-each-link.md) is now learned, but no delay of over 4 s.

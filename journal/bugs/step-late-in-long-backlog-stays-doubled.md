@@ -35,17 +35,18 @@
 
   In the last world, 9 of those reports now have no clock, against none. Four worlds with no step, or a step just before
   or after the outage, have no misdated report either way.
-- **What is left.**
+- **What was left.** The first two are mended now.
   1. The stretch of a step of under a second reaches back over 60 prompt reports. If fewer are held, it begins at the first,
      which comes after the backlog. That array's backlog then stays on the old clock, as in seeds 1, 71 and 74.
   2. With seed 1, a step of 3 s and an outage until 1,100 s, one array's step is left at 1,034 s, and its stretch no longer
-     reaches back. That misdates 1,471 of 50,229 reports, with the landmarks or without. The cause was not traced.
+     reaches back. That misdates 1,471 of 50,229 reports, with the landmarks or without. A heartbeat at the end of that array's backlog had passed for a live delivery by the old clock.
   3. The landmarks hold only about 3,000 sounds more than ten an array, so a longer outage can outlast them too.
 - **Tried for the first.** In `Stretch.of`, `[::-1][_SLIGHT_REPORTS - 1 :][:1]` in place of `[-_SLIGHT_REPORTS:][:1]` keeps the
   backlog in the stretch. Seeds 1, 71 and 74 then have 17, 6 and 4 misdated reports, and the expected failure passes. With a
   step of 0.15 s, reports that are out by over half of it fall from 17,543 to 6,386. It also changes the stretches of quiet
-  sites, and the worlds of `test_any_order_*.py` were not run to the end with it, so it is not in the product.
+  sites, but the worlds of `test_any_order_*.py` keep their results with it, so it is now in the product.
 - **Other worlds.** On a slow radio, a step of 2 s leaves 3 doubled and 5 misdated of 1,993, against 85 and 149. Where all
   arrays are cut off and each steps by its own amount, misses rose from 0 to 4 of 247, and from 0 to 1 of 255. In the first,
   fix 5 chooses a common offset that differs by 16 ms. Recall and ellipses are the same there. An outage alone is unchanged.
-- **Test.** `tests/calibrate/test_steps_in_long_backlogs.py` has one for each cause, and expected failures for the first two that are left.
+- **Test.** `tests/calibrate/test_steps_in_long_backlogs.py` has one for each cause, and an expected failure for the third that is left.
+  With both mends, new seeds with steps of 0.45, 2.5 and -0.6 s in outages of about 20 minutes leave 0.2, 1.1 and 0.02% misdated. Seed 79 still leaves 17%.

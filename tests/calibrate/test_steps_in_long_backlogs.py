@@ -9,6 +9,7 @@ from soundfix.calibrate.validate.checker import Checker
 from soundfix.simulator.scenario import Radio
 from tests.support.calibrate.driving import Drive, central, grove, true_xy
 from tests.support.calibrate.outages import Troubles
+from tests.support.open_bugs import open_bug
 
 busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
 
@@ -83,3 +84,10 @@ def test_every_array_s_step_is_dated_though_they_are_found_at_different_times():
     arrays = central(world := busy_grove(duration_s=1250.0), 12)
     troubles = Troubles(world).step(200, 3.0, arrays).cut_off(150, 1100, per_s=30, arrays=arrays)
     assert troubles.share_right(Drive(world, troubles.reports).until(1250).last, 150, 1100) > 0.99
+
+
+@open_bug("The step is older than all the landmarks, so its lines only keep wide bounds")
+def test_a_step_early_in_an_outage_of_over_half_an_hour_is_dated():
+    arrays = central(world := grove(79, duration_s=2350.0, num_arrays=36, events_per_array_s=4 / 36), 12)
+    troubles = Troubles(world).step(250, 1.0, arrays).cut_off(150, 2200, per_s=30, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(2350).last, 150, 2200, 0.2) > 0.99
