@@ -26,7 +26,7 @@ The fault model is that of [rejoining](rejoining.md): a minority of the disks ma
 **No race leaves fewer voters.** etcd cannot make a removal depend on the list of members. Suppose n1 decides to remove n3 and is then paused. n3 returns, n2 restarts and removes itself,
 and n1's request lands. n1 would then acknowledge alone. So every removal that no operator asked for first takes a lease whose id is a hash of the members' ids, and whose length names one of them.
 etcd grants each id once. The remover then checks that the list still holds. All removals from one list therefore name one member, and a late copy is harmless, since ids are never used again.
-A choice is never withdrawn, because its request may still land. If its maker crashed, the next replica that restarts carries it out.
+A choice is never withdrawn, because its request may still land. If its maker has left it, the others carry it out as soon as all vote, or else the next replica that restarts does.
 
 **A restart passes over the silent replica only on proof.** All members of the newest list must answer, with that same list and no change pending. A later change would be on a majority
 of them, which is more disks than can be old.
@@ -49,6 +49,17 @@ The disks must now also agree on how many members have ever been removed.
 
 ## The trade-off
 
+The price is a short time at a replica's return in which the site could not lose another. `python -m bench.returning_vote --rounds 6` times it on three whole nodes
+that take a steady stream of reports. It ran on a shared 32-core machine at a load of 25 to 35, with etcd 3.4.23.
+
+| From its return until it counts, median and worst | Vote kept | Vote taken |
+|---|---|---|
+| It was paused | 0.14 and 0.17 s | 0.62 and 1.05 s |
+| It was killed, and starts again | 4.2 and 5.5 s | 4.1 and 4.3 s |
+
+The first version began to rejoin only 1.3 to 6.3 s after a pause. A member that learns of its removal takes up to five seconds to exit, and the node then waited another.
+The node now asks the others whether it has a place as soon as its own member shows no majority, and kills the member if it has none. On a slow link, the learner's copy of the log adds to this.
+
 | Failure | With the vote kept | With the vote taken |
 |---|---|---|
 | A replica has been dead for ten minutes, and the power fails or a node restarts. | The site stops until `recover --without`. | It resumes. |
@@ -63,6 +74,9 @@ Setting `log.take_vote_after_s = inf` gives the other design.
 ## Wrong guesses
 
 - The lease's check compared only the members' ids. A replica that saw a learner, and then heard that it was no longer joining, removed it just after its promotion. A test of growing to five found that.
+- A choice that nobody carried out was taken to need a crash within milliseconds, and was left for the next restart. The first run of `bench.promises.local` made one with no crash. A voter's probes had not yet
+  noticed a replica's return, so it chose that replica's new learner, and then drew back because the learner had got its name. No vote could be taken after that, and the next restart removed the healthy
+  leader, which stopped the site for 3 s. The taker now asks the silent node once more, and a choice that stands is carried out while it costs nothing.
 - A removed member was taken to have a shorter log than the voters. It can hold its own removal as its last entry, and then kept the turn of an empty disk for ever.
 - A node that had been stopped inside a test went on answering probes, over a connection that was being set up as its port closed. The port now drops those.
 
@@ -70,5 +84,5 @@ Setting `log.take_vote_after_s = inf` gives the other design.
 
 - With two of five silent, no vote is taken, so a power cut needs the command.
 - On five replicas with one place empty, another whose disk is unusable leaves three voters while it rejoins. Records are on two disks until it has.
-- The operator's `--without` and `--remove` take no lease, so that a stale choice can never block them. A stale choice of a live replica does keep a vote from being taken, until any replica restarts.
+- The operator's `--without` and `--remove` take no lease, so that a stale choice can never block them. If a replica dies before a stale choice of another has been carried out, its vote is not taken.
 - No spare node takes the empty place.

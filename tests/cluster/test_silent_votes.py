@@ -7,12 +7,13 @@ import shutil
 import signal
 
 import pytest
+from aetcd import rpc
 
 from soundfix.cluster.files.keys import any_identity
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import voter
-from soundfix.cluster.quorum.etcd_member import raft_url
+from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.tasks import running
 from tests.support.cluster.logs import append_all, assert_kept, until_waiting, write
@@ -64,7 +65,7 @@ async def until_overdue_and_judged(cluster, monkeypatch, name):
     async def take_and_tell(live, places, replicas, peers, patience_s):
         overdue = [each for each in peers.links.silences_s().values() if each >= patience_s]
         await take(live, places, replicas, peers, patience_s)
-        if peers is cluster.backings[name]._peers and len(overdue) == len(cluster.names) - len(
+        if peers is cluster.backings[name]._peers and len(overdue) >= len(cluster.names) - len(
             cluster.backings
         ):
             judged.set()
@@ -175,6 +176,41 @@ def test_no_vote_is_taken_from_a_replica_that_another_still_hears(check, monkeyp
     check(test, **SOON)
 
 
+def test_no_vote_is_taken_from_a_replica_that_has_returned_since_the_last_probe(check, monkeypatch):
+    async def test(cluster):
+        with monkeypatch.context() as slow:
+            slow.setattr(EtcdMember, "why_too_old", lambda *_: "it is slow to start")
+            await cluster.kill("n3")
+            await write(cluster, "n1", b"without n3", 1)
+            await cluster.start("n3")
+            for name in ("n1", "n2"):
+                cluster.backings[name]._peers.links.silences_s = lambda: {"n3": 3600.0}
+            await until_overdue_and_judged(cluster, monkeypatch, "n1")
+            assert len(await member_urls(cluster.settings)) == 3
+
+    check(test)
+
+
+def test_a_choice_whose_maker_crashed_is_carried_out_while_all_vote(check):
+    async def test(cluster):
+        async with writing(cluster, "n1") as acknowledged, majority_of(cluster, "n1") as live:
+            places = await live.places()
+            chosen = await live.choose_leaver(places, next(place for place in places if place.name == "n3"))
+            while chosen in places:
+                with contextlib.suppress(rpc.AioRpcError):
+                    places = await live.places()
+            await until_members(cluster, *cluster.names)
+        await assert_kept(cluster, acknowledged)
+
+    check(test)
+
+
+@pytest.fixture
+def choices_stand(monkeypatch):
+    monkeypatch.setattr(voter, "finish_removal", lambda *_: asyncio.sleep(0))
+
+
+@pytest.mark.usefixtures("choices_stand")
 def test_of_two_removals_that_were_decided_on_one_list_only_one_lands(check):
     async def test(cluster):
         ports = cluster.backings["n1"]._peers.etcd
@@ -191,6 +227,7 @@ def test_of_two_removals_that_were_decided_on_one_list_only_one_lands(check):
     check(test)
 
 
+@pytest.mark.usefixtures("choices_stand")
 def test_a_replica_rejoins_though_another_was_chosen_to_leave_by_a_node_that_then_crashed(check):
     async def test(cluster):
         async with majority_of(cluster, "n1") as live:

@@ -30,6 +30,7 @@ _FEWEST_VOTERS = 3
 _SEARCHES = 8
 _GOING_ON_S = 90.0  # Replicas resume in seconds, or within a minute by satellite.
 _ASK_EVERY_S = 0.2
+_NOTICING_S = 20.0  # A voter says within this long that it has lost its majority.
 _STOPPING_S = 30.0  # A node has stopped answering this long after it was told to begin a log.
 _BEGINNING_S = 3600.0  # It copies all of history meanwhile.
 
@@ -46,14 +47,13 @@ async def go_on_without(
     if len(left) < majority(len(settings.replicas)):
         raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
-        is_serving = any(each and each.voting for each in (await peers.progress(left)).values())
         holdings = await peers.holdings(settings.replicas)
         if silent := [node.name for node in left if holdings[node.name] is None]:
             raise InputError(f"{', '.join(silent)} must be running, but did not answer")
         if not accept_loss and may_lose(holdings):
             raise InputError(_why_lossy(holdings))
         try:
-            if not is_serving and None in holdings.values() and needs_new_log(holdings):
+            if None in holdings.values() and needs_new_log(holdings) and await _has_stopped(peers, left):
                 await _begin_log(peers, settings.node(best_source(holdings)), holdings, trust_clock)
             for node in left:
                 await peers.tell_to_go_on(node, lost)
@@ -110,6 +110,16 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
 def _replicas_but(settings: Settings, names: Sequence[str]) -> list[NodeSettings]:
     nodes = [settings.node(name) for name in names]
     return [node for node in settings.replicas if node not in nodes]
+
+
+async def _has_stopped(peers: Peers, left: Sequence[NodeSettings]) -> bool:
+    """Returns whether none has a majority. The lost replica may be out of only this machine's reach."""
+    deadline_s = time.monotonic() + _NOTICING_S
+    while any(each and each.voting for each in (await peers.progress(left)).values()):
+        if time.monotonic() > deadline_s:
+            return False
+        await asyncio.sleep(_ASK_EVERY_S)
+    return True
 
 
 async def _begin_log(

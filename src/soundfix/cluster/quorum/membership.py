@@ -77,6 +77,11 @@ class Majority:
         present = sorted(await self.places(), key=lambda place: place.id)
         return present[index] if index < len(ids) and {*present} == {*places} else None
 
+    async def find_leaver(self, places: Sequence[Place]) -> Place | None:
+        """Returns the one that has been chosen from these places, if any."""
+        is_chosen = _lease_of_list(places) in await self._leases()
+        return await self.choose_leaver(places, places[0]) if is_chosen else None
+
     async def forget_leaver(self, places: Sequence[Place]) -> None:
         """Only once the chosen place has been removed."""
         request = rpc.LeaseRevokeRequest(ID=_lease_of_list(places))
@@ -93,8 +98,12 @@ class Majority:
 
     async def dismissed(self, urls: Iterable[str]) -> set[str]:
         """Returns those of which there is such a record. It is as fresh as the last `places`."""
+        leases = await self._leases()
+        return {url for url in urls if _lease_of(url) in leases}
+
+    async def _leases(self) -> set[int]:
         answer = await self.via.lease.LeaseLeases(rpc.LeaseLeasesRequest(), timeout=self.timeout_s)
-        return {url for url in urls if any(_lease_of(url) == lease.ID for lease in answer.leases)}
+        return {lease.ID for lease in answer.leases}
 
     async def readmit(self, url: str) -> None:
         await self.via.lease.LeaseRevoke(rpc.LeaseRevokeRequest(ID=_lease_of(url)), timeout=self.timeout_s)

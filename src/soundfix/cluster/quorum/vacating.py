@@ -31,6 +31,14 @@ async def make_way(
     return Wait(f"{leaver.name or leaver.url} gives up its place first. If this lasts, start every replica")
 
 
+async def finish_removal(live: Majority, places: Sequence[Place], replicas: Roster, peers: Peers) -> None:
+    """Carry out a choice that its maker has left, now that all vote. Later it could cost the majority."""
+    if (leaver := await live.find_leaver(places)) is not None:
+        answers = await replicas.ask(replicas.others)
+        if leaver.name in answers and sum(each.voting for each in answers.values()) == len(replicas.others):
+            await peers.etcd.vacate(live, places, leaver)
+
+
 async def take_silent_vote(
     live: Majority, places: Sequence[Place], replicas: Roster, peers: Peers, patience_s: float
 ) -> None:
@@ -50,7 +58,8 @@ async def take_silent_vote(
         if each.voting and name in each.unheard and each.replicas == replicas.urls
     }
     if (
-        agreeing == {node.name for node in replicas.others} - {name}
+        name not in answers
+        and agreeing == {node.name for node in replicas.others} - {name}
         and not any(place.learner for place in places if place != silent)
         and not await peers.etcd.members([silent.url])
         and await peers.etcd.vacate(live, places, silent) == silent

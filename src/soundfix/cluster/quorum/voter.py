@@ -48,7 +48,7 @@ from soundfix.cluster.quorum.rejoin import (
     strangers,
 )
 from soundfix.cluster.quorum.roster import Roster
-from soundfix.cluster.quorum.vacating import make_way, take_silent_vote
+from soundfix.cluster.quorum.vacating import finish_removal, make_way, take_silent_vote
 from soundfix.cluster.tasks import running
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.etcd_log import ORIGIN_REVISION, LogReplaced, write_origin
@@ -418,6 +418,7 @@ class Voter:
                 self.unlisted = sorted(voters - self._replicas.urls.keys())
                 if given_up & voters:
                     save_given_up(folder, given_up - voters)
+                await finish_removal(live, places, self._replicas, self._peers)
                 patience_s = self._settings.log.take_vote_after_s
                 await take_silent_vote(live, places, self._replicas, self._peers, patience_s)
 
