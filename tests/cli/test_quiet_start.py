@@ -48,14 +48,14 @@ def test_a_quiet_forest_locates_its_shots_from_the_day_of_the_drop(tmp_path, tes
     assert figures["misses"] <= 0.05 and not figures["ghosts"]
 
 
-def test_a_busy_site_is_located_by_its_ties_until_sounds_have_made_their_own_map(tmp_path):
+def test_a_busy_site_with_fixes_is_located_within_half_a_minute_and_in_one_frame(tmp_path):
     run("simulate", "grove", "--seed", 5, "--duration", 150, "--fixes", 0.9, "--out", tmp_path)
     run("replay", tmp_path / "reports.jsonl", "--out", tmp_path / "result", "--ties", tmp_path / "ties.csv")
     figures = json.loads(run("score", tmp_path, tmp_path / "result", "--json"))
     lines = map(json.loads, (tmp_path / "result/locations.jsonl").read_text().splitlines())
     located = [line for line in lines if line["status"] == "located"]
     assert located[0]["published"] < load_world(tmp_path).header.start + 30
-    assert list(dict.fromkeys(line["frame"][0] for line in located)) == ["s", "f"]
+    assert {line["frame"] for line in located} == {"f1"}
     assert figures["misses.all"] <= 0.05 and figures["order.breaches"] == 0
 
 

@@ -26,6 +26,7 @@ from soundfix.calibrate.mapping.initializer import Initializer
 from soundfix.calibrate.mapping.reassociate import Reassociator, unsettled_frames
 from soundfix.calibrate.mapping.refine import Refiner, Step
 from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
+from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.merge.merge import Merger
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.repair.registrar import Registrar
@@ -43,7 +44,7 @@ from soundfix.calibrate.validate.confirmation import Confirmation
 from soundfix.calibrate.validate.reboots import Reboots
 from soundfix.calibrate.workers import InProcess, Workers
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.calibration import Calibration, Refusal
+from soundfix.model.calibration import MIRROR, Calibration, Refusal
 from soundfix.model.report import Roster
 from soundfix.model.tables import joined
 from soundfix.model.tie import Tie
@@ -104,6 +105,7 @@ class Calibrator:
     ) -> None:
         working_map, evidence, workers = WorkingMap.resume(previous), SoundReservoir(), workers or InProcess()
         intake = self._intake = Intake(working_map)
+        self._evidence = evidence
         self._working_map, self._coarse, self._unpadded = working_map, CoarseTimes(), UnpaddedTimes()
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
@@ -125,6 +127,7 @@ class Calibrator:
         self._registrar = Registrar(working_map, intake, evidence, stages.registration)
         self._publisher = Publisher(working_map, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
+        self._is_left_handed = options.left_handed
         self._previous: Calibration | None = previous
 
     def observe(self, reports: Table) -> Table:
@@ -153,6 +156,30 @@ class Calibrator:
         self._tied = {tie.array for tie in ties}
         self._due_s = -math.inf
 
+    def set_known(self, known: Known) -> None:
+        """Say what a map may start from. It is used only as far as sounds bear it out."""
+        if self._is_left_handed:
+            places = known.places.copy()
+            places["position_m"] *= MIRROR
+            places["frame_from_array"] *= MIRROR[:, None]
+            known = known._replace(places=places)
+        self._initializer.tied_start.known = known
+
+    def start_again(self, first_id: int) -> bool:
+        """Drop the map, and make the next from the reports from this id on. It cannot while a solve runs."""
+        if self._refiner.busy:
+            return False
+        working_map = self._working_map
+        working_map.drop(np.ones(len(working_map.placements), bool), -math.inf)
+        working_map.begin_again(np.arange(len(working_map.arrays)), first_id, self._intake.since(first_id))
+        working_map.examine_soon(slice(None))
+        self._evidence.prune(working_map)
+        self._evidence.landmarks = self._evidence.landmarks[:0]
+        self._initializer.tied_start.forget()
+        self._reshaped()
+        self._listen_s = self._due_s = -math.inf
+        return True
+
     def note_uptime(self, now_s: float, uptime_s: float) -> None:
         """Take the service's time, and the same moment by a clock that nothing sets or slews."""
         self._working_map.radio.shared_lags.note_uptime(now_s, uptime_s)
@@ -161,6 +188,11 @@ class Calibrator:
     def heard_s(self) -> Floats:
         """By array: the site time of the last sound that bore its placement out."""
         return self._working_map.gaps.heard_s
+
+    @property
+    def _is_starting(self) -> bool:
+        """Whether its first map waits only for the reports that a vote on headings needs."""
+        return self._initializer.tied_start.is_gathering and not self._working_map.frames()
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""
@@ -181,7 +213,12 @@ class Calibrator:
         elif now_s < self._due_s:
             return Round(None, effort.spent_s, min(self._due_s - now_s, self._rounds.eager_pause_s))
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
-        if now_s >= self._listen_s or self._repairer.awaits_clocks or self._reassociator.due:
+        if (
+            now_s >= self._listen_s
+            or self._repairer.awaits_clocks
+            or self._reassociator.due
+            or self._is_starting
+        ):
             self._listen(now_s, effort)
             steps += self._register_frames(now_s, effort)
             steps += self._adjust(now_s, effort)
@@ -232,7 +269,7 @@ class Calibrator:
         return (
             []
             if self._refiner.busy or unsettled_frames(self._working_map)
-            else self._initializer.link(now_s, effort)
+            else self._initializer.register(now_s, effort)
         )
 
     def _adjust(self, now_s: float, effort: Effort) -> list[Step]:
@@ -278,7 +315,12 @@ class Calibrator:
         """Return how long to wait for the next run."""
         if self._reassociator.due and not self._refiner.busy:
             return 0.0
-        if self._registrar.behind or self._repairer.behind or self._repairer.awaits_clocks:
+        if (
+            self._registrar.behind
+            or self._repairer.behind
+            or self._repairer.awaits_clocks
+            or self._is_starting
+        ):
             return self._rounds.eager_pause_s
         if (
             self._intake.last_id + 1 - self._intake.first_id_after(now_s - self._rounds.pause_s)

@@ -30,6 +30,7 @@ _LOOSE_SCALE_SIGMA, _OVERRULING_SIGMAS = 0.03, 2.5
 _OVERRULING_TIES, _FEW_TIES = 3, 4
 _GROSS = 64.0  # beyond this a tie is a blunder, and says nothing of the other phones
 _MAX_JURY = 12  # ties among which every pair is tried; any others are then judged by those
+_PLAIN_JURORS = 9  # Of a large survey's jury, so many that agree have no rival, and no more pairs are tried.
 _MAX_HEADING_SIGMA_RAD = 0.3  # beyond it the error is an arc, which no ellipse describes
 _USUAL_TILT_SIGMA_RAD = 0.02  # of the mean top of a hundred arrays, from the vertical
 # A frame whose tilt has this sigma may be a hillside, of up to 35 degrees. So many ties can tell.
@@ -339,7 +340,7 @@ class _Fits:
         groups, jurors = [], self._of(jury)
         for pair in combinations(range(len(jury)), 2):
             groups.append(jurors.grown(pair))
-            if groups[-1].sum() == len(jury):
+            if groups[-1].sum() >= (len(jury) if len(self.weights) < 2 * _MAX_JURY else _PLAIN_JURORS):
                 break
         best = min(groups, key=lambda group: (-group.sum(), jurors.misfit(group) if group.any() else 0))
         # Two ties agree whenever their distance does, so a rival pair may be the true one.

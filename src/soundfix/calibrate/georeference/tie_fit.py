@@ -17,6 +17,7 @@ _MORE_TIES = "; two more ties, well off the line of the others, will settle it"
 # Three ties are also a mirror image if two of them were given each other's names. So more are asked for until
 # this many show it, and this many more than agree with the map as it stands.
 _MIRRORING_TIES, _MIRRORING_LEAD = 4, 2
+_PLAIN_TIES = 24
 _SLIGHT_SHARE = 0.1  # of a tie's variance; a lesser distortion is not worth a second fit
 # Ties that crest shifts should have moved, and did not, leave at least this share of the shifts' variance,
 # since another slope may have swung further than theirs.
@@ -144,6 +145,9 @@ def _explain(fitting: Callable[..., Georeference | None], ties: list[Tie]) -> tu
     fit = fitting(ties)
     if fit is not None and not fit.rejected and fit.doubt == 1:
         return fit, ""
+    # Every large survey has blunders. So many ties that agree, and would not if mirrored, share no fault.
+    if fit is not None and len(ties) - len(fit.rejected) >= _PLAIN_TIES and not fit.is_unchecked:
+        return fit, _NO_AGREEMENT
     image = fitting(ties, mirrored=True) if len(ties) > 2 else None
     plain, mirrored = (
         (len(ties) - len(each.rejected), -each.doubt) if each else (0, 0.0) for each in (fit, image)

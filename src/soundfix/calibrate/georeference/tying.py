@@ -30,7 +30,7 @@ from soundfix.model.report import Roster
 from soundfix.model.tables import find_rows, renumbering
 from soundfix.model.tie import MIRRORED, SWAPPED, Tie, judged
 
-SAME_AXES_M = 50.0  # if new ties move any array further than this, the frame is another one
+SAME_AXES_M = 50.0  # if new ties move any array further than this on the level, the frame is another one
 # Ties are judged by the scale that shaded thermometers in a box give, since a looser one would hide wrong
 # ties. Ties that agree overrule it.
 USUAL_THERMOMETER_ERROR_C = 6.0
@@ -235,7 +235,7 @@ class Tying:
     def _name(self, frame: int, own: Table, motion: Sim3, stated: Frame) -> Frame:
         """Return `stated` under the name that it is due, or the frame as last published if that will do."""
         frame_state, before = self._working_map.frame_states[frame], self._motions.get(frame, motion)
-        moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"])).max()
+        moved_m = np.abs(motion.apply(own["position_m"]) - before.apply(own["position_m"]))[:, :2].max()
         old, self._motions[frame] = frame_state.published, motion
         stated = replace(stated, scale_sigma=frame_state.scale_sigma, founded_s=frame_state.founded_s)
         stated = replace(stated, provisional_sigma_m=PROVISIONAL_SIGMA_M)

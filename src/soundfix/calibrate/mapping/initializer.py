@@ -18,6 +18,7 @@ from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_tu
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.mapping.refine import Step
 from soundfix.calibrate.mapping.scale import assumed_speed
+from soundfix.calibrate.mapping.tied_start import TiedStart
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.effort import Effort, Task
@@ -78,6 +79,29 @@ class Initializer:
         """By array: its number of reports when linking was last tried."""
         self._num_live = 0
         """How many of the wanting arrays then delivered live."""
+        self.tied_start = TiedStart(working_map, intake)
+
+    def register(self, now_s: float, effort: Effort) -> list[Step]:
+        """Start from the known places if a vote is due, and otherwise link."""
+        return self.start_from_places(now_s, effort) or self.link(now_s, effort)
+
+    def start_from_places(self, now_s: float, effort: Effort) -> list[Step]:
+        """Take in the arrays that a vote gives headings, at their known places."""
+        if not len(self.tied_start.known.places):
+            return []
+        speed_mps, scale_sigma = self._speed(now_s)
+        rows, first_id = self.tied_start.vote(speed_mps, now_s, effort)
+        new, shared = rows[self._working_map.arrays["placement"][rows["array"]] == NO_ROW], self._shared(rows)
+        if not len(new):
+            return []
+        if shared.sum() < OVERLAP_ARRAYS:
+            self._found(new, (speed_mps, scale_sigma), first_id, now_s)
+        elif new_from_old := overlay(rows[shared], self._known(rows[shared])):
+            self._lay_over(rows, shared, new_from_old, first_id)
+        new = new[self._working_map.arrays["placement"][new["array"]] != NO_ROW]
+        self.tied_start.note_entered(new["array"])
+        self._working_map.confine_clocks()
+        return [("link", new["array"].astype(np.int64), new["position_m"])] if len(new) else []
 
     def link(self, now_s: float, effort: Effort) -> list[Step]:
         """Link, if the arrays that are wanting have said enough since the last try."""
@@ -125,11 +149,7 @@ class Initializer:
                     continue
                 self._end_refuted(rows[shared], reports, speed_mps, effort)
             if len(rows := rows[arrays["placement"][rows["array"]] == NO_ROW]) >= least:
-                assumed = speed_mps, scale_sigma
-                frame_state = FrameState(
-                    scale_sigma, None, now_s, assumed, NEW_FRAME_PASSES, window_id=first_id, rough=True
-                )
-                self._found(rows, frame_state, speed_mps, now_s)
+                self._found(rows, (speed_mps, scale_sigma), first_id, now_s)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         self._working_map.confine_clocks()
         return steps
@@ -177,11 +197,15 @@ class Initializer:
                 return working_map.speed_mps(frame), sigma
         return assumed_speed(self._options)
 
-    def _found(self, linked: Table, frame_state: FrameState, speed_mps: float, now_s: float) -> None:
+    def _found(self, linked: Table, assumed: tuple[float, float], first_id: int, now_s: float) -> None:
+        speed_mps, scale_sigma = assumed
+        frame_state = FrameState(
+            scale_sigma, None, now_s, assumed, NEW_FRAME_PASSES, window_id=first_id, rough=True
+        )
         placements = recast(linked, PLACED)
         placements["region"] = self._working_map.add_frame(frame_state, rough_air(speed_mps, now_s))
         self._enter(placements, linked, fresh=True)
-        anchor(linked["array"], frame_state.window_id or 0, self._working_map, self._intake)
+        anchor(linked["array"], first_id, self._working_map, self._intake)
 
     def _shared(self, linked: Table) -> Mask:
         """Return the linked arrays that stand in the known frame which has most of them."""

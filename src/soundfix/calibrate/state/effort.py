@@ -15,6 +15,7 @@ class Task(Enum):
     JOINT_SOUND = 3e-3
     LINK_ARRAY = 7e-3
     LINK_PAIR = 2.5e-7
+    HEADING_REPORT = 3e-5
     SOLVE_OBSERVATION = 3.1e-6  # for each iteration
     ASSESS_OBSERVATION = 1.2e-5
     FIT_REPORT = 2.3e-5

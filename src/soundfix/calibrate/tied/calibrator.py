@@ -17,10 +17,12 @@ import numpy as np
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.clocks.receipts.torn_times import TornTimes, without_tears
 from soundfix.calibrate.estimator.estimated_map import EstimatedMap
+from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.contest import Contest
+from soundfix.calibrate.tied.handover import Places
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
 from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.tied.receipts import MEMORY_S
@@ -38,6 +40,10 @@ _LEAST_COVER = 0.5  # Ties for a smaller share of the arrays are too few to star
 _TAKEOVER_SHARE = 0.9
 _TRUE_PAUSE_S = 1.0  # With true clocks, an array's first report waits this long for an epoch that has it.
 _PAUSE_S = 5.0
+_SPELL_GAP_S = 900.0  # A busy spell has ended once the site has been quiet for this long.
+_RUSH_WAIT_S = 120.0  # A rush that has given no map in this time is one of strays, such as rain.
+# In a rush, a map from sounds with this share of the arrays locates more than the one from ties.
+_RUSH_TAKEOVER_SHARE = 0.4
 
 
 class SiteCalibrator:
@@ -72,11 +78,15 @@ class SiteCalibrator:
         self._test_sounds: Sequence[KnownSound] = ()
         self._ties: Sequence[Tie] = ()
         self._stays: Sequence[Stay] = ()
+        self._places = Places((), roster)
         self._known = set[int]()
         """The arrays that the map from sounds has placed or judged, since it took over."""
         self._due_s = -math.inf
         """When the map from sounds asked to be run again. The map from ties is attended to more often."""
-        self._now_s = -math.inf
+        self._rush_s = -math.inf, -math.inf
+        """The first and the last round of the newest rush."""
+        self._now_s = self._busy_s = -math.inf
+        """The time of the last round, and of the last at which the site was busy."""
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -89,6 +99,7 @@ class SiteCalibrator:
         """Replace the ties."""
         self._calibrator.set_ties(ties)
         self._ties, self._stays, self._due_s = ties, read_survey(ties)[0], -math.inf
+        self._places = Places(self._stays, self._roster)
         if self._tied_map:
             self._tied_map.set_ties(ties)
 
@@ -107,8 +118,10 @@ class SiteCalibrator:
         pause_s = _TRUE_PAUSE_S if self._options.true_clocks else _PAUSE_S
         done, effort, self._now_s = Round(None, 0.0, pause_s), Effort(), now_s
         self._traffic.set_tied(self._tied_arrays())
+        self._follow_spells(now_s)
         attending = self._tied_map is not None or self._options.true_clocks
         if not attending or (now_s >= self._due_s and self._may_take_over(now_s)):
+            self._calibrator.set_known(self._known_now(now_s))
             done = self._calibrator.run(now_s)
             self._due_s = now_s + done.delay_s + done.pause_s
             self._from_sounds = done.calibration or self._from_sounds
@@ -118,7 +131,7 @@ class SiteCalibrator:
         elif not self._tied_map and self._wants_ties(now_s):
             self._start_from_ties()
         if self._tied_map:
-            calibration = self._tied_map.update(now_s, effort)
+            calibration = None if self._is_waiting(now_s) else self._tied_map.update(now_s, effort)
         elif calibration and self._options.true_clocks:
             calibration = _with_surveyed_starts(calibration, self._stays, self._roster)
         if calibration:
@@ -137,6 +150,27 @@ class SiteCalibrator:
             pause_s=min(done.pause_s, pause_s) if attending else done.pause_s,
             steps=() if self._tied_map else done.steps,
         )
+
+    def _follow_spells(self, now_s: float) -> None:
+        """When a quiet site turns busy, have the map from sounds begin with the spell's first report.
+
+        What it had made of the quiet hours is worse than the map from ties, and they would slow its linking.
+        """
+        if not self._traffic.is_busy(now_s):
+            return
+        is_new = self._tied_map is not None and now_s - self._busy_s > _SPELL_GAP_S
+        if is_new and not self._calibrator.start_again(self._traffic.spell_id(now_s)):
+            return
+        if is_new:
+            self._from_sounds, self._due_s = Calibration(), -math.inf
+        self._busy_s = now_s
+
+    def _known_now(self, now_s: float) -> Known:
+        """Return what the map from sounds starts from. It needs ties for most arrays, and many sounds."""
+        is_surveyed = len(self._stays) >= _LEAST_COVER * self._traffic.num_arrays
+        if is_surveyed and self._traffic.is_busy(now_s):
+            return self._places.at(now_s, self._published)
+        return Known()
 
     def _may_take_over(self, now_s: float) -> bool:
         """Return whether the map from sounds is worth its rounds while the map from ties is published."""
@@ -168,12 +202,30 @@ class SiteCalibrator:
         if self._covers(_timed(found), tied, placed):
             is_wider = _TAKEOVER_SHARE * len(_timed(found)) > len(placed)
             return is_wider or self._options.true_clocks or self._traffic.is_busy(now_s)
+        if self._is_swamped(now_s, tied) and np.isin(tied, _timed(found)).mean() >= _RUSH_TAKEOVER_SHARE:
+            return True
         if len(tied) < _LEAST_COVER * (found.arrays["clock"] != NO_ROW).sum():
             return True
         rejected = np.intersect1d(list(self._refuted()), np.flatnonzero(found.arrays["clock"] != NO_ROW))
         return self._covers(np.union1d(_timed(found), rejected), tied, placed) and self._contest.refutes(
             self._published, found, now_s, effort
         )
+
+    def _is_waiting(self, now_s: float) -> bool:
+        """Return whether the map from ties should stand still, while a new rush gives a map from sounds.
+
+        Matching so many reports on times alone takes longer than they take to come, and would hold that up.
+        """
+        if not (is_from_ties(self._published) and self._traffic.is_rushing(now_s)):
+            return False
+        if not self._covers(_timed(self._published), self._tied_arrays()):
+            return False
+        self._rush_s = (now_s if now_s - self._rush_s[1] > _RUSH_WAIT_S else self._rush_s[0]), now_s
+        return now_s - self._rush_s[0] < _RUSH_WAIT_S
+
+    def _is_swamped(self, now_s: float, tied: list[int]) -> bool:
+        """Return whether nearly all the ground has a rush of sounds, so that any array can soon be placed."""
+        return self._traffic.is_rushing(now_s) and self._covers(self._traffic.sounding(now_s), tied)
 
     def _covers(self, arrays: Ints | list[int], *wanted: Ints | list[int]) -> bool:
         arrays = np.setdiff1d(arrays, list(self._moved_unheard()))

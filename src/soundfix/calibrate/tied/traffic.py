@@ -1,5 +1,6 @@
 """How busy a site is, and its newest reports, from which a map from ties can begin at any time."""
 
+import bisect
 from collections.abc import Iterable
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import Recent, widened
@@ -24,6 +25,11 @@ _COLD_START_S = 120.0  # A busy site has a map from sounds within this time.
 _LARGE_START_S = 600.0  # The largest has one within this.
 _FEWEST_STARTING = 24  # A smaller site has its map from sounds nearly as soon.
 _MOST_STARTING = 1000  # Locating more arrays at peak on times alone would take most of a core.
+# At this rate of reports from each array, sounds overlap too often to tell apart by times alone, and a vote
+# on headings has its reports in about a minute. It is measured over the next span.
+_RUSH_HZ = 0.2
+_RUSH_SPAN_S = 15.0
+_VOLLEY_REPORTS = 300  # On a small site, one volley can reach that rate with up to so many.
 
 
 class Traffic:
@@ -88,18 +94,39 @@ class Traffic:
         is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * self.num_arrays
         return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * self.num_arrays)
 
+    def is_rushing(self, now_s: float) -> bool:
+        """Return whether reports with directions come far more often than a busy site needs."""
+        reports = self._since(now_s - _RUSH_SPAN_S)
+        count = np.count_nonzero((reports["kind"] != HEARTBEAT_KIND) & (reports["reliability"] > 0))
+        is_fast = count > _RUSH_HZ * min(_RUSH_SPAN_S, now_s - self._first_s) * self.num_arrays
+        return bool(is_fast and (count > _VOLLEY_REPORTS or self.is_busy(now_s)))
+
+    def sounding(self, now_s: float) -> Ints:
+        """Return the arrays that have reported a sound in the last minute."""
+        return np.flatnonzero(self._sounded_s > now_s - _TALLY_S)
+
+    def spell_id(self, now_s: float) -> int:
+        """Return the first report of the busy spell: that from which they most exceed a busy site's rate."""
+        reports = self._since(now_s - _BUSY_SPAN_S)
+        reports = reports[reports["kind"] != HEARTBEAT_KIND]
+        excess = _BUSY_HZ * self.num_arrays * (reports["received_s"] - now_s) - np.arange(len(reports))
+        return int(reports["id"][excess.argmax()]) if len(reports) else 0
+
     def is_starting(self, now_s: float) -> bool:
         """Return whether a busy site should be located by its ties while it waits for its first map.
 
         Any site is in the end, since strays make it busy too, and they give no map however long it waits.
         """
         count = self.num_arrays
-        wait_s = _COLD_START_S if count < _FEWEST_STARTING else _FIRST_RECEIPTS_S
+        wait_s = _COLD_START_S if count < _FEWEST_STARTING or self.is_rushing(now_s) else _FIRST_RECEIPTS_S
         return now_s - self._first_s > (_LARGE_START_S if count > _MOST_STARTING else wait_s)
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""
         return self._count_since(now_s - MAX_SPAN_S) >= _LINKABLE_REPORTS * self.num_arrays
+
+    def _since(self, since_s: float) -> Table:
+        return self._recent.rows[bisect.bisect_left(self._recent.rows["received_s"], since_s) :]
 
     def _count_since(self, since_s: float) -> int:
         return sum(count for minute, count in self._sounded.items() if minute >= since_s // _TALLY_S)

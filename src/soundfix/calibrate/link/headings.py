@@ -1,0 +1,208 @@
+"""A rough map of arrays whose places are known. Receipts give their clocks, so only headings are sought.
+
+A report says when a sound passed one array. For each spot round that array, the places say when a sound from
+there must have passed the neighbours. Where they did report then, the report's own bearing votes for a
+heading. No neighbour's heading is needed, so the work is linear in the arrays, and none waits for another.
+Places that are wrong give no heading a lead, and their arrays are left out.
+"""
+
+import itertools
+import math
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+from scipy.spatial.transform import Rotation
+
+from soundfix.calibrate.link.first_clocks import guess_clocks
+from soundfix.calibrate.link.frame import LINKED
+from soundfix.calibrate.link.streams import Picks, make_streams
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import are_mirrored, has_heading
+from soundfix.model.jit import compiled
+from soundfix.model.tables import find_rows, recast
+
+NEIGHBOURS = 12
+"""An array's reports are compared with those of so many."""
+MOST_PICKS = 40
+"""Only an array's newest so many reports vote."""
+
+_NUM_BEARINGS = 72
+_STEPS_RAD = np.arange(_NUM_BEARINGS) * math.tau / _NUM_BEARINGS
+# The spots' ranges, and the range within which arrays hear a sound, as shares of the farthest neighbour's.
+_RANGES = np.array([0.15, 0.3, 0.48, 0.7, 1.0, 1.6])
+_EARSHOT = 1.2
+_HEARD_SHARE = 0.6  # of the arrays in earshot
+# A neighbour's time misses its prediction by the errors of two fixes and of the spots' grid, and by those of
+# two clocks. Receipts cannot show whether the radios' steady lags differ too, so the vote is tried both ways.
+_LEAST_BLUR_S = 0.05
+_LAGS_S = (0.0, 0.14)
+_TEMPER = 0.7  # All of a spot's predictions share the array's own errors, so they count for this much.
+_STRAY_ODDS = 2.0  # A report is taken for a stray unless some bearing's odds are well above these.
+_STRAY_SHARE = 0.15  # of the mean odds, for a report whose bearing is wrong
+_BEARING_SIGMA_RAD = math.radians(5.0)
+_KNOWN_ODDS = 20.0  # on a heading that a compass or an earlier map has given
+_RIVAL_RAD = math.radians(30.0)
+_LEAST_LEAD_NATS = 1.5  # One heading in a hundred is then wrong, and the map's first pass drops those.
+# If under the first share of the arrays get a heading, the next guess is tried too. Under the second, the
+# places are wrong or the reports are strays, and the headings that did win owe it to chance.
+_FRUITFUL_SHARE, _LEAST_SHARE = 0.7, 0.4
+_HEADING_SIGMAS_RAD = math.radians(3.0), math.radians(12.0)  # at a great lead, and in addition at none
+_TILT_SIGMA_RAD = math.radians(4.0)
+_OFFSET_BLURS = 0.45  # A clock's share of the blur.
+_DRIFT_SIGMA = 2e-5
+
+
+class _Vote(NamedTuple):
+    """The votes under one guess at the clocks."""
+
+    num_decided: int
+    plain: Floats
+    mirrored: Floats
+    origins_s: Floats
+    blur_s: float
+
+
+def orient_arrays(
+    reports: Table, places: Table, clocks: Table, speed_mps: float, leads_s: Floats | None = None
+) -> Table:
+    """Return a `LINKED` row for each array that gets a heading, or none if the sounds refute the places.
+
+    `places` has `PLACEMENT` rows, whose headings are priors. `clocks` has any `CLOCK` rows that are known.
+    Both are by rising `array`. The other arguments are as for `link_arrays`.
+    """
+    streams, picks = make_streams(reports.compress(np.isin(reports["array"], places["array"])), map, leads_s)
+    if len(streams) <= NEIGHBOURS:
+        return np.zeros(0, LINKED)
+    places = places[find_rows(places["array"], streams["array"])]
+    best = _best_vote(
+        streams, picks, places["position_m"] / speed_mps, *guess_clocks(streams, reports, clocks)
+    )
+    if best.num_decided < _LEAST_SHARE * len(streams):
+        return np.zeros(0, LINKED)
+    headings_rad, leads = _peaks(best.plain + _priors(places, streams), best.mirrored)
+    rows, turns = recast(places, LINKED), Rotation.from_rotvec(np.outer(headings_rad, [0, 0, 1]))
+    rows["frame_from_array"], rows["boot"] = turns.as_matrix() @ streams["level_from_array"], streams["boot"]
+    rows["reference_array_time_s"], rows["offset_s"] = (
+        best.origins_s,
+        best.origins_s - np.median(best.origins_s),
+    )
+    rows["heading_sigma_rad"] = _HEADING_SIGMAS_RAD[0] + _HEADING_SIGMAS_RAD[1] / np.sqrt(1 + leads)
+    rows["tilt_sigma_rad"], rows["links"] = _TILT_SIGMA_RAD, NEIGHBOURS
+    rows["offset_sigma_s"], rows["drift_sigma"] = _OFFSET_BLURS * best.blur_s, _DRIFT_SIGMA
+    return rows[leads > _LEAST_LEAD_NATS]
+
+
+def _best_vote(
+    streams: Table, picks: Picks, places_s: Floats, guesses: list[Floats], sigma_s: float
+) -> _Vote:
+    """Try guesses at the streams' origins, which receipts give with this error, until one is fruitful."""
+    tried, rows = [], picks.rows.copy()
+    for lags_s, origins_s in itertools.product(_LAGS_S, guesses):
+        rows["time_s"] = picks.rows["time_s"] + (streams["origin_array_time_s"] - origins_s)[picks.run]
+        blur_s = math.hypot(_LEAST_BLUR_S, sigma_s, sigma_s, lags_s)
+        votes = _votes(Picks(rows, picks.starts), places_s, blur_s)
+        tried.append(_Vote(int(np.sum(_peaks(*votes)[1] > _LEAST_LEAD_NATS)), *votes, origins_s, blur_s))
+        if tried[-1].num_decided >= _FRUITFUL_SHARE * len(streams):
+            break
+    return max(tried, key=lambda vote: vote.num_decided)
+
+
+def _priors(places: Table, streams: Table) -> Floats:
+    """Return the log odds of each heading by what is known already, which may be out of date."""
+    turns = places["frame_from_array"] @ streams["level_from_array"].mT
+    apart_rad = _STEPS_RAD - np.arctan2(turns[:, 1, 0], turns[:, 0, 0])[:, None]
+    sigmas_rad = np.hypot(places["heading_sigma_rad"], _BEARING_SIGMA_RAD)[:, None]
+    odds = _KNOWN_ODDS * (has_heading(places) & ~are_mirrored(places))[:, None]
+    return np.asarray(np.log1p(odds * np.exp((np.cos(apart_rad) - 1) / sigmas_rad**2)))
+
+
+def _votes(picks: Picks, places_s: Floats, blur_s: float) -> tuple[Floats, Floats]:
+    """Return (streams, `_NUM_BEARINGS`) log odds of each heading, and the same with the bearings mirrored.
+
+    Places are in seconds of sound.
+    """
+    places_s, rows, starts = np.ascontiguousarray(places_s[:, :2]), picks.rows, picks.starts
+    apart_s, neighbours = KDTree(places_s).query(places_s, range(2, NEIGHBOURS + 2))
+    time_s, kind = rows["time_s"].copy(), rows["kind"].astype(np.int64)
+    voting = np.flatnonzero(np.arange(len(rows)) >= starts[picks.run + 1] - MOST_PICKS)
+    rates_hz = np.diff(starts) / (time_s[starts[1:] - 1] - time_s[starts[:-1]] + 1.0)
+    peaks = np.log(_HEARD_SHARE / (math.sqrt(math.tau) * blur_s * rates_hz) + 1 - _HEARD_SHARE)
+    run, reach_s = picks.run[voting], apart_s[:, -1].copy()
+    odds = _bearing_odds(time_s, kind, starts, voting, run, places_s, neighbours, reach_s, peaks, blur_s)
+    # A report's own bearing has an error, so each heading takes the odds of the bearings round its own.
+    spread = np.exp((np.cos(_STEPS_RAD - rows["bearing_rad"][voting, None]) - 1) / _BEARING_SIGMA_RAD**2)
+    floors = _STRAY_ODDS + _STRAY_SHARE * odds.mean(axis=1, keepdims=True)
+    spread = np.fft.rfft(spread / spread.sum(axis=1, keepdims=True))
+    gains = np.log1p(np.fft.irfft(np.fft.rfft(odds / floors) * [spread.conj(), spread]).clip(0))
+    gains *= (rows["weight"] * rows["lone"])[voting, None]
+    plain, mirrored = np.add.reduceat(gains, np.searchsorted(run, np.arange(len(picks))), axis=1)
+    return plain, mirrored
+
+
+@compiled
+def _bearing_odds(
+    time_s: Floats,
+    kind: Ints,
+    starts: Ints,
+    voting: Ints,
+    run: Ints,
+    places_s: Floats,
+    neighbours: Ints,
+    reach_s: Floats,
+    peaks: Floats,
+    blur_s: float,
+) -> Floats:
+    """Return, for each voting pick and each bearing on the map, the odds that it came from there.
+
+    `peaks` is by stream: the log odds of a pick at just the predicted time, against one by chance.
+    """
+    num_spots, missed = len(_RANGES) * _NUM_BEARINGS, math.log(1 - _HEARD_SHARE)
+    odds = np.zeros((len(voting), _NUM_BEARINGS))
+    later_s, floors = np.empty((NEIGHBOURS, num_spots)), np.empty((NEIGHBOURS, num_spots))
+    total, best = np.empty(num_spots), np.empty(num_spots)
+    for row in range(len(voting)):
+        pick, own = voting[row], run[row]
+        if row == 0 or own != run[row - 1]:
+            for spot in range(num_spots):
+                share, bearing = _RANGES[spot // _NUM_BEARINGS], spot * math.tau / _NUM_BEARINGS
+                range_s, earshot_s = share * reach_s[own], _EARSHOT * max(share, 1.0) * reach_s[own]
+                x_s = places_s[own, 0] + range_s * math.cos(bearing)
+                y_s = places_s[own, 1] + range_s * math.sin(bearing)
+                for k in range(NEIGHBOURS):
+                    other = neighbours[own, k]
+                    way_s = math.hypot(x_s - places_s[other, 0], y_s - places_s[other, 1])
+                    later_s[k, spot] = way_s - range_s if way_s < earshot_s else np.inf
+                    floors[k, spot] = missed if way_s < earshot_s else 0.0
+        total[:] = 0.0
+        for k in range(NEIGHBOURS):
+            other, within_s = neighbours[own, k], reach_s[own] + 3 * blur_s
+            first, stop = starts[other], starts[other + 1]
+            best[:] = floors[k]
+            for each in range(first + np.searchsorted(time_s[first:stop], time_s[pick] - within_s), stop):
+                gap_s = time_s[each] - time_s[pick]
+                if gap_s > within_s:
+                    break
+                if kind[each] == kind[pick]:
+                    for spot in range(num_spots):
+                        fit = peaks[other] - ((gap_s - later_s[k, spot]) / blur_s) ** 2 / 2
+                        best[spot] = max(best[spot], fit)
+            total += best
+        for spot in range(num_spots):
+            if total[spot] > 0:
+                odds[row, spot % _NUM_BEARINGS] += math.exp(_TEMPER * total[spot])
+    return odds
+
+
+def _peaks(votes: Floats, mirrored: Floats) -> tuple[Floats, Floats]:
+    """Return each row's best heading, and its lead in nats over the best that is far from it.
+
+    The lead is 0 if the mirror image fits better, as for an array that hangs upside down.
+    """
+    is_upright = votes.max(axis=1) > mirrored.max(axis=1)
+    best_rad = _STEPS_RAD[votes.argmax(axis=1)]
+    apart_rad = (_STEPS_RAD - best_rad[:, None] + math.pi) % math.tau - math.pi
+    votes, near = votes - votes.max(axis=1, keepdims=True), np.abs(apart_rad) <= _RIVAL_RAD
+    odds = np.exp(votes) * near
+    leads = -np.where(near, -np.inf, votes).max(axis=1) * is_upright
+    return best_rad + np.vecdot(odds, apart_rad) / odds.sum(axis=1), leads
