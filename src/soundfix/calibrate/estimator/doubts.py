@@ -77,4 +77,6 @@ def tie_doubts(
         if holds.sum() >= _HOLDING_SHARE * (rows["until_s"] == np.inf).sum():
             rows["tied_from_s"] = rows["from_s"]
     found, disputed_m = doubt_ties(rows, chances, now_s), placements["disputed_m"] / _COVERED_SIGMAS
-    return found._replace(covariance_m2=found.covariance_m2 + disputed_m[:, :, None] * disputed_m[:, None])
+    is_strained = bool(belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
+    covariance_m2 = found.covariance_m2 + disputed_m[:, :, None] * disputed_m[:, None]
+    return TieDoubts(covariance_m2, found.unconfirmed or is_strained)

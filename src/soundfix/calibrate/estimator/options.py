@@ -54,6 +54,9 @@ class PriorOptions:
     tie_dof: float = 4.0
     tie_field: tuple[float, float] = (1.5, 600.0)
     """Neighbours' fixes were taken under nearly one sky."""
+    strain_field: tuple[float, float] = (40.0, 500.0)
+    strain_share: float = 2e-4
+    """In so few surveys, whole groups of ties are out alike, as when one crew used another datum."""
     altitude_per_horizontal: float = 2.0
     untied_sigma_m: float = 150.0
     compass_sigma_rad: float = 0.12

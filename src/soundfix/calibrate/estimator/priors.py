@@ -70,7 +70,7 @@ class Prior:
                 by_sound[row, :2], place = sound.noted_m[2] ** -2, slice(sounds[row], sounds[row] + 2)
                 self._mean[place], self._is_free[place] = sound.noted_m[:2], False
         self.information = np.diag(np.concatenate([by_placement, by_sound, np.ones(num_clock_terms)], None))
-        self._blocks = [*self._places(), self._ground(), self._lags(), *self._air()]
+        self._blocks = [self._places(), self._ground(), self._lags(), *self._air()]
         self._informations = [inverse(self._covariance(block)) for block in self._blocks]
         for block, information in zip(self._blocks, self._informations, strict=True):
             self.information[np.ix_(block.unknowns, block.unknowns)] = information
@@ -120,7 +120,7 @@ class Prior:
     def _covariance(self, block: _Block) -> Floats:
         return np.tensordot(self._patch.learned.shares.get(block.name, block.shares), block.covariances, 1)
 
-    def _places(self) -> Iterator[_Block]:
+    def _places(self) -> _Block:
         """A tie's error is Student's, so its variance is the one expected from where its array stands."""
         options, placements = self._patch.options.priors, self._patch.placements
         ties_m, is_tied = placements["prior_m"][:, :2], placements["tie"] != NO_ROW
@@ -134,8 +134,17 @@ class Prior:
         field_m, scale_m = options.tie_field
         shared = 1 + (field_m / bias_sigma_m(np.inf)) ** 2 * correlation(ties_m, scale_m)
         covariance = own + _SAME_SPOT_SIGMA_M**2 * np.eye(len(own)) + shared * np.outer(bias_m, bias_m)
-        for axis in range(2):
-            yield _Block(self._placement_index() + axis, ties_m[:, axis], [covariance])
+        strain_m, scale_m = options.strain_field
+        strained = covariance + strain_m**2 * (1 + correlation(ties_m, scale_m)) / 2 * np.outer(
+            is_tied, is_tied
+        )
+        return _Block(
+            np.append(self._placement_index(), self._placement_index() + 1),
+            ties_m.T.ravel(),
+            [block_diag(each, each) for each in (covariance, strained)],
+            "ties",
+            (1 - options.strain_share, options.strain_share),
+        )
 
     def _ground(self) -> _Block:
         options, placements = self._patch.options.priors, self._patch.placements
