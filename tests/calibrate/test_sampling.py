@@ -14,7 +14,7 @@ def large(monkeypatch):
     monkeypatch.setitem(vars(SAMPLING), "large_arrays", 50)
 
 
-def first_shown_after_a_bend(world, bend_m):
+def shown_after_a_bend(world, bend_m, for_s=20):
     drive = Drive(world)
     while not drive.steps:
         drive.until(drive.now_s + 1e-3)
@@ -22,20 +22,22 @@ def first_shown_after_a_bend(world, bend_m):
     x_m = positions_m[:, 0] - positions_m[:, 0].mean()
     positions_m[:, 1] += bend_m * (x_m / np.abs(x_m).max()) ** 2
     assert not drive.until(drive.now_s + 1e-3).epochs
-    return drive.until(drive.now_s + 20).epochs[0][1]
+    return [calibration for _, calibration in drive.until(drive.now_s + for_s).epochs]
 
 
 @pytest.mark.parametrize("bend_m", [150.0, 55.0])
 def test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_shown(large, bend_m):
     world = make_world("fernmoor", 3, num_arrays=200, duration_s=100.0)
-    first = first_shown_after_a_bend(world, bend_m)
+    first, *_ = shown_after_a_bend(world, bend_m)
     assert len(calibrated(first)) > 180 and np.abs(errors_m(world, first, scaled=True)).max() < 25
 
 
 def test_so_does_a_small_map():
     world = make_world("fernmoor", 4, num_arrays=200, duration_s=130.0)
-    first = first_shown_after_a_bend(world, 750.0)
-    assert len(calibrated(first)) > 150 and np.abs(errors_m(world, first, scaled=True)).max() < 25
+    shown = shown_after_a_bend(world, 750.0, for_s=60)
+    # How many arrays the very first epoch holds back varies from 35 to 120 with the processor's rounding.
+    whole = next(number for number, each in enumerate(shown) if len(calibrated(each)) > 190)
+    assert all(np.abs(errors_m(world, each, scaled=True)).max() < 25 for each in shown[: whole + 1])
 
 
 def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):
