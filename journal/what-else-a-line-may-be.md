@@ -37,8 +37,14 @@ their district's reports is made again, with the minute before. Looking twice co
 By itself that removed the birds' runs of `thin-chorus` 8013, and one of the two ghosts of `drizzle` 8013. The other had 11 drops, 6 of them called shots,
 and a semi-major of 1.7 km. So in a noise a fix of over 500 m is dropped if its labels disagree, and is otherwise doubted.
 
-It has a cost. A vague run gets a line every 30 s, as it does live, where each window used to give it a first one. So old saws have a quarter fewer lines.
-One saw in 45 lost its only position, which had a semi-major of 251 m, and kept its `delayed` lines.
+At first the second result replaced the first whole. That seemed to cost one saw in 45 its position, but on fresh seeds it cost 5 of 9: a vague saw that has sounded
+for a minute gets few lines, or none. So the first look's saws are kept, and say `noise` if the longer look finds no run at their arrays. All 9 are located again.
+The table above is from before that mend, which brought back 3 lines that mix saws.
+
+Fresh seeds also had a live ghost of 8 drops, all called shots, in a drizzle's first seconds. Any quiet site's bang of so few reports and over 500 m is now doubted,
+which takes in the first lines of 4% of a new site's real incidents. Their alerts do not wait.
+
+One live run of birds, of kind `other`, has no doubt in the 10 worlds of a chorus.
 
 ### Storms
 

@@ -3,6 +3,7 @@
 import time
 
 from soundfix.connectors import courier
+from soundfix.model.location import Ellipse
 from tests.support.connectors.alerts import site, until_placed, until_served  # noqa: F401
 from tests.support.web.scripted import wait_for
 
@@ -18,15 +19,18 @@ def test_a_weak_line_is_sent_once_it_is_borne_out_and_never_if_it_is_retracted(s
     with site.node() as node:
         until_placed(node)
         real, ghost = node.publish(node.line(may_be="noise"), node.line(may_be="noise"))
-        (stormy,) = node.publish(node.line(may_be="thunder"))
-        wait_for(lambda: stormy.incident in titles(site))
+        stormy, vague = node.publish(
+            node.line(may_be="thunder"), node.line(may_be="noise", ellipse=Ellipse(899.5, 100.0, 0.0))
+        )
+        wait_for(lambda: {stormy.incident, vague.incident} <= titles(site).keys())
         node.publish(node.line(revises=real, may_be=None), node.line(revises=ghost, status="retracted"))
         until_served(node)
     assert titles(site) == {
         stormy.incident: "Gunshot, within 21 m (may be thunder)",
+        vague.incident: "Gunshot, within 900 m (may be noise)",
         real.incident: "Gunshot, within 21 m",
     }
-    assert [news for news, _ in site.first.news] == ["incident.opened"] * 2
+    assert [news for news, _ in site.first.news] == ["incident.opened"] * 3
 
 
 def test_a_line_that_stays_weak_is_sent_with_its_doubt_even_by_the_next_leader(site, monkeypatch):

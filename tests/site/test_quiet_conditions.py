@@ -56,3 +56,8 @@ def test_a_clap_that_does_get_one_may_be_thunder_from_its_first_line(tmp_path):
     assert all(
         line.get("may_be") == "thunder" for line in lines_of(tmp_path) if line["status"] != "retracted"
     )
+
+
+def test_a_second_look_locates_the_saws_of_a_new_site_s_first_hour(tmp_path):
+    run_trial(tmp_path, "saws", 9301, 0, 0.5)
+    assert len({line["incident"] for line in lines_of(tmp_path) if line.get("sort")}) >= 4

@@ -27,6 +27,7 @@ from soundfix.connectors.sections import Section, area_round, box_of
 from soundfix.connectors.tables import Destination, Table
 from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, page_of, pages_of
 from soundfix.model.location import MayBe
+from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.atlas import have_tied_frames_changed
 from soundfix.store.queries import MAX_PAGE, Query
@@ -305,7 +306,9 @@ class Courier:
         table = (fitting or tables)[0]
         can_show = table.tool.can_show(incident)
         proven_s = min(incident.first_time or 0.0, told.heard_s) + _NOISE_WAIT_S
-        if incident.may_be == MayBe.NOISE and not told.sent and now_s < proven_s:
+        # A vague fix has awaited its reports already, so it would gain nothing.
+        is_sharp = incident.ellipse is not None and incident.ellipse.semi_major_m <= VAGUE_M
+        if incident.may_be == MayBe.NOISE and is_sharp and not told.sent and now_s < proven_s:
             outbox.put_back(incident.incident, proven_s)
             return None
         if outbox.is_opening(incident, can_show) or outbox.repeats_opening(incident):

@@ -34,6 +34,7 @@ from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from soundfix.site.backfill.unread_reports import find_doubts
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
+from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.refit import read_reports
 from soundfix.site.feed.storms import RUMBLE_S, Storms
 from soundfix.site.storage.history import History, Revision
@@ -44,8 +45,7 @@ BEFORE_S, AFTER_S = 6.0, 4.0
 _WHOLE_BOX = (2.5, 2.5, (BEFORE_S + AFTER_S) / 2)
 # The live locator knows a noise from this long before a sound, and from the arrays in this box round it.
 _LEAD_IN_S, _DISTRICT_BOX = 60.0, (6.0, 6.0, 1.0)
-# In a noise, a fix with a longer semi-major is doubted, and needs one label on this share of its reports.
-_VAGUE_IN_NOISE_M, _ONE_LABEL_SHARE = 500.0, 0.7
+_ONE_LABEL_SHARE = 0.7  # In a noise, a vague fix needs one label on this share of its reports.
 _MOST_QUIET_SOUNDS = 30  # A window with more is of a busy spell, and too dear to look at twice.
 # A report's source is about this far along its bearing, and the nearest others to hear it are in this box.
 _SOURCE_HALF_RANGES, _SOURCE_BOX = 0.6, (1.5, 1.5, 3.0)
@@ -172,7 +172,7 @@ def look_again(
         wider = window._replace(since_s=window.since_s - _LEAD_IN_S, until_s=window.until_s + RUMBLE_S)
         wanted_ids = np.intersect1d(past.reports["id"][wanted], _ids_of(sounds))
         past = _Past(opener(), calibration, wider, shunned, workers)
-        sounds = past.sounds_in_noise(np.isin(past.reports["id"], wanted_ids))
+        sounds = past.sounds_in_noise(np.isin(past.reports["id"], wanted_ids), sounds)
     return _parcels(sounds, past.reports)
 
 
@@ -344,21 +344,37 @@ class _Past:
         is_detection: Mask = self.reports["kind"] != HEARTBEAT_KIND
         return _near(places, places[chosen], _DISTRICT_BOX) & is_detection
 
-    def sounds_in_noise(self, wanted: Mask) -> list[Proposal]:
-        """Return `sounds_among_all`, as one who had listened to their district all along would have them."""
-        sounds = self.sounds_among_all(wanted, self._in_district(wanted))
+    def sounds_in_noise(self, wanted: Mask, first: list[Proposal]) -> list[Proposal]:
+        """Return what is left of the sounds of a `first` look, to one who has listened to their district.
+
+        A vague saw that has sounded for long gets few lines, or none. So those of the first look are kept,
+        and are doubted if this look finds no run at their arrays.
+        """
+        district, wanted_ids = self._in_district(wanted), set(self.reports["id"][wanted].tolist())
+        found = self.sounds_among_all(district, district)
+        sounds = [each for each in found if not wanted_ids.isdisjoint(each.report_ids)]
+        taken_ids = set(_ids_of(sounds))
+        run_arrays = self._arrays_of([each for each in found if each.sort != Sort.BANG])
+        sounds += [
+            saw if self._arrays_of([saw]) & run_arrays else replace(saw, may_be=MayBe.NOISE)
+            for saw in first
+            if saw.sort != Sort.BANG and saw.kind == CHAINSAW_KIND and taken_ids.isdisjoint(saw.report_ids)
+        ]
         storms = Storms()
         storms.begin(self._window.since_s)
         storms.hear(self.reports)
         storms.advance(self._window.until_s, self._epoch)
         return [judged for sound in sounds if (judged := self._judged_in_noise(sound, storms))]
 
+    def _arrays_of(self, sounds: list[Proposal]) -> set[int]:
+        return set(self.reports["array"][np.isin(self.reports["id"], _ids_of(sounds))].tolist())
+
     def _judged_in_noise(self, sound: Proposal, storms: Storms) -> Proposal | None:
         """Now and then a dozen strays of a noise fit some far place by their times. Their labels differ."""
         if sound.sort != Sort.BANG or sound.fix is None:
             return sound
         own = self.reports.compress(np.isin(self.reports["id"], sound.report_ids))
-        is_vague = Ellipse.from_covariance(*sound.fix.covariance_m2).semi_major_m > _VAGUE_IN_NOISE_M
+        is_vague = Ellipse.from_covariance(*sound.fix.covariance_m2).semi_major_m > VAGUE_M
         if is_vague and np.mean(own["kind"] == sound.kind) < _ONE_LABEL_SHARE:
             return None
         is_named = sound.kind in (GUNSHOT_KIND, CHAINSAW_KIND)

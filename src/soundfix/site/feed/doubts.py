@@ -21,6 +21,9 @@ from soundfix.site.storage.labels import Labels
 
 # Four ghosts in five have no more reports than this and lower log odds, as has one real first line in sixty.
 _FEW_REPORTS, _WEAK_ODDS = 4, 5.0
+VAGUE_M = 500.0
+"""On a quiet site, a noise's strays now and then fit a place, but seldom with a shorter semi-major."""
+_FEW_VAGUE_REPORTS = 8  # So many can be the first drops of a shower, before anything else shows it.
 _SAME_MOMENT_S = 0.5  # On vague clocks, the fits of a sound and of its image are within this time.
 _MOST_AT_ONCE = 8  # Among more sounds than this in some seconds, two are often of one moment by chance.
 _LEAST_DETOUR_M = 30.0  # A detector is still deaf for an echo that has gone less far out of its way.
@@ -70,11 +73,12 @@ class Doubts:
             return MayBe.THUNDER
         if proposal.may_be:
             return proposal.may_be
-        if is_weak(proposal):
+        is_quiet = solved.region_frames[proposal.region].by_receipts
+        is_vague = is_quiet and line.ellipse and line.ellipse.semi_major_m > VAGUE_M
+        if is_weak(proposal) or (is_vague and len(new.report_ids) <= _FEW_VAGUE_REPORTS):
             return MayBe.NOISE
         if line.kind == SAW:
             return MayBe.ENGINE
-        is_quiet = solved.region_frames[proposal.region].by_receipts
         return self._compare_shots(new, solved) if fix and is_quiet and line.kind == SHOT else None
 
     def of_unlocated(self, new: Revision, known: MayBe | None) -> MayBe | None:
