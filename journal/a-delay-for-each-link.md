@@ -28,9 +28,10 @@ Misses stay at 0.1 to 0.6%. Two worlds that were joined before score exactly as 
 ## Several links on a map from ties
 
 The search for a link asked for two clusters in a sound's onsets, so a third link hid both. It now takes any number, and
-asks of each that a sound from another spot bears it out. In 15 plain worlds with two to four links, four clocks in five
-were within 0.2 s after twelve shots. On three seeds of `bench.quiet_conditions` with links of 0, 1.2 and 2.4 s, the events
-beyond those of a well site fell from 13 to none. Misses rose from 4 of 207 to 11 of 219, nearly all in one world. Probably a
+asks of each that a sound from another spot bears it out. That sound must fall into clusters itself: without that rule, a busy
+test site took the scattered onsets of a volley for a link. In 14 of 15 plain worlds with two to four links, four clocks in five
+were within 0.25 s after twelve shots. On three seeds of `bench.quiet_conditions` with links of 0, 1.2 and 2.4 s, the events
+beyond those of a well site fell from 13 to none. Misses rose from 4 of 207 to 11 of 213, nearly all in one world. Probably a
 cluster's delay, which is taken from one sound, errs alike for all its arrays.
 
 ## Slight changes

@@ -188,7 +188,8 @@ def _borne_out(sound: _Onsets, groups: list[Ints], heard: list[_Onsets]) -> list
             if min(len(first_s), len(second_s)) >= _LEAST_WITNESSES:
                 # A sound in which the two groups agreed speaks against a link, and for a step or a volley.
                 num_joint += _are_one_cluster(first_s, second_s)
-                is_new = all(abs(each.xy_m - at) > _SPOT_M for at in spots)
+                # Among scattered onsets, as in a crowd of sounds or with a poor fix, any gap can be found.
+                is_new = len(each.clusters_s()) > 1 and all(abs(each.xy_m - at) > _SPOT_M for at in spots)
                 spots += [each.xy_m] * (is_new and _are_one_cluster(first_s, second_s - gap_s))
         kept += [group] * (len(spots) > max(_MAJORITY * num_joint, 1))
     return kept
