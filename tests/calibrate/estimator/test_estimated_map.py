@@ -1,11 +1,20 @@
 """The estimator keeps a quiet site's map, and a live locator reads reports by its epochs."""
 
+from dataclasses import replace
+
+import msgspec
 import numpy as np
 
+from soundfix.calibrate.estimator import fit
+from soundfix.calibrate.estimator.belief import TERMS
+from soundfix.calibrate.estimator.gaussians import inverse
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.calibration import State, has_heading
+from soundfix.model.known_sound import KnownSound
+from soundfix.model.tie import Tie
+from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
-from tests.support.calibrate.woods import HOUR_S, Woods
+from tests.support.calibrate.woods import HOUR_S, Woods, lat_lon
 
 ON = CalibratorOptions(one_estimator=True)
 
@@ -62,3 +71,64 @@ def test_a_moved_array_gets_a_new_placement_and_its_tie_stays_with_the_old():
     assert_located(woods.wait(HOUR_S).volley(10), 20)
     assert woods.error_m(array) < 25 and not woods.last.rejected_ties
     assert (woods.last.placements["array"] == array).sum() == 2
+
+
+def test_a_survey_with_true_clocks_heights_and_compasses_is_sharp_before_any_sound():
+    woods = Woods(2, options=replace(ON, true_clocks=True))
+    woods.clocks, woods.drifts = dict.fromkeys(ALL, (1, 0.0)), np.zeros(len(ALL))
+    for array, tie in enumerate(woods.ties):
+        heading_deg = float(90 - np.degrees(woods.headings[array])) % 360
+        woods.ties[array] = msgspec.structs.replace(tie, alt_m=850.0, heading_deg=heading_deg)
+    woods.restart()
+    placements = woods.wait(HOUR_S).last.placements
+    assert np.abs(placements["position_m"][:, 2] - 850).max() < 1
+    assert len(errors_rad := heading_errors_rad(woods)) == len(ALL) and errors_rad.max() < 0.01
+    assert_located(woods.fire(100j), 20)
+
+
+def test_a_dated_tie_begins_a_placement_and_earlier_sounds_keep_the_old_one():
+    woods = Woods(6, options=ON).wait(6 * HOUR_S)
+    woods.volley(4)
+    array, moved_s = middlemost(woods), START_S + woods.now_s
+    woods.put([array], [woods.places[array] + 120j])
+    woods.calibrator.set_ties([*woods.ties, Tie(f"a{array}", *lat_lon(woods.places[array]), 6.0, moved_s)])
+    old, new = (placements := woods.wait(HOUR_S).last.placements)[placements["array"] == array]
+    assert old["until_s"] == new["from_s"] == moved_s and has_heading(old) and not has_heading(new)
+    assert woods.error_m(array) < 10 and len(woods.last.kept_sounds) == 4
+
+
+def test_a_test_sound_that_three_arrays_heard_gives_them_headings():
+    woods = Woods(11, options=ON).wait(6 * HOUR_S)
+    near = sorted(ALL, key=lambda array: abs(woods.places[array]))[:3]
+    everyone, woods.places = woods.places, {array: woods.places[array] for array in near}
+    test = KnownSound(*lat_lon(0j), 4.0, START_S + woods.now_s + 20)
+    woods.sound(woods.now_s + 1, 0j)
+    woods.places = everyone
+    assert not has_heading(woods.wait(HOUR_S).last.placements).any()
+    woods.calibrator.set_test_sounds([test])
+    woods.wait(60, 10)
+    assert len(errors_rad := heading_errors_rad(woods)) == 3 and errors_rad.max() < 0.2
+
+
+class NoDirections(Woods):
+    def _report(self, array, time_s, doa, kind):
+        super()._report(array, time_s, doa, kind)
+        self._parts[-1]["reliability"] = self._parts[-1]["doa"] = 0
+
+
+def test_arrays_with_no_directions_are_calibrated_by_their_times():
+    woods = NoDirections(2, options=ON).wait(6 * HOUR_S)
+    assert_located(woods.volley(14)[8:], 25)
+    assert not has_heading(woods.last.placements).any()
+
+
+def test_a_sound_of_a_long_site_is_fitted_in_a_patch_and_leaves_the_far_end_alone(monkeypatch):
+    sizes = []
+    monkeypatch.setattr(fit, "inverse", lambda matrix: sizes.append(len(matrix)) or inverse(matrix))
+    woods = Woods(3, columns=40, options=ON).wait(2 * HOUR_S)
+    before = woods.last.placements
+    lines = np.array([woods.fire(-4800 + place)[-1] for place in (0, 300j, -300j, 400, -300, 200 + 200j)])
+    assert_located(lines[2:], 30)
+    far = before["position_m"][:, 0] > np.median(before["position_m"][:, 0])
+    assert (woods.last.placements["position_m"][far] == before["position_m"][far]).all()
+    assert len(before) == 240 and max(sizes) <= (100 + 6) * TERMS + 100 * 3
