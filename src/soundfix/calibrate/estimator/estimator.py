@@ -41,6 +41,7 @@ class Estimator:
         self.is_mirrored = False
         """The directions have shown the ties to be the site's mirror image."""
         self._tests, self._search = np.zeros(0, NOTED), Search(receipts)
+        self._budget_s, self._examined_s = 0.0, -math.inf
         self._groups = GroupFaults(belief, receipts)
         self._last_number = max((sound.number for sound in belief.sounds), default=0)
 
@@ -56,16 +57,20 @@ class Estimator:
     def examine(self, now_s: float, effort: Effort) -> bool:
         """Examine the reports that are due, until the round's budget is spent. Return whether it learned."""
         detections, options, has_learned = self.detections, self.belief.options.schedule, False
+        earned_s = options.busy_share * (now_s - self._examined_s)
+        self._budget_s, self._examined_s = min(self._budget_s + earned_s, options.saved_budget_s), now_s
+        spent_s, most_s = effort.spent_s, effort.spent_s + min(self._budget_s, options.round_budget_s)
         detections.date(self.receipts)
         due = detections.due(now_s)
         times_s, first = detections.rows["time_s"][due], 0
-        while first < len(due) and effort.spent_s < options.round_budget_s and not self.is_mirrored:
+        while first < len(due) and effort.spent_s < most_s and not self.is_mirrored:
             stop = int(times_s.searchsorted(times_s[first] + options.group_s))
             detections.mark_examined(due[first:stop])
             for centre_m, span_s in self._neighbourhoods(detections.rows[due[first:stop]]):
                 self.refresh(effort)
                 has_learned |= self._examine(centre_m, span_s, now_s, effort)
             first = stop
+        self._budget_s -= effort.spent_s - spent_s
         return has_learned
 
     def refresh(self, effort: Effort) -> None:

@@ -225,11 +225,11 @@ class RivalOptions:
     """A sound overhead with those odds and so many hearers begins a storm, which favours more thunder."""
     other_kind_share: float = 0.7
     """A bang that is not labelled as a shot must explain this share of the arrays that broke a silence."""
-    loud_half_ranges: float = 1.4
+    loud_half_ranges: tuple[float, ...] = (1.4, 1.7, 2.0)
     least_share: float = 0.55
     sign_log_odds: float = 3.0
-    """Three signs each favour a rival by this: a place outside the arrays, a reach of so many usual half
-    ranges, and direct reports from less than that share of the arrays that broke a silence."""
+    """These signs each favour a rival by this: a place outside the arrays, a reach of each of so many usual
+    half ranges, and direct reports from less than that share of the arrays that broke a silence."""
     retrigger_shares: tuple[float, float] = (0.15, 0.8)
     """The share of reports that closely follow another: of a new sound, and of retriggers."""
 
@@ -344,7 +344,7 @@ class PatchOptions:
     longest_step_m: float = 120.0
     neighbours: int = 14
     """An array's own error is that against so many neighbours, which is about as many as hear a sound."""
-    shared_margin: float = 1.5
+    shared_margin: float = 2.0
     """On the variance that a fix inherits from the map."""
 
 
@@ -359,6 +359,10 @@ class ScheduleOptions:
     """A report is examined again if its clock is corrected by more."""
     round_budget_s: float = 4.0
     """A round examines nothing more once it has cost so much."""
+    busy_share: float = 0.1
+    saved_budget_s: float = 20.0
+    """Beyond so much work at once, examining takes only that share of the time. A site that is busy for
+    longer needs its calibrator's time for the map from sounds."""
     most_waiting: int = 3000
     """Reports beyond the newest so many are passed over, as on a busy site."""
     learned_gap_s: float = 5.0

@@ -34,13 +34,15 @@ def is_no_bang(sound: Sound, window: Window, belief: Belief) -> bool:
     share = burst.share_of(sound) if burst else math.nan
     if sound.kind != GUNSHOT_KIND and (is_outside or not share >= options.other_kind_share):
         return True
-    is_loud = sound.half_range_m > options.loud_half_ranges * belief.learned.half_range_m
-    signs = int(is_outside) + int(is_loud) + int(share < options.least_share)
+    loudness = sum(
+        sound.half_range_m > each * belief.learned.half_range_m for each in options.loud_half_ranges
+    )
+    signs = int(is_outside) + loudness + int(share < options.least_share)
     # The direct reports were chosen partly for their labels, so the other hearers' count too.
     others = burst.onsets[~np.isin(burst.onsets["array"], sound.direct["array"])] if burst else rows[:0]
     reports = joined(rows[np.isin(rows["id"], sound.direct["id"])], others[: len(others) * (signs > 0)])
     is_rival = rival_log_odds(sound.kind, sound.time_s, reports, belief) + options.sign_log_odds * signs > 0
-    if is_rival and is_loud:
+    if is_rival and loudness:
         belief.learned.thunder_s = sound.time_s
     return is_rival
 
