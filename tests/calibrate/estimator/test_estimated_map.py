@@ -132,3 +132,17 @@ def test_a_sound_of_a_long_site_is_fitted_in_a_patch_and_leaves_the_far_end_alon
     far = before["position_m"][:, 0] > np.median(before["position_m"][:, 0])
     assert (woods.last.placements["position_m"][far] == before["position_m"][far]).all()
     assert len(before) == 240 and max(sizes) <= (100 + 6) * TERMS + 100 * 3
+
+
+def test_compasses_that_are_all_wrong_are_dropped_at_the_first_sound():
+    woods = Woods(2, options=ON)
+    for array, tie in enumerate(woods.ties):
+        woods.ties[array] = msgspec.structs.replace(
+            tie, heading_deg=float(-np.degrees(woods.headings[array])) % 360
+        )
+    woods.restart()
+    woods.wait(3 * HOUR_S).sound(woods.now_s + 1, 0j)
+    assert 10 <= len(errors_rad := heading_errors_rad(woods.wait(20, 5).wait(HOUR_S))) < 25
+    assert errors_rad.max() < 0.3
+    assert_located(woods.volley(8), 30)
+    assert len(errors_rad := heading_errors_rad(woods)) > 25 and errors_rad.max() < 0.3

@@ -127,30 +127,12 @@ class Estimator:
         window = self.detections.window(
             patch.arrays, span_s[0] - search.earliest_s, span_s[1] + search.latest_s, sum(span_s) / 2, now_s
         )
-        tests = self._tests[
-            (self._tests["from_s"] < span_s[1]) & (self._tests["until_s"] > span_s[0] - search.earliest_s)
-        ]
         for _ in range(_MOST_AT_ONCE):
-            # A crew's horn may be far quieter than a gun.
-            half_ranges_m = [
-                patch.belief.learned.half_range_m,
-                *options.reports.half_ranges_m[: len(tests) > 0],
-            ]
-            airs = (Air(self.told_speed_mps, each) for each in half_ranges_m)
-            proposals = (self._search.propose(patch, window, span_s, air, tests, effort) for air in airs)
-            found = next(filter(None, proposals), None)
-            if not found:
+            if not (sound := self._propose(patch, window, span_s, effort)):
                 break
-            self._pin(sound := found.sound)
-            is_rival = (
-                sound.kind == CHAINSAW_KIND
-                or rival_log_odds(sound.kind, sound.time_s, found.reports, patch.belief) > 0
-            )
-            if is_rival and sound.noted_m is None:
+            if not (believed := self._weigh(patch, sound, now_s, effort)):
                 break
-            if not self._try(patch, sound, now_s, effort):
-                break
-            self._settle(patch, [sound], effort)
+            self._settle(believed[0], [believed[1]], effort)
             patch, has_learned = self._patch(centre_m), True
         self.belief.learned.thunder_s = patch.belief.learned.thunder_s
         burst, speed_mps = (
@@ -162,6 +144,39 @@ class Estimator:
             self.detections.examine_again(since_s, math.inf)
             return True
         return has_learned or (burst is not None and bool(self.belief.placements["disputed_m"].any()))
+
+    def _propose(
+        self, patch: Patch, window: Window, span_s: tuple[float, float], effort: Effort
+    ) -> Sound | None:
+        """Return the window's likeliest new sound, if it is worth a joint fit."""
+        options, tests = patch.belief.options, self._tests
+        tests = tests[
+            (tests["from_s"] < span_s[1]) & (tests["until_s"] > span_s[0] - options.search.earliest_s)
+        ]
+        # A crew's horn may be far quieter than a gun.
+        for half_range_m in (
+            patch.belief.learned.half_range_m,
+            *options.reports.half_ranges_m[: len(tests) > 0],
+        ):
+            air = Air(self.told_speed_mps, half_range_m)
+            if found := self._search.propose(patch, window, span_s, air, tests, effort):
+                self._pin(sound := found.sound)
+                is_rival = rival_log_odds(sound.kind, sound.time_s, found.reports, patch.belief) > 0
+                return None if (is_rival or sound.kind == CHAINSAW_KIND) and sound.noted_m is None else sound
+        return None
+
+    def _weigh(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> tuple[Patch, Sound] | None:
+        """Return a proposed sound and the patch that it was fitted in, if it is believed."""
+        proposed = sound.copy()
+        is_believed = self._try(patch, sound, now_s, effort)
+        if faults.doubts_compasses(self.belief, proposed):
+            # A survey's compasses are often all wrong alike, so the sound is weighed without them too.
+            other = self._patch(patch.centre_m)
+            faults.drop_untested_compasses(other.belief)
+            least = max(sound.log_odds, 0.0) - self.belief.options.faults.compasses_log_odds
+            if self._try(other, proposed, now_s, effort) and proposed.log_odds > least:
+                return other, proposed
+        return (patch, sound) if is_believed else None
 
     def _try(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> bool:
         """Fit a proposed sound with the patch, and return whether it is believed."""

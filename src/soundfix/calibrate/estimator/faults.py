@@ -9,12 +9,12 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.estimator.belief import Belief, Sound, stand_at
+from soundfix.calibrate.estimator.belief import HEADING, Belief, Sound, stand_at
 from soundfix.calibrate.estimator.changes import Trial
-from soundfix.calibrate.estimator.laws import bearing_ratio
+from soundfix.calibrate.estimator.laws import bearing_ratio, wrapped
 from soundfix.calibrate.estimator.silences import set_absent_aside
 from soundfix.calibrate.state.effort import Effort
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import equal_pairs
 
@@ -69,6 +69,25 @@ def change_shares(belief: Belief, rows: Ints, misfits: Floats, now_s: float) -> 
     is_near &= (rows != NO_ROW) & ~np.isnan(changed) & ~np.eye(len(rows), dtype=bool)
     shares = is_near @ np.nan_to_num(changed) / (is_near.sum(axis=1) + _FIRST_NEIGHBOURS)
     return np.asarray((shares - belief.options.faults.usual_misfit_share).clip(0))
+
+
+def doubts_compasses(belief: Belief, sound: Sound) -> bool:
+    """Return whether most untested compasses point away from a sound that was proposed by its times."""
+    own = sound.direct[~np.isnan(sound.direct["azimuth_rad"])]
+    rows = belief.rows_at(own["array"], sound.time_s)
+    is_untested, states = _have_untested_compasses(belief)[rows], belief.placements["state"][rows]
+    paths_m = sound.state[:2] - states[:, :2]
+    turns_rad = wrapped(np.arctan2(paths_m[:, 1], paths_m[:, 0]) - states[:, HEADING] - own["azimuth_rad"])
+    is_wrong = np.abs(turns_rad[is_untested]) > 2 * belief.options.faults.same_heading_rad
+    return len(is_wrong) >= belief.options.association.fewest_hearers and bool(is_wrong.mean() > 1 / 2)
+
+
+def drop_untested_compasses(belief: Belief) -> None:
+    belief.placements["compass_rad"][_have_untested_compasses(belief)] = np.nan
+
+
+def _have_untested_compasses(belief: Belief) -> Mask:
+    return np.asarray(~np.isnan(belief.placements["compass_rad"]) & (belief.placements["num_aimed"] == 0))
 
 
 def looks_mirrored(belief: Belief) -> bool:

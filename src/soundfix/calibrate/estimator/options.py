@@ -273,6 +273,8 @@ class FaultOptions:
     """That an array is not at its place, and cannot be found."""
     at_tie_m: float = 30.0
     """An array that sounds put so near to its own tie takes that tie back."""
+    compasses_log_odds: float = -5.0
+    """That a survey's compasses are of no use."""
     mirror_log_odds: float = 10.0
 
 

@@ -43,9 +43,9 @@ def arrivals_of(belief: Belief, rows: Table, placements: Table, gains_s: Floats,
     arrivals["sigma_s"] = np.sqrt(variances_s2[:, 0, 0].clip(0) + blur_s2)
     arrivals["bearing_rad"] = np.nan_to_num(rows["azimuth_rad"] + placements["state"][:, HEADING])
     variances = own[:, HEADING] + _UNTAUGHT_BEARING_FACTOR * belief.learned.azimuth_sigma_rad**2
-    arrivals["bearing_variance"] = np.where(
-        np.isnan(rows["azimuth_rad"]) | (variances > 1), np.inf, variances
-    )
+    # A compass that no sound has borne out may be wrong, and would then keep every sound from showing it.
+    is_aimed = ~np.isnan(rows["azimuth_rad"]) & (variances < 1) & (placements["num_aimed"] > 0)
+    arrivals["bearing_variance"] = np.where(is_aimed, variances, np.inf)
     arrivals["gain_s"] = belief.options.reports.direct_share * gains_s
     return arrivals
 
