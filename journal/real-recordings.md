@@ -60,3 +60,6 @@ medians of 41 and 89 m. A first line of six reports is widened for echoes, and w
 seldom achieve. A fix on times alone is now revised when its published ellipse would shrink. All 21 replays then have 13 to 23 m, and find 593 of 595 shots.
 
 We had guessed at the guards against volleys and tails, since most of 0.7.0's changes were there. Reading the epochs took less time than one step of a bisection.
+
+Taking every unmatched report that followed a sound also took parts of a volley's next shot, and one world of volleys gained a ghost. Only reports with
+no direction are now taken. Where there are directions, the bound on the wind is the guard. Sparing only those that point as their array's last report did let a world of birdsong gain a line.

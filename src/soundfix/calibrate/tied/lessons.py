@@ -34,15 +34,13 @@ def with_echoes(heard: Association, done: Mask) -> Mask:
     """Add to some reports the unmatched ones that may be echoes of their sounds.
 
     Left for the next lesson, where nothing explains them, a wall's echoes would make a sound of their own.
+    A report with a direction stays, since it may be of a volley's next shot.
     """
-    arrays, times_s, is_free = (
-        heard.reports["array"],
-        heard.matches["site_time_s"],
-        heard.matches["sound"] < 0,
-    )
-    last_s = np.full(arrays.max() + 1, -np.inf)
+    arrays, times_s = heard.reports["array"], heard.matches["site_time_s"]
+    is_free, last_s = heard.matches["sound"] == NO_ROW, np.full(arrays.max() + 1, -np.inf)
     np.maximum.at(last_s, arrays[done & ~is_free], times_s[done & ~is_free])
-    return np.asarray(done | (is_free & (times_s < last_s[arrays] + LONGEST_DEAD_S)))
+    is_blind = heard.reports["reliability"] == 0
+    return np.asarray(done | (is_free & is_blind & (times_s < last_s[arrays] + LONGEST_DEAD_S)))
 
 
 def disputes_m(heard: Association, trusted: Mask, calibration: Calibration) -> Floats:
