@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.tied.habits import Habits
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 from soundfix.model.tables import recast
 from soundfix.site.backfill.copies import find_copies
@@ -81,5 +83,14 @@ def test_copies_are_merged_if_the_newer_clocks_bring_them_together():
 def test_a_shot_that_only_the_far_arrays_were_awake_for_is_located():
     first, second = (hear(GROVE, *SPOTS_M[0], time_s, 18) for time_s in (20, 20.6))
     stage = Stage(heartbeats([0.0, 15.0, 30.0]), first[:14], second[14:], calibration=VAGUE)
+    stage.until(50)
+    assert stage.times_s() == [20, 20.6]
+
+
+def test_a_stated_dead_time_reaches_the_locator():
+    stated = Habits(CalibratorOptions(dead_time_s=1.0)).with_rates(VAGUE.noise).dead_s
+    first, second = (hear(GROVE, *SPOTS_M[0], time_s, 18) for time_s in (20, 20.6))
+    calibration = dataclasses.replace(VAGUE, noise=dataclasses.replace(VAGUE.noise, dead_s=stated))
+    stage = Stage(heartbeats([0.0, 15.0, 30.0]), first[:12], second[12:], calibration=calibration)
     stage.until(50)
     assert stage.times_s() == [20, 20.6]

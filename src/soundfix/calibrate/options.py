@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from soundfix.model.errors import InputError
+from soundfix.model.noise import LONGEST_DEAD_S
 
 THERMOMETER_ERROR_C = 15.0
 """A sensor in a closed box reads 2 to 5 °C warm from the electronics, and up to 10 °C more from the sun.
@@ -40,6 +41,8 @@ class CalibratorOptions:
     It is off because the estimator has yet to match that map under every fault. Turn it on to compare the two
     on a recording of a quiet site. journal/one-estimator.md has what it gains, and what it still lacks.
     """
+    dead_time_s: float | None = None
+    """How long the detectors are deaf after a report. A quiet site has too few volleys to learn that."""
 
     def __post_init__(self) -> None:
         if self.temperature_c is not None and self.speed_of_sound_mps is not None:
@@ -49,6 +52,7 @@ class CalibratorOptions:
             ("speed of sound", self.speed_of_sound_mps, _SPEED_LIMITS_MPS),
             ("humidity", self.humidity_percent, (0.0, 100.0)),
             ("thermometer error", self.thermometer_error_c, (0.0, 30.0)),
+            ("dead time", self.dead_time_s, (0.01, LONGEST_DEAD_S)),
         ):
             if value is not None and not low <= value <= high:
                 raise InputError(f"the site's {name} is {value}; it must be between {low} and {high}")

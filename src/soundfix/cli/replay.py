@@ -68,6 +68,7 @@ class _Logged(core.Inline):
     help="The most in °C by which the thermometers may all be wrong. Less narrows untied ellipses.",
 )
 @click.option("--humidity", default=0.0, help="The site's usual relative humidity in %. Default: dry air.")
+@click.option("--dead-time", type=float, help="Seconds for which the detectors are deaf after a report.")
 @click.option("--true-clocks", is_flag=True, help="The arrays' clocks are right, as from GPS.")
 @click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
 @click.option("--one-estimator", is_flag=True, help="Keep the map from ties with the experimental estimator.")
@@ -80,6 +81,7 @@ def replay(
     temperature: float | None,
     thermometer_error: float,
     humidity: float,
+    dead_time: float | None,
     true_clocks: bool,
     left_handed: bool,
     one_estimator: bool,
@@ -93,6 +95,7 @@ def replay(
         left_handed=left_handed,
         thermometer_error_c=thermometer_error,
         one_estimator=one_estimator,
+        dead_time_s=dead_time,
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []
     sounds = parse_known_sounds(test_sounds.read_bytes()) if test_sounds else []

@@ -80,7 +80,7 @@ class Habits:
         self._totals[0] = min(self._totals[0], _MOST_OVER_LATELY * lately_hz * self._span_s)
 
     def with_rates(self, noise: Noise) -> Noise:
-        """Return the noise laws with the rates that have been counted.
+        """Return the noise laws with the rates that have been counted, and any dead time that is stated.
 
         Once there have been sounds, each array has a rate of its own, of the strays that come with them.
         """
@@ -88,6 +88,7 @@ class Habits:
         sounds_hz_per_km2 = max(sounds_hz / _KM2_PER_ARRAY, _LEAST_SOUNDS_HZ_PER_KM2)
         return replace(
             noise,
+            dead_s=self._options.dead_time_s or noise.dead_s,
             clutter_hz=max(strays_hz, _LEAST_CLUTTER_HZ),
             sounds_hz_per_km2=sounds_hz_per_km2,
             forerunner_hz=2 * sounds_hz_per_km2 * _KM2_PER_ARRAY,

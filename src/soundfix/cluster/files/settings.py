@@ -105,6 +105,7 @@ class CalibrationSettings(Section, frozen=True):
     speed_of_sound_mps: float | None = None
     humidity_percent: float = 0.0
     thermometer_error_c: float = THERMOMETER_ERROR_C
+    dead_time_s: float | None = None
     true_clocks: bool = False
     left_handed: bool = False
     one_estimator: bool = False
@@ -129,6 +130,7 @@ class CalibrationSettings(Section, frozen=True):
             left_handed=self.left_handed,
             thermometer_error_c=self.thermometer_error_c,
             one_estimator=self.one_estimator,
+            dead_time_s=self.dead_time_s,
         )
 
 
@@ -340,6 +342,8 @@ listen = {_toml(http.listen)}
 # humidity_percent = 80
 # The most by which the thermometers may all be wrong. For shaded ones in open air, 1 narrows untied ellipses.
 # thermometer_error_c = 15.0
+# How long the detectors are deaf after a report, if that is long. A quiet site then locates more of a volley.
+# dead_time_s = 1.0
 # Whether the arrays' clocks are right, as by GPS. That sharpens the first shots on a map from ties.
 # true_clocks = false
 # Whether the arrays' axes are left-handed. Without it, their ties are set aside as the map's mirror image.
