@@ -8,7 +8,7 @@ only for pairs of reports in a degraded region, and the locator made those, so t
 ## The design
 
 The leader looks for bursts in the receipts alone (`site/bursts/`), and writes a `delayed` line that holds the burst's reports
-(`site/feed/unplaced.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
+(`site/feed/announcer.py`). The arbiter knows an event by its reports, so a later location becomes that event's next revision with no
 new mechanism, and a new leader does not tell of it twice.
 
 | Choice | Why |
@@ -70,4 +70,4 @@ On healthy worlds, rifles included, at most 5 arrays disputed a line, against 12
 ## What is left
 
 A low helicopter or a motorbike that detectors call a saw can still bring an alert. A shot that cannot be located is missed in
-[a noise that is often called shots](bugs/noise-hides-an-unplaced-shot.md). A backlog that waits to be searched is held only in memory. A shift of the whole map leaves no burst unexplained.
+[a noise that is often called shots](bugs/noise-hides-an-unplaced-shot.md). [The last account](the-last-account.md) looks at what these searches leave. A shift of the whole map leaves no burst unexplained.

@@ -52,10 +52,11 @@ def settled(condition, seed):
     return frozenset(str(rng.choice(GROUPS[group])) for group in rng.choice(len(GROUPS), 3, replace=False))
 
 
-def generate(names, seed, calm_days, days):
+def generate(names, seed, calm_days, days, make_shots=None, deafness=None):
     """Return a world with so many days before its onset, and so many after. With none, no shot precedes it.
 
-    Fair weather and every spell have the same site and the same shots, for one seed.
+    Fair weather and every spell have the same site and the same shots, for one seed. `make_shots` may replace
+    those, and `deafness` the factor on the detectors' dead times.
     """
     onset_s = FIRST_ONSET_S + calm_days * DAY_S
     scenario = replace(
@@ -70,6 +71,7 @@ def generate(names, seed, calm_days, days):
     )
     rng = scenario.stream(seed, "site")
     character, ground, air = Character.draw(scenario, seed, rng), Ground(scenario, rng), Air(scenario, rng)
+    character = replace(character, deafness=deafness or character.deafness)
     fleet = quiet.dropped(deploy(scenario, ground, rng), scenario, scenario.stream(seed, "drop"))
     fleet = faults.with_namesakes(fleet, scenario, seed)
     for name in sorted(names & MISHAPS.keys()):
@@ -78,7 +80,7 @@ def generate(names, seed, calm_days, days):
     forest = Forest(
         scenario, character, ground, air, fleet, rng, lambda at_m, at_s: rain.masking_db(at_m, at_s - onset_s)
     )
-    shots = _shots(forest, names, DROP_S if calm_days else onset_s, seed)
+    shots = (make_shots or _shots)(forest, names, DROP_S if calm_days else onset_s, seed)
     heard, spells = [shots], [("rain", RAIN_S)] * ("rain" in names)
     false = [forest.false(len(shots.arrivals.event)), quiet.creaks(forest, scenario.stream(seed, "creaks"))]
     drops = rain.drops(fleet, round(DRY_FALSE_HZ * RAIN_S * len(fleet.array)))

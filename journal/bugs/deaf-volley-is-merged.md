@@ -37,3 +37,5 @@ The one new twin was not traced.
 - **Fix.** Two events stay apart only if most kept sounds show their arrays' links to be within 0.2 s of each other. Those worlds then have 9 doubled shots, 7 of them under the daily swing of 1.5 s.
 - **Cost.** In twelve worlds of deaf volleys, 457 of 539 shots are located, against 459.
 - **Test.** `test_copies_are_merged_if_their_links_had_begun_to_part`.
+
+Most shots that get no position, or that a merge lets go, now raise their incident's count: see [the last account](../the-last-account.md).

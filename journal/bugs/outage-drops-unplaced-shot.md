@@ -5,5 +5,5 @@
 - **Cause.** Detections were dropped after 30 s whether or not they had been looked at, and a new core reads only the last 10 s.
 - **Fix.** `site/bursts/missed.py` hears such reports again from history. A new leader does so from its checkpoint, and a leader that resumes does so for what it has dropped.
 - **A regression, mended.** At first lone strays were heard again too, whenever a resting site had not looked at them. An independent test (by a model) found that this doubled the CPU time of a quiet replay.
-- **Open.** A second failure before that search has ended still loses the line.
+- **A second failure** before that search had ended lost the line, until the checkpoint came to list what is unsearched.
 - **Tests.** The two on a site that stops serving, and on lone strays, in `tests/site/test_lost_sounds.py`.

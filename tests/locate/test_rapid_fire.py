@@ -74,7 +74,6 @@ def test_each_round_of_a_burst_has_its_event():
     assert set(counts) == {10}
 
 
-@open_bug("journal/bugs/shot-after-a-burst-gets-no-line.md")
 def test_another_gun_s_shot_just_after_a_long_burst_gets_a_line():
     rounds = [hear(GROVE, 0.0, 0.0, 60 + 0.1 * each, 14) for each in range(30)]
     shot = hear(GROVE, -400.0, 400.0, 64.5, 9)

@@ -109,6 +109,8 @@ class Alert:
         words = (incident.kind or "sound").capitalize()
         if incident.possible_repeats:
             words += f", heard {incident.events - incident.possible_repeats} to {incident.events} times"
+        elif incident.unlocated_events:
+            words += f", heard at least {incident.events} times"
         elif incident.events > 1:
             words += f", heard {incident.events} times"
         if incident.ellipse:

@@ -25,7 +25,7 @@ Row = Mapping[str, Any]
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 _BOUNDS = ("time_earliest", "time_latest")
-_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be", "steady_link_assumed")
+_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be", "steady_link_assumed", "unlocated_events")
 EVENT_COLUMNS = (
     "event",
     "kind",
@@ -63,6 +63,7 @@ INCIDENT_COLUMNS = (
     "possible_repeats",
     "may_be",
     "steady_link_assumed",
+    "unlocated_events",
 )
 ARRAY_COLUMNS = (
     "array",

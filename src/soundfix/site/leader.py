@@ -334,6 +334,8 @@ class Leader:
         has_checkpoint = self._checkpoint_changed and not is_hasty
         if not (has_lines or self._regions_changed or has_checkpoint or is_new_epoch):
             return None
+        unsent, view = slice(self._dealer.num_sent, None), self._published
+        self._unplaced.note_freed(view.draft[unsent], view.replaced[unsent], self._unsettled.has_lapsed)
         (lines, deals), regions = self._feed_writer.finish(), self._regions if self._regions_changed else None
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if has_checkpoint else None
         rest = self._ground.part, self._checkpoint.plan_number, deals, self._sent_regions, is_hasty
@@ -363,7 +365,8 @@ class Leader:
         self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
         self._unsettled.inherit(checkpoint.settled_cursor)
         self.lost_sounds.inherit(checkpoint.lost_sounds)
-        self._unplaced.owe(range(checkpoint.done_report_id, stop_id))
+        for first_id, stop in (*checkpoint.unsearched, (checkpoint.done_report_id, stop_id)):
+            self._unplaced.owe(range(first_id, stop))
         self.withdrawals.inherit(progress := checkpoint.withdrawals)
         cancelled = [each for each in self._withdrawn if each.cancelled and progress.get(each.name) != DONE]
         self._owe_restored(cancelled, arrays, stop_id)
@@ -382,6 +385,7 @@ class Leader:
             last_change=last_change,
             settled_cursor=self._unsettled.settled_cursor,
             lost_sounds=self.lost_sounds.open,
+            unsearched=self._unplaced.unsearched,
             withdrawals=dict(self.withdrawals.progress),
             lags_s=self._spans.lags_s,
             unseen_s=self._spans.unseen_s,

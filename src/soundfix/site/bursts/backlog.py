@@ -14,6 +14,7 @@ from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.report import REPORT
 from soundfix.model.tables import joined, recast
 from soundfix.site.bursts.background import KEPT_S, Background
+from soundfix.site.bursts.leftovers import ACCOUNTED_S, account_for
 from soundfix.site.bursts.scan import AFTER_S, SPAN_S, shots_in_noise
 from soundfix.site.bursts.search import (
     DETECTION,
@@ -23,6 +24,7 @@ from soundfix.site.bursts.search import (
     Burst,
     Search,
     begin_crowds,
+    begin_runs,
 )
 from soundfix.site.epochs.epoch import Epoch
 
@@ -60,6 +62,12 @@ class Backlog:
     def is_due(self) -> bool:
         """Whether that time has come."""
         return self._now_s >= self.due_s
+
+    @property
+    def ids(self) -> range:
+        """A span that holds the ids of its detections, if they are enough for a burst."""
+        ids = self._reports["id"]
+        return range(int(ids.min()), int(ids.max()) + 1) if len(ids) >= LEAST_HEARERS else range(0)
 
     def add(self, reports: Table, made_s: Floats) -> None:
         """Take late `REPORT` rows, with when each would have come if prompt, or NaN."""
@@ -118,8 +126,10 @@ def _find(
     heard = recast(reports, DETECTION)
     heard["made_s"], until_s = made_s, made_s + LOOKS_S[-1] + 1
     starts, stops = made_s.searchsorted(until_s - KEPT_S), made_s.searchsorted(until_s)
-    num_asked = 0
-    for first in np.flatnonzero(begin_crowds(made_s) & (stops - starts <= MOST_AT_ONCE)).tolist():
+    num_asked, is_first = 0, begin_runs(heard)
+    num_runs = np.append(0, np.cumsum(is_first))
+    is_sparse = (num_runs[stops] - num_runs[starts] <= MOST_AT_ONCE) & (stops - starts <= MOST_SCANNED)
+    for first in np.flatnonzero((is_crowd := begin_crowds(made_s)) & is_first & is_sparse).tolist():
         start, stop, now_s = int(starts[first]), int(stops[first]), float(until_s[first])
         if stop > num_asked:
             new, num_asked = slice(max(start, num_asked), stop), stop
@@ -134,4 +144,10 @@ def _find(
             new, num_asked = slice(max(start, num_asked), stop), stop
             heard["claimed"][new] |= are_held(reports[new], now_s - AFTER_S)
         yield from shots_in_noise(heard[start:stop], now_s - AFTER_S - SPAN_S, now_s - KEPT_S, places_m)
+        yield None
+    for from_s in (SPAN_S * np.unique(made_s[is_crowd & is_sparse] // SPAN_S)).tolist():
+        now_s = from_s + SPAN_S + ACCOUNTED_S
+        window = slice(*made_s.searchsorted([now_s - KEPT_S, now_s]))
+        heard["owned"][window] = are_held(reports[window], from_s)
+        yield from account_for(heard[window], from_s, now_s - KEPT_S, now_s, places_m, search)
         yield None

@@ -8,15 +8,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.model.arrays import Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import Location
 from soundfix.site.bursts.readings import read_by_map
 from soundfix.site.epochs.epoch import Epoch
 
+TAIL_S = 0.7
+"""A detector may fire again for this long after a sound."""
 # A report is of a line's sound if it is within this time, this share of its way, and so many clock sigmas.
 _FIT_S, _FIT_SHARE, _FIT_SIGMAS = 0.08, 0.03, 2.5
 _FIT_COSINE = 0.9  # Its bearing must agree too, if that counts.
-_TAIL_S = 0.7  # A detector may fire again for this long after a sound.
 _APART_S = 0.7  # Arrays on the far side of a map's edge hear its sounds up to this much later than the rest.
 _LOCATING_S = 3.5  # A younger report may be of a shot that is still to be published.
 _EARSHOT_QUANTILE = 0.9  # of the ranges of a line's own arrays
@@ -36,30 +38,49 @@ class Dissent(NamedTuple):
 
 def dissent(lines: list[tuple[Location, Table]], free: Table, epoch: Epoch, now_s: float) -> Dissent:
     """Compare some `REPORT` rows that no event holds with the located bangs of their moment, and theirs."""
-    free = read_by_map(free, epoch)
-    slack_s = _FIT_S + _FIT_SIGMAS * free["clock_sigma_s"]
-    frames = np.array([frame.name for frame in epoch.region_frames], str)[free["region"]]
+    free = free[epoch.clock_index.read(free)[0] != NO_ROW]
     fits, is_within, is_tail, is_alike = np.zeros((4, len(free)), np.bool_)
     for line, own in lines:
-        own_m, spot_m = read_by_map(own, epoch)["position_m"], np.array([line.x, line.y])
-        earshot_m = np.quantile(
-            np.append(np.linalg.norm(own_m[:, :2] - spot_m, axis=1), 0.0), _EARSHOT_QUANTILE
+        own_m, free_m = (
+            np.linalg.norm(read_by_map(each, epoch)["position_m"][:, :2] - [line.x, line.y], axis=1)
+            for each in (own, free)
         )
-        path_m = spot_m - free["position_m"][:, :2]
-        range_m = np.linalg.norm(path_m, axis=1)
-        way_s = np.hypot(range_m, line.z - free["position_m"][:, 2]) / free["speed_mps"]
-        late_s = free["time_s"] - way_s - line.time
-        is_timely = np.abs(late_s) < slack_s + _FIT_SHARE * way_s
-        is_tail |= is_timely | (late_s > 0) & (late_s < _TAIL_S)
+        late_s, slack_s, is_astray = arrivals(line, free, epoch)
+        is_timely = np.abs(late_s) < slack_s
+        is_tail |= is_timely | (late_s > 0) & (late_s < TAIL_S)
         is_alike |= point_alike(free, own)
-        is_astray = np.cos(np.arctan2(path_m[:, 1], path_m[:, 0]) - free["bearing_rad"]) < _FIT_COSINE
         # An array on another map cannot gainsay the line.
-        fits |= is_timely & ~is_astray | (frames != line.frame)
-        is_within |= range_m <= earshot_m
+        fits |= is_timely & ~is_astray | np.isnan(late_s)
+        is_within |= free_m <= np.quantile(np.append(own_m, 0.0), _EARSHOT_QUANTILE)
     agreeing = np.unique(np.concatenate([free["array"][fits], *(own["array"] for _, own in lines)]))
     within, beyond = (np.setdiff1d(free["array"][chosen], agreeing) for chosen in (is_within, ~is_within))
     repeating = np.unique(free["array"][is_alike & ~is_tail & (free["received_s"] < now_s - _LOCATING_S)])
     return Dissent(agreeing, within, beyond, repeating)
+
+
+def arrivals(line: Location, reports: Table, epoch: Epoch) -> tuple[Floats, Floats, Mask]:
+    """Return how late some `REPORT` rows are for a line's sound, the slack in that, and which point away.
+
+    A report that the line's map does not read is NaN late.
+    """
+    (late_s, slack_s), is_astray = np.full((2, len(reports)), np.nan), np.zeros(len(reports), np.bool_)
+    if line.x is None:
+        return late_s, slack_s, is_astray
+    read, rows = read_by_map(reports, epoch), epoch.clock_index.read(reports)[0] != NO_ROW
+    is_on_map = np.array([frame.name == line.frame for frame in epoch.region_frames], np.bool_)[
+        read["region"]
+    ]
+    path_m = np.array([line.x, line.y, line.z]) - read["position_m"]
+    way_s = np.linalg.norm(path_m, axis=1) / read["speed_mps"]
+    late_s[rows] = np.where(is_on_map, read["time_s"] - way_s - line.time, np.nan)
+    slack_s[rows] = _FIT_S + _FIT_SIGMAS * read["clock_sigma_s"] + _FIT_SHARE * way_s
+    is_astray[rows] = np.cos(np.arctan2(path_m[:, 1], path_m[:, 0]) - read["bearing_rad"]) < _FIT_COSINE
+    return late_s, slack_s, is_astray
+
+
+def may_hear(line: Location, reports: Table, epoch: Epoch) -> Mask:
+    """Return which `REPORT` rows a located engine may have made. Only a heading can rule one out."""
+    return np.asarray(~arrivals(line, reports, epoch)[2] & (line.x is not None))
 
 
 def heard_apart(own: Table, others: Table) -> bool:

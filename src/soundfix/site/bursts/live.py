@@ -10,10 +10,11 @@ import numpy as np
 
 from soundfix.calibrate.signs import Signs
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.report import CHAINSAW_KIND, HEARTBEAT_KIND
 from soundfix.model.tables import joined, recast, widened
 from soundfix.site.bursts.background import KEPT_S, Background
 from soundfix.site.bursts.backlog import MOST_AT_ONCE, MOST_SCANNED, Backlog
+from soundfix.site.bursts.leftovers import ACCOUNTED_S, account_for
 from soundfix.site.bursts.scan import AFTER_S, LEAST_PAST_S, SPAN_S, shots_in_noise
 from soundfix.site.bursts.search import (
     DETECTION,
@@ -23,13 +24,18 @@ from soundfix.site.bursts.search import (
     LOOKS_S,
     VOLLEY_S,
     Burst,
+    Role,
     Search,
     begin_crowds,
+    begin_runs,
 )
+from soundfix.site.bursts.steady_saws import SAW_GAP_S, steady_saws
+from soundfix.site.bursts.traffic import Traffic
 from soundfix.site.epochs.epoch import Epoch
 
 LONGEST_WAY_S = 10.0
 """A report that the radio has held for longer goes to the backlog, so a live burst is near its receipts."""
+_MOST_ROUNDS = 5  # Quick fire may multiply a sparse site's detections by so many.
 _STEADY_S = 30.0  # A queue that is being sent gains on the present within this.
 
 # For each array: its boot, and since when its reports have neither gained on the present nor changed boots.
@@ -49,6 +55,9 @@ class Bursts:
         """From when `_recent` has missed nothing, and up to when."""
         self._scanned_s = -math.inf
         """Shots in noise have been sought up to this time."""
+        self._accounted_s = self._sawed_s = -math.inf
+        """The last account has got so far, and last looked for saws then."""
+        self._traffic = Traffic()
         self.missed_ids = range(0)
         """Those of the detections that the last `advance` has dropped before they had their last look."""
 
@@ -57,14 +66,16 @@ class Bursts:
         """Whether `find` has anything to look at."""
         if len(self._recent) < LEAST_HEARERS:
             return False
-        return bool(
-            len(self._scans_s()) or (self._is_sparse and (self._looks() > self._recent["looks"]).any())
-        )
+        has_look = self.is_sparse and (self._looks() > self._recent["looks"]).any()
+        return bool(has_look or len(self._scans_s()) or len(self._accounts_s()) or self._has_saws)
 
     @property
-    def _is_sparse(self) -> bool:
-        """Whether there is time to look at each detection."""
-        return len(self._recent) <= MOST_AT_ONCE + len(self._background.present_hz) / 100
+    def is_sparse(self) -> bool:
+        """Whether there is time to look at each detection. Quick fire counts once at each array."""
+        most, recent = MOST_AT_ONCE + len(self._background.present_hz) / 100, self._recent
+        if self._traffic.is_heavy or len(recent) > _MOST_ROUNDS * most:
+            return False
+        return bool(len(recent) <= most or begin_runs(recent).sum() <= most)
 
     def hear(self, reports: Table) -> None:
         """Take the next `REPORT` rows."""
@@ -77,12 +88,14 @@ class Bursts:
         if num_arrays > len(self._links):
             self._links = widened(self._links, 2 * num_arrays)
         unread, self._unread = self._unread, []
+        was_heavy = self._traffic.is_heavy
+        self._traffic.advance(now_s, num_arrays)
         is_whole = not unread or self._read(joined(*unread), epoch)
         count = int(self._recent["made_s"].searchsorted(now_s - KEPT_S))
-        if not is_whole or len(self._recent) - count > MOST_SCANNED:
+        if not is_whole or len(self._recent) - count > MOST_SCANNED or was_heavy != self._traffic.is_heavy:
             count, self._since_s = len(self._recent), now_s
         old, self._recent = self._recent[:count], self._recent[count:]
-        is_owed = (old["looks"] < len(LOOKS_S)) & ~old["claimed"]
+        is_owed = (old["made_s"] >= self._accounted_s) & ~old["owned"]
         ids = old["id"][is_owed]
         is_missed = self._since_s < now_s and begin_crowds(old["made_s"][is_owed]).any()
         self.missed_ids = range(ids.min(), ids.max() + 1) if is_missed else range(0)
@@ -95,17 +108,51 @@ class Bursts:
         recent, looks, since_s = self._recent, self._looks(), max(self._since_s, self._now_s - KEPT_S)
         due, recent["looks"] = np.flatnonzero(looks > recent["looks"]), looks
         free = np.flatnonzero(~recent["claimed"])
-        recent["claimed"][free] = [report_id in held for report_id in recent["id"][free].tolist()]
-        for first in due.tolist() if self._is_sparse else ():
+        recent["claimed"][free] = recent["owned"][free] = [
+            each in held for each in recent["id"][free].tolist()
+        ]
+        for first in due[begin_runs(recent)[due]].tolist() if (is_sparse := self.is_sparse) else ():
             if burst := self._search.burst_from(recent, first, places_m, since_s, self._now_s):
                 yield burst
         for from_s in self._scans_s().tolist():
             self._scanned_s = from_s + SPAN_S
             yield from shots_in_noise(recent, from_s, since_s, places_m)
+        for from_s in self._accounts_s().tolist():
+            self._accounted_s = from_s + SPAN_S
+            rows = np.arange(len(recent)) if is_sparse else np.flatnonzero(self._traffic.are_calm(recent))
+            calm = recent.take(rows)
+            calm["owned"] = [each in held for each in calm["id"].tolist()]
+            for burst in account_for(calm, from_s, since_s, self._now_s, places_m, self._search):
+                # Calm arrays alone do not show all the shots that their leftovers may be of.
+                if is_sparse or burst.role != Role.BESIDE:
+                    yield burst
+            calm["claimed"] |= calm["accounted"]
+            recent[rows] = calm
+        if self._has_saws:
+            self._sawed_s = self._now_s
+            recent["owned"] = [each in held for each in recent["id"].tolist()]
+            for burst in steady_saws(recent, self._now_s, places_m):
+                yield burst._replace(is_crowded=not is_sparse)
+
+    @property
+    def _has_saws(self) -> bool:
+        """Whether it is time to look for saws that go on."""
+        is_due = self._now_s >= self._sawed_s + SAW_GAP_S
+        return bool(is_due and np.count_nonzero(self._recent["kind"] == CHAINSAW_KIND) > LEAST_NOISE)
+
+    def _accounts_s(self) -> Floats:
+        """Return the starts of the spans that have detections, and are ready for the last account."""
+        made_s = self._recent["made_s"]
+        starts_s = SPAN_S * np.unique(
+            made_s[slice(*made_s.searchsorted([self._accounted_s, self._now_s]))] // SPAN_S
+        )
+        flank_s = VOLLEY_S + LEAST_FLANK_S
+        wait_s = SPAN_S + np.where(starts_s >= self._since_s + flank_s, ACCOUNTED_S, flank_s)
+        return np.asarray(starts_s[np.logical_and.accumulate(starts_s + wait_s <= self._now_s)])
 
     def _scans_s(self) -> Floats:
         """Return the starts of the spans that are ready to be scanned for shots in noise."""
-        if len(self._recent) <= LEAST_NOISE:
+        if len(self._recent) <= LEAST_NOISE or self._traffic.is_heavy:
             return np.zeros(0)
         from_s = max(self._scanned_s, max(self._since_s, self._now_s - KEPT_S) + LEAST_PAST_S)
         return np.arange(from_s, self._now_s - SPAN_S - AFTER_S, SPAN_S)
@@ -127,6 +174,10 @@ class Bursts:
         )
         rows = np.flatnonzero(reports["kind"] != HEARTBEAT_KIND)
         is_prompt = ~is_held[rows] & ~np.isnan(signed_s[rows])
+        self._traffic.count(reports["array"][rows[is_prompt]], received_s[rows[is_prompt]])
+        if self._traffic.is_heavy:
+            is_kept = ~(is_prompt & self._traffic.are_busy(reports["array"][rows]))
+            rows, is_prompt = rows[is_kept], is_prompt[is_kept]
         if np.count_nonzero(received_s[rows[is_prompt]] > received_s[-1] - KEPT_S) > MOST_SCANNED:
             return False
         detected = reports.take(rows)

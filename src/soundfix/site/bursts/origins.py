@@ -67,6 +67,15 @@ def origin_of(reports: Table, hearers: Ints, epoch: Epoch, *, has_onset: bool) -
     return Origin.NEAR if count >= wanted else Origin.NOWHERE
 
 
+def sole_place_m(reports: Table, epoch: Epoch) -> complex | None:
+    """Return the place of any one bang that nearly all the arrays of some `REPORT` rows heard."""
+    read = read_by_map(reports, epoch)[:_MOST_REPORTS]
+    if (count := len(np.unique(read["array"]))) < _FEWEST_HEARERS or np.ptp(read["frame"]):
+        return None
+    found = _likeliest(read, False, True)
+    return found.place_m if len(found.arrays) >= max(_FEWEST_HEARERS, _EXPLAINED_SHARE * count) else None
+
+
 def _likeliest(read: Table, is_far: bool, has_onset: bool) -> _Source:
     """Return the best source that is beyond the earshot of all its hearers, or the best that is not."""
     read = np.sort(read, order=["array", "time_s"])

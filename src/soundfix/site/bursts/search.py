@@ -7,6 +7,7 @@ journal/shots-with-no-position.md.
 """
 
 import math
+from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,10 @@ LEAST_FLANK_S = 5.0
 LEAST_HEARERS = 3
 LEAST_NOISE = 12
 """So many other detections in the last half minute can hide a shot."""
+SAW_REPORTS = 2
+"""An array that has called so many others from one direction a saw is hearing one there."""
+SAME_WAY = 0.9
+"""Two directions from one source have at least this cosine."""
 _REACH_M = 2000.0  # between two arrays that hear one sound
 _FALSE_BURSTS_HZ = 0.001 / 86_400  # strays may make a burst of any one size this often
 _CHANCE_STRAYS = 2  # so many in the last half minute show no rise of the background
@@ -36,7 +41,6 @@ _ONSET_CHANCES = (1e-5, 3e-5)
 _PLAIN_LABELS_CHANCE = 0.005  # Labels alone will do at the last, as when all of a small site hears a saw.
 _LEAST_SPAN_S = 1.5  # A radio may bunch the strays of this long.
 _LABELS_WEIGHT = 6.0  # The labels of past strays say as much of a new surge's as would so many of its own.
-_SAME_WAY = 0.9  # Two directions from one source have at least this cosine.
 # Of so many further reports of a burst's hearers, this share point as their first did, unless it is raining.
 _FEWEST_FURTHER, _LEAST_STEADY_SHARE = 8, 0.35
 _CIRCLES = 3.0  # Trying every radius round the hearers is worth about so many independent tries.
@@ -54,7 +58,7 @@ _MOST_STEEP_SHARE = 0.7  # of the hearers, which allows for flat arrays that gue
 _LEAST_ALIKE_SHARE = 0.5  # of the labels; detectors disagree about a sound that they do not know
 _AFTERMATH_CHANCE = 1e-3  # One noise may have more shots among its first labels with this chance.
 _IN_NOISE_CHANCE = 1e-7  # A noise may bunch its shots as a burst does with this chance.
-_SAW_REPORTS = 2  # An array that has called so many others from one direction a saw is hearing one there.
+_RUN_GAP_S = 0.7  # Quick fire has shorter gaps, even at an array that misses some rounds.
 
 DETECTION = np.dtype(
     [
@@ -68,8 +72,22 @@ DETECTION = np.dtype(
         ("waits_until_s", "f8"),  # it is of a burst that a later look must decide
         ("dismissed", "?"),  # it came with others that are no shot
         ("claimed", "?"),  # it belongs to a burst or to an event
+        ("owned", "?"),  # it belongs to an event
+        ("accounted", "?"),  # the last account has made it part of a burst
     ]
 )
+
+
+class Role(Enum):
+    """Which search has found a burst."""
+
+    FIRST = auto()
+    REST = auto()
+    """The last account, among what no event explains."""
+    BESIDE = auto()
+    """The last account. It is all that some shots have left over, and may be no sound of its own."""
+    STEADY = auto()
+    """The last account. It is some seconds of a saw that goes on."""
 
 
 class Burst(NamedTuple):
@@ -86,6 +104,9 @@ class Burst(NamedTuple):
     """When the median hearer did."""
     has_strays: bool = False
     """Some of its reports may be of a noise, so it says nothing of the map."""
+    role: Role = Role.FIRST
+    is_crowded: bool = False
+    """It is from among many sounds, so its reports may be of several."""
 
 
 class Search:
@@ -93,7 +114,7 @@ class Search:
 
     def __init__(self, background: Background) -> None:
         self._background = background
-        self._aloft_s = -math.inf
+        self.aloft_s = -math.inf
         """When thunder or an aircraft was last heard. What follows at once is more of it."""
 
     def burst_from(
@@ -106,7 +127,7 @@ class Search:
         found = self._lone_burst(heard, first, places_m, since_s, now_s)
         # What stands out from the noise without the help of labels is judged by all of its hearers.
         is_judged = (
-            now_s <= heard["waits_until_s"][first] or abs(heard["made_s"][first] - self._aloft_s) < VOLLEY_S
+            now_s <= heard["waits_until_s"][first] or abs(heard["made_s"][first] - self.aloft_s) < VOLLEY_S
         )
         if found or is_judged or heard["claimed"][first] or heard["kind"][first] != GUNSHOT_KIND:
             return found
@@ -118,7 +139,7 @@ class Search:
         self, heard: Table, first: int, places_m: Floats, since_s: float, now_s: float
     ) -> Burst | None:
         """Look again without what comes from a saw. That goes whatever its label, so the rest are fair."""
-        if len(rows := np.flatnonzero(_count_saws(heard) < _SAW_REPORTS)) == len(heard) or first not in rows:
+        if len(rows := np.flatnonzero(count_saws(heard) < SAW_REPORTS)) == len(heard) or first not in rows:
             return None
         rest = heard[rows]
         found = self._lone_burst(rest, int(rows.searchsorted(first)), places_m, since_s, now_s)
@@ -154,8 +175,8 @@ class Search:
         is_scattered = as_close > _SCATTERED_CHANCE and radius_m > _SCATTERED_M
         is_unknown = (heard["kind"][following] == kind).mean() < _KNOWN_SHARE
         if (is_scattered and is_unknown) or _is_aloft(so_far, float(is_late.mean()), int(neighbours.sum())):
-            self._aloft_s = made_s
-        if abs(made_s - self._aloft_s) < VOLLEY_S or (firsts["kind"] == kind).mean() < _LEAST_ALIKE_SHARE:
+            self.aloft_s = made_s
+        if abs(made_s - self.aloft_s) < VOLLEY_S or (firsts["kind"] == kind).mean() < _LEAST_ALIKE_SHARE:
             heard["dismissed"] |= following
             return None
         around = heard[free & (np.abs(after_s) <= VOLLEY_S)]
@@ -214,7 +235,7 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
         return None
     # Where arrays have no places, only the number of its hearers gives thunder away.
     as_close = _closeness(firsts["array"], places_m, neighbours)[0]
-    is_other = ~is_shot & (_count_saws(heard) < _SAW_REPORTS)
+    is_other = ~is_shot & (count_saws(heard) < SAW_REPORTS)
     more_others = (during & is_other).sum() - (before & is_other).sum() * share / (1 - share)
     late_share = float((so_far["made_s"] > firsts["made_s"][LEAST_HEARERS - 1] + _SPREADING_S).mean())
     if (
@@ -226,13 +247,13 @@ def _shot_in_noise(heard: Table, first: int, places_m: Floats, since_s: float) -
     return _claim(heard, firsts, following, near & is_shot, GUNSHOT_KIND)
 
 
-def _count_saws(heard: Table) -> Ints:
+def count_saws(heard: Table) -> Ints:
     """Return how many others each detection's array has called a saw, from what may be the same direction."""
     is_saw = heard["kind"] == CHAINSAW_KIND
     saws = heard[is_saw]
-    rows, others = np.nonzero(heard["array"][:, None] == saws["array"])
+    rows, others = pairs_by_array(heard["array"], saws["array"])
     ways = heard["doa"][rows]
-    is_alike = (np.vecdot(ways, saws["doa"][others]) > _SAME_WAY) | ~ways.any(axis=1)
+    is_alike = (np.vecdot(ways, saws["doa"][others]) > SAME_WAY) | ~ways.any(axis=1)
     return np.asarray(np.bincount(rows[is_alike], minlength=len(heard)) - is_saw)
 
 
@@ -245,7 +266,7 @@ def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) 
     if (heard["kind"][members] == kind).mean() < _LEAST_ALIKE_SHARE:
         return None
     if kind == CHAINSAW_KIND:
-        members &= (heard["kind"] != GUNSHOT_KIND) | (_count_saws(heard) > 0)
+        members &= (heard["kind"] != GUNSHOT_KIND) | (count_saws(heard) > 0)
     heard["claimed"] |= members
     report_ids, earlier_ids = sorted(heard["id"][members].tolist()), heard["id"][earlier].tolist()
     return Burst(report_ids, earlier_ids, firsts["array"], kind, heard_s)
@@ -254,6 +275,23 @@ def _claim(heard: Table, firsts: Table, following: Mask, near: Mask, kind: int) 
 def begin_crowds(times_s: Floats) -> Mask:
     """Return which of some rising times are followed closely by enough others for a burst."""
     return np.asarray(times_s.searchsorted(times_s + WINDOW_S) - np.arange(len(times_s)) >= LEAST_HEARERS)
+
+
+def pairs_by_array(arrays: Ints, others: Ints) -> tuple[Ints, Ints]:
+    """Return the places, in the one list and in the other, of every pair that names the same array."""
+    order = np.argsort(others, kind="stable")
+    starts, stops = (others[order].searchsorted(arrays, side) for side in ("left", "right"))
+    rows = np.repeat(np.arange(len(arrays)), stops - starts)
+    return rows, order[np.arange(len(rows)) + (stops - np.cumsum(stops - starts))[rows]]
+
+
+def begin_runs(heard: Table) -> Mask:
+    """Return the `DETECTION` rows that do not come hard on another of their array's, as a volley's do."""
+    order = np.argsort(heard["array"], kind="stable")
+    follows = (np.diff(heard["array"][order]) == 0) & (np.diff(heard["made_s"][order]) < _RUN_GAP_S)
+    found = np.ones(len(heard), np.bool_)
+    found[order[1:][follows & (heard["kind"][order[1:]] == GUNSHOT_KIND)]] = False
+    return found
 
 
 def are_near(places_m: Floats, place_m: Floats) -> Mask:
@@ -310,7 +348,7 @@ def _keep_directions(heard: Table) -> bool:
     heard = heard[heard["doa"].any(axis=1)]
     _, first, own = np.unique(heard["array"], return_index=True, return_inverse=True)
     num_further = len(heard) - len(first)
-    num_steady = np.count_nonzero(np.vecdot(heard["doa"], heard["doa"][first[own]]) > _SAME_WAY) - len(first)
+    num_steady = np.count_nonzero(np.vecdot(heard["doa"], heard["doa"][first[own]]) > SAME_WAY) - len(first)
     return bool(num_further < _FEWEST_FURTHER or num_steady >= _LEAST_STEADY_SHARE * num_further)
 
 

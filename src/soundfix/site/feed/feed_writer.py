@@ -52,6 +52,7 @@ class Unlocated(NamedTuple):
     earliest_s: float = math.inf
     """If it came late and no clock dates it: a time that it may have been as early as."""
     may_be: MayBe | None = None
+    may_repeat: bool = False
 
 
 class FeedWriter:
@@ -222,6 +223,7 @@ class FeedWriter:
             steady_link_assumed=bounds.assumes_steady_link or None,
             published=self.now_s,
             region=UNPLACED,
+            may_repeat=sound.may_repeat or None,
             region_bbox=sound.area,
             heard_by=len(sound.report_ids),
             cursor=str(cursor),

@@ -33,6 +33,8 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     events: int
     possible_repeats: int | None = None
     """So many of those say `may_repeat`. Absent if none does."""
+    unlocated_events: int | None = None
+    """So many of a located incident's have no position. Each may be of several shots. Absent if none."""
     may_be: str | None = None
     """That of its newest event of its kind, unless any such event has none."""
     first_time: float | None = None
@@ -65,7 +67,8 @@ def summarise(events: Sequence[Location]) -> Incident:
     newest = max(events, key=lambda event: int(event.cursor))
     assert newest.incident is not None
     located = [event for event in events if event.status == "located"]
-    live = located or [event for event in events if event.status == "delayed"]
+    counted = [event for event in events if event.status != "retracted"]
+    live = located or counted
     times = [event.time for event in live or events if event.time is not None]
     latest = max(live or events, key=lambda event: int(event.cursor))
     engines = [event for event in live or events if event.sort or event.kind == SAW]
@@ -76,8 +79,9 @@ def summarise(events: Sequence[Location]) -> Incident:
         incident=newest.incident,
         status=latest.status,
         kind=kind,
-        events=len(live),
-        possible_repeats=min(sum(bool(event.may_repeat) for event in live), len(live[1:])) or None,
+        events=len(counted),
+        possible_repeats=min(sum(bool(event.may_repeat) for event in counted), len(counted[1:])) or None,
+        unlocated_events=len(counted) - len(live) or None,
         may_be=doubted.may_be if doubted else None,
         first_time=min(times),
         last_time=max(times),

@@ -69,6 +69,10 @@ class Unsettled:
             if line.location.status == "delayed":
                 self._keep(line)
 
+    def has_lapsed(self, event: str) -> bool:
+        """Return whether an event has waited so long for a position that it is to be retracted."""
+        return event in self._due
+
     def work(self) -> None:
         """Take one small step of reading the feed."""
         if self._reading and next(self._reading, None) is None:

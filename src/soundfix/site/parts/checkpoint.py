@@ -80,6 +80,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     """`Unsettled.settled_cursor`."""
     lost_sounds: list[LostSound] = []
     """`LostSounds.open`."""
+    unsearched: list[tuple[int, int]] = []
+    """`Unplaced.unsearched`."""
     lags_s: dict[int, float] = {}
     """This and the next three are the properties of `LiveSpans`."""
     unseen_s: dict[int, float] = {}

@@ -1,0 +1,55 @@
+# The last account: a line for whatever four arrays heard
+
+## The problem
+
+Shots got no line beside saws, in volleys, after bursts of automatic fire, and on any site with over 500 detections a second. Each had been
+treated as its own bug. Worlds that were made to hold them (now `bench.hard_shots`) showed five causes.
+
+| Cause | Remedy |
+|---|---|
+| A known sound's reports counted as the background of the next one. | `bursts/leftovers.py` searches again without them. |
+| What a located shot left over was dropped as echoes, unless it came late and from many arrays. | `bursts/further_shots.py` seeks one common gap, or one other place. |
+| A `delayed` line held a whole volley. When one shot of it was located, the rest were let go, and nothing looked at them again. | Whatever such a line, or a retracted shot, lets go is owed a search. |
+| A burst of 20 rounds makes over 300 detections, and so passed for a busy site. | Quick fire counts once at each array. |
+| The limits on traffic were of the whole site. | `bursts/traffic.py` drops only the busy arrays' detections. |
+
+A saw that began beside another had no burst, so `bursts/steady_saws.py` seeks it by its steady directions. The spans that are owed a search
+are in the checkpoint. A burst that the limit on alerts turned away was lost, and now joins them.
+
+## What each step gained
+
+These are the shots with no line, on four seeds of each kind, which also served for tuning. The first figure is with ties, and the second without.
+
+| Step | Automatic fire, of 718 | Deaf detectors, of 143 | Two guns, of 92 | A faint shot after a loud one, of 87 |
+|---|---|---|---|---|
+| None | 408, 319 | 15, 3 | 5, 0 | 0, 8 |
+| The account, at 15 s | 212, 196 | 13, 3 | 3, 0 | 0, 0 |
+| Again for what a line lets go | 17, 59 | 4, 1 | | |
+| With the guards against echoes, rain and thunder below | 35, 22 | 6, 1 | 3, 0 | 0, 0 |
+
+With several saws at once and no map, 8 of 21 had no line, and now none. Of 47 lone saws it was 7, and is 4. Those have four to six hearers in two minutes.
+Replaying 150 s of an uneven Fernmoor from nothing, the searches took 0.55 s of CPU time where they had taken 0.54, of 105 s in all, and wrote no line.
+
+## What lost
+
+| Option | Why |
+|---|---|
+| Each leftover report must be as loud as its shot's, within 5 dB | One gun's levels scatter by more, and a shot of four hearers was lost. A cluster's median is asked instead. |
+| Any four arrays with one gap | Retriggers have that by chance, and gave 14 spare lines in 65 shots. With the tests of level and of evenness it is one or two. |
+| Any leftover burst that is not on time for a located shot | Arrays that hear only an echo make one. They must now come after the tail, or before the shot. |
+| Timing by the map, whatever the label | A saw's reports and thunder gave four false gunshots in twelve worlds. |
+| Areas by place, for busy sites | The arrays that lose sounds often have no place. |
+| A lower bar in rain | With no ties, the lost shots of a drizzle of 12 to 17 drops a second have log odds of 5 to 13, and ten days of rain reach 13. The bar stays. |
+
+## Wrong guesses
+
+- That the search was the weak part. Half of the losses had had a line, and lost it when a neighbouring shot was located.
+- That reading stored reports again is like hearing them. The reading ends, and the silence after it made a busy site look calm.
+- That a clock's step could not pass for a further shot. It does, once the copy has been merged, unless receipts are compared with the shot's own.
+
+## What is left
+
+- Drizzle and a chorus hide as many shots as before: a quarter with ties, and two thirds without.
+- A second gun that is fainter, and fires within a second, leaves the same reports as echoes do: one late report at some arrays, from another side.
+- A `delayed` event stands for all the rounds that were left over, so the count is a least one.
+- On a site of over ten detections a second, nothing is sought beside a located shot.

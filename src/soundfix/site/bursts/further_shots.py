@@ -1,0 +1,147 @@
+"""Compares the reports that some shots' events have left over with those shots.
+
+Most are theirs after all: direct ones that a line had no need of, echoes, and retriggers. But a further shot
+from the same spot reaches every array after one and the same gap, from the same side, and about as loud.
+"""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import pdtrc
+
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.location import Location
+from soundfix.model.report import GUNSHOT_KIND
+from soundfix.site.bursts.dissent import TAIL_S, arrivals, heard_apart
+from soundfix.site.bursts.leftovers import LEAST_ARRAYS, PASSING_S
+from soundfix.site.bursts.origins import sole_place_m
+from soundfix.site.bursts.search import SAME_WAY, WINDOW_S, pairs_by_array
+from soundfix.site.epochs.epoch import Epoch
+
+Shots = list[tuple[Location, Table]]
+"""Lines, each with its `REPORT` rows."""
+
+_GAP_SLACK_S = 0.02  # Arrays time a gap this alike, though the gun has moved a step or two.
+_ROUGH_GAP_S = 0.15  # Retriggers have gaps that are only this alike.
+_CHANCE = 0.01  # Rain or echoes may give so many arrays one gap with this chance.
+_APART_M = 250.0  # Scattered echoes fit some place that is nearer to their shot than this.
+_RADIO_SLACK_S = 0.3  # One report may be this much quicker or slower on its way than most of its neighbours'.
+_LEAST_TIMING = 2  # So many arrays that heard both shots rule out an error of the clocks.
+_LEAST_GAP_S = 0.06  # No gun fires faster.
+_FAINTER_DB = 3.0  # Retriggers and echoes are mostly fainter than their shot by more than this.
+_IN_STEP_SHARE = 0.8  # Their gaps are too rough for this share of the arrays to have the same.
+
+
+class Proof(IntEnum):
+    NONE = 0
+    DOUBTFUL = 1
+    """It rests on the map. Arrays on a slower link, or a wall's echoes, would look the same."""
+    SURE = 2
+
+
+class _Timing(NamedTuple):
+    """Some reports beside one line."""
+
+    late_s: Floats
+    slack_s: Floats
+    is_alike: Mask
+    """It may be from the line's spot."""
+    is_listed: Mask
+    """Its array has a report of the line's shot, so its own clock times the gap. Others rely on the map."""
+    fall_db: Floats
+
+
+def well_timed(shots: Shots, free: Table, epoch: Epoch) -> Table:
+    """Return some `REPORT` rows, without those whose receipts show that their clocks are out.
+
+    By a clock that has stepped, a shot's own report would pass for another shot's.
+    """
+    free_s, is_off = free["received_s"] - epoch.clock_index.read(free)[1], np.zeros(len(free), np.bool_)
+    for _, own in shots:
+        own_s = own["received_s"] - epoch.clock_index.read(own)[1]
+        if len(own_s := own_s[np.isfinite(own_s)]):
+            low_s, high_s = np.quantile(own_s, [0.25, 0.75])
+            is_off |= np.abs(free_s - (low_s + high_s) / 2) > _RADIO_SLACK_S + 1.5 * (high_s - low_s)
+    return free[~is_off]
+
+
+def overlaps(shots: Shots, free: Table, epoch: Epoch) -> tuple[Mask, Mask]:
+    """Return which `REPORT` rows may be a shot's own or its echoes, and which may be its cracks too."""
+    is_own, is_passing = np.zeros((2, len(free)), np.bool_)
+    for line, own in shots:
+        late_s, slack_s, _ = arrivals(line, free, epoch)
+        is_near = np.abs(free["received_s"] - np.median(own["received_s"])) < WINDOW_S / 2
+        is_own |= np.where(np.isnan(late_s), is_near, (late_s > -slack_s) & (late_s < TAIL_S))
+        is_passing |= (np.abs(late_s) < slack_s + PASSING_S) | (not heard_apart(own, free))
+    return is_own, is_own | is_passing
+
+
+def further_shot(shots: Shots, free: Table, epoch: Epoch) -> Proof:
+    """Return how surely some `REPORT` rows hold a shot that none of the lines is of."""
+    timings, is_spare = [], np.ones(len(free), np.bool_)
+    for line, own in shots:
+        # An array that a line lacks may have one report of its shot.
+        late_s, slack_s, _ = arrivals(line, free, epoch)
+        rows = np.flatnonzero(is_spare & (np.abs(late_s) < slack_s) & ~np.isin(free["array"], own["array"]))
+        rows = rows[np.argsort(np.abs(late_s[rows]))]
+        is_spare[rows := rows[np.unique(free["array"][rows], return_index=True)[1]]] = False
+        timings.append(_timing(line, np.concatenate([own, free[rows]]), free, epoch))
+    heard = np.concatenate([free, *(own for _, own in shots)])
+    rows, others = pairs_by_array(free["array"], heard["array"])
+    gaps_s = free["array_time_s"][rows] - heard["array_time_s"][others]
+    is_tail = np.bincount(rows[(gaps_s > 0) & (gaps_s < TAIL_S)], minlength=len(free)) > 0
+    # The map is too vague to vouch for a report that has another label, follows another, or is of thunder.
+    listed = set(heard["array"][len(free) :].tolist())
+    is_calm = len(set(free["array"].tolist()) - listed) <= len(listed)
+    is_vouched = (free["kind"] == GUNSHOT_KIND) & ~is_tail & is_calm
+    proof = max(
+        _common_gap(each, free["array"], is_spare & (each.is_listed | is_vouched), is_tail)
+        for each in timings
+    )
+    return proof or Proof(_is_another_gun(shots, free, epoch))
+
+
+def _is_another_gun(shots: Shots, free: Table, epoch: Epoch) -> bool:
+    """Return whether some `REPORT` rows fit one place, well away from the shots. A wall's echoes may too."""
+    place_m = sole_place_m(free[free["kind"] == GUNSHOT_KIND], epoch)
+    places_m = [complex(line.x, line.y) for line, _ in shots if line.x is not None and line.y is not None]
+    return place_m is not None and all(abs(place_m - each) > _APART_M for each in places_m)
+
+
+def _common_gap(timing: _Timing, arrays: Ints, is_spare: Mask, is_tail: Mask) -> Proof:
+    """A report in another's tail counts only if its fellows are too loud or too even for retriggers."""
+    late_s, is_fit = timing.late_s, is_spare & timing.is_alike & (np.abs(timing.late_s) > _LEAST_GAP_S)
+    least_in_step = _IN_STEP_SHARE * len(set(arrays[is_fit & is_tail].tolist()))
+    proof = Proof.NONE
+    for gap_s in late_s[is_fit].tolist():
+        agrees = is_fit & (np.abs(late_s - gap_s) < timing.slack_s)
+        count, by_chance = (
+            len(set(arrays[agrees].tolist())),
+            timing.slack_s[is_fit & ~agrees].sum() / WINDOW_S,
+        )
+        if count >= LEAST_ARRAYS and pdtrc(count - 2, by_chance) * is_fit.sum() < _CHANCE:
+            # Among many retriggers a few are loud by chance, so all of about this gap are asked.
+            is_like = is_fit & (np.abs(late_s - gap_s) < _ROUGH_GAP_S) & ~np.isnan(timing.fall_db)
+            falls_db = timing.fall_db[is_like]
+            is_loud = 2 * np.count_nonzero(falls_db < _FAINTER_DB) > len(falls_db)
+            is_even = np.count_nonzero(agrees & is_tail) >= max(least_in_step, LEAST_ARRAYS)
+            if is_loud or is_even or len(set(arrays[agrees & ~is_tail].tolist())) >= LEAST_ARRAYS:
+                if np.count_nonzero(agrees & timing.is_listed) >= _LEAST_TIMING:
+                    return Proof.SURE
+                proof = Proof.DOUBTFUL
+    return proof
+
+
+def _timing(line: Location, own: Table, free: Table, epoch: Epoch) -> _Timing:
+    late_s, slack_s, is_astray = arrivals(line, free, epoch)
+    is_alike, fall_db = ~is_astray & ~np.isnan(late_s), np.full(len(free), np.nan)
+    rows, others = pairs_by_array(free["array"], own["array"])
+    again, first = free[rows], own[others]
+    late_s[rows], slack_s[rows] = again["array_time_s"] - first["array_time_s"], _GAP_SLACK_S
+    is_blind = (again["reliability"] == 0) | (first["reliability"] == 0)
+    # Elevations are far noisier than azimuths.
+    turns_rad = np.angle((again["doa"][:, :2] @ [1, 1j]) * (first["doa"][:, :2] @ [1, -1j]))
+    is_alike[rows] = is_blind | (np.cos(turns_rad) > SAME_WAY)
+    fall_db[rows] = first["level_db"] - again["level_db"]
+    return _Timing(late_s, slack_s, is_alike, np.isin(free["array"], own["array"]), fall_db)

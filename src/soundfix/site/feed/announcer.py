@@ -1,0 +1,176 @@
+"""Writes the `delayed` line of a burst.
+
+The line holds the burst's reports, so the arbiter makes any later location of them its next revision. It has
+an incident, and so brings an alert. It has a rough area if any of the hearers has a place on the Earth.
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+
+from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.location import MayBe
+from soundfix.site.bursts.dissent import point_alike
+from soundfix.site.bursts.live import LONGEST_WAY_S
+from soundfix.site.bursts.origins import Origin, origin_of
+from soundfix.site.bursts.search import Burst
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.places import EARTH_RADIUS_M, Places
+from soundfix.site.feed.anchors import are_anchored
+from soundfix.site.feed.earshot import EARSHOT_M
+from soundfix.site.feed.feed_writer import Box, FeedWriter, Unlocated
+from soundfix.site.feed.grouping import LONGEST_GAP_S
+from soundfix.site.feed.places import SAW
+from soundfix.site.feed.published import Published
+from soundfix.site.health.lost_sounds import mapped
+from soundfix.site.health.regions import UNPLACED
+from soundfix.site.storage.history import Revision
+
+FLIGHT_S = 1.5
+"""from a sound to its median hearer, and over the radio at its quickest"""
+_TIME_DOUBT_S = 5.0  # covers any such flight, and a radio that is never quicker than a few seconds
+_FIRST_HEARERS = 3  # the median of so many places is near the source, though one be a stray or a wrong fix
+_LONE_REACH_M = 1100.0  # to the source from a place that may be of the farthest hearer
+_GRID_DEG = 0.005  # an area is rounded outward to this, about 550 m, so that it gives away no array
+_SAME_INCIDENT_S = 30.0
+_MOST_AT_ONCE = 10  # new events; after these, one more for each of the next
+_EVENT_GAP_S = 60.0
+_BACKLOG_AT_ONCE = 5  # A backlog's sounds wait their turn, and leave the rest of those to live ones.
+
+
+class Announcer:
+    """One leader's. Call it only from work that the dealer is doing."""
+
+    def __init__(
+        self,
+        kinds: list[str],
+        feed_writer: FeedWriter,
+        published: Published,
+        put_off: Callable[[range], None],
+    ) -> None:
+        """`put_off` is given the ids of each burst that must wait its turn."""
+        self._kinds, self._feed_writer, self._published, self._put_off = (
+            kinds,
+            feed_writer,
+            published,
+            put_off,
+        )
+        self._paid_until_s = -math.inf
+        """When the events so far would have ended, had they kept their gap."""
+
+    @property
+    def turn_s(self) -> float:
+        """When a burst of the past may next be announced."""
+        return self._paid_until_s - (_BACKLOG_AT_ONCE - 1) * _EVENT_GAP_S
+
+    def weigh(self, burst: Burst, free: Table, epoch: Epoch) -> Origin:
+        """Return where a burst is from, and count it as lost if the map should have located it.
+
+        A map that lacks headings does not claim to locate a saw, and one that has them takes its time.
+        """
+        if burst.has_strays:
+            return Origin.NEAR
+        hearers, is_bang = mapped(free["array"], epoch), self._kinds[burst.kind] != SAW
+        origin = origin_of(free, hearers, epoch, has_onset=is_bang)
+        if origin == Origin.NOWHERE or (origin == Origin.NEAR and is_bang):
+            first_id, fits_map = int(free["id"][0]), origin == Origin.NEAR
+            self._feed_writer.lost_sounds.add(first_id, burst.heard_s, hearers, fits_map=fits_map)
+        return origin
+
+    def write(
+        self,
+        burst: Burst,
+        free: Table,
+        time_s: float,
+        places: Places,
+        epoch: Epoch,
+        incident: str | None = None,
+        *,
+        may_repeat: bool = False,
+    ) -> None:
+        """Write a line of the `free` reports, or add them to the line of their moment.
+
+        One that is given an `incident` wakes nobody, so it need not wait its turn.
+        """
+        if not self._feed_writer.labels.ground.owns(burst.hearers[:1]).all():
+            return
+        kind, area = self._kinds[burst.kind], _area(places.lat_lon, burst.hearers)
+        earliest_s = burst.heard_s - FLIGHT_S - _TIME_DOUBT_S
+        may_be = MayBe.DISTANT if burst.has_strays and area and not incident else None
+        earlier = (event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids]))
+        event = next((each for each in earlier if is_unplaced(each) and each.location.kind == kind), None)
+        line = event.location if event and self._reads_all(event) else None
+        if event and line and line.time is not None and abs(time_s - line.time) < LONGEST_WAY_S:
+            if more := _anchored_ids(free, line.time, epoch):
+                more, area = sorted([*event.report_ids, *more]), line.region_bbox or area
+                sound = Unlocated(
+                    more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s, may_be
+                )
+                self._feed_writer.write_unlocated(sound, event, line.incident)
+        elif (
+            not incident and self._paid_until_s > self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S
+        ):
+            self._put_off(range(burst.report_ids[0], burst.report_ids[-1] + 1))
+        elif ids := _anchored_ids(free, time_s, epoch):
+            sound = Unlocated(ids, kind, time_s, _TIME_DOUBT_S, area, earliest_s, may_be, may_repeat)
+            if not incident:
+                self._paid_until_s = max(self._paid_until_s, self._feed_writer.now_s) + _EVENT_GAP_S
+            incident = incident or (self.resting_saw(time_s, free) if kind == SAW else None)
+            incident = incident or self._incident_of(sound)
+            self._feed_writer.write_unlocated(sound, None, incident)
+
+    def resting_saw(self, time_s: float, free: Table) -> str | None:
+        """Return the incident of a saw that most of these reports' arrays lately heard from the same side."""
+        for event in self._published.between(time_s - LONGEST_GAP_S, time_s):
+            if event.location.kind == SAW:
+                alike = point_alike(free, self._feed_writer.labels.reports(event.report_ids))
+                if alike.mean() > 1 / 2:
+                    return event.location.incident
+        return None
+
+    def _reads_all(self, event: Revision) -> bool:
+        """A neighbour's event may list arrays beyond this part's margin, of which it may not write."""
+        labels = self._feed_writer.labels
+        return bool(labels.ground.reads(labels.reports(event.report_ids)["array"]).all())
+
+    def _incident_of(self, sound: Unlocated) -> str | None:
+        """Return that of a like line of the last half minute, whose area holds the middle of this one's."""
+        for event in self._published.between(sound.time_s - _SAME_INCIDENT_S, sound.time_s):
+            line = event.location
+            if is_unplaced(event) and line.kind == sound.kind and _are_close(line.region_bbox, sound.area):
+                return line.incident
+        return None
+
+
+def is_unplaced(event: Revision) -> bool:
+    """Return whether an event's newest line is one of these."""
+    return event.location.status == "delayed" and event.location.region == UNPLACED
+
+
+def _anchored_ids(reports: Table, time_s: float, epoch: Epoch) -> list[int]:
+    """Return the ids of those reports that a line of this time may list."""
+    read_s = epoch.clock_index.read(reports)[1]
+    kept = are_anchored(reports["received_s"], time_s) | are_anchored(read_s, time_s)
+    return list(map(int, reports["id"][kept]))
+
+
+def _are_close(one: Box | None, other: Box | None) -> bool:
+    if one is None or other is None:
+        return True
+    west, south, east, north = one
+    lon, lat = other[0] + (other[2] - other[0]) % 360 / 2, (other[1] + other[3]) / 2
+    return south <= lat <= north and (lon - west) % 360 <= (east - west) % 360
+
+
+def _area(lat_lon: Floats, hearers: Ints) -> Box | None:
+    """Return west, south, east and north in degrees. Across the date line, west is the greater."""
+    known = ~np.isnan(lat_lon[hearers, 0])
+    if not len(first := lat_lon[hearers[known][:_FIRST_HEARERS]]):
+        return None
+    middle = first[0] + np.median((first - first[0] + 180) % 360 - 180, axis=0)
+    reach_m = EARSHOT_M if known[: 2 * _FIRST_HEARERS].sum() >= _FIRST_HEARERS else _LONE_REACH_M
+    reach = np.degrees(reach_m / EARTH_RADIUS_M) / np.array([1.0, math.cos(math.radians(middle[0]))])
+    corners = np.array([np.floor((middle - reach) / _GRID_DEG), np.ceil((middle + reach) / _GRID_DEG)])
+    (south, west), (north, east) = ((corners * _GRID_DEG + 180) % 360 - 180).round(3).tolist()
+    return west, south, east, north

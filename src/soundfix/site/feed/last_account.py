@@ -1,0 +1,105 @@
+"""Decides whether a burst that was found among other sounds is one of them, or needs a line of its own."""
+
+from itertools import chain, compress, filterfalse
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.site.bursts.dissent import may_hear, point_alike
+from soundfix.site.bursts.further_shots import Proof, further_shot, overlaps, well_timed
+from soundfix.site.bursts.leftovers import LEAST_ARRAYS
+from soundfix.site.bursts.origins import Origin, origin_of
+from soundfix.site.bursts.search import LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
+from soundfix.site.bursts.steady_saws import SAW_GAP_S
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.epochs.places import Places
+from soundfix.site.feed.announcer import Announcer, is_unplaced
+from soundfix.site.feed.feed_writer import FeedWriter
+from soundfix.site.feed.places import SAW
+from soundfix.site.feed.published import Published
+from soundfix.site.storage.history import Revision
+
+_SAW_LINES_S = 60.0  # A saw that goes on with no position gets a line this often.
+_MOST_SHOTS = 40  # Among more events at once, one more is not worth the search.
+
+
+class LastAccount:
+    """One leader's. Call it only from work that the dealer is doing."""
+
+    def __init__(
+        self, kinds: list[str], feed_writer: FeedWriter, published: Published, announcer: Announcer
+    ) -> None:
+        self._kinds, self._feed_writer, self._published = kinds, feed_writer, published
+        self._announcer = announcer
+
+    def judge(self, burst: Burst, free: Table, time_s: float, places: Places, epoch: Epoch) -> None:
+        """Write a line for what the last account has found, unless the events of its moment explain it.
+
+        What may be a located shot's cracks or echoes joins that shot's incident, and so wakes nobody.
+        """
+        if burst.role == Role.STEADY:
+            self._judge_saw(burst, free, time_s, places, epoch)
+            return
+        if burst.role == Role.BESIDE:
+            events = [event for event, _ in self._published.owning(burst.earlier_ids)]
+        else:
+            events = self.events_near(burst, free, places, epoch)
+            if burst.role == Role.REST:
+                burst = burst._replace(
+                    earlier_ids=[each.report_ids[0] for each in events if is_unplaced(each)]
+                )
+            events = list(filterfalse(is_unplaced, events))
+        events = [each for each in events if not each.location.sort and each.location.kind != SAW]
+        shots = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in events]
+        if len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
+            return
+        incident = next((line.incident for line, _ in shots if line.kind == self._kinds[burst.kind]), None)
+        if burst.role == Role.BESIDE:
+            if incident and len(shots) <= _MOST_SHOTS and (proof := further_shot(shots, free, epoch)):
+                free = free[free["kind"] == burst.kind]
+                self._announcer.write(
+                    burst, free, time_s, places, epoch, incident, may_repeat=proof != Proof.SURE
+                )
+            return
+        is_own, is_passing = overlaps(shots, free, epoch)
+        fewest = LEAST_ARRAYS if is_own.mean() > 1 / 2 else LEAST_HEARERS
+        if len(set(free["array"][~is_own].tolist())) < fewest:
+            return
+        if is_passing.mean() > 1 / 2:
+            if incident:
+                self._announcer.write(burst, free, time_s, places, epoch, incident, may_repeat=True)
+        elif self._announcer.weigh(burst, free, epoch) != Origin.FAR:
+            alike = (line.incident for line, own in shots if point_alike(free, own).mean() > 1 / 2)
+            self._announcer.write(burst, free, time_s, places, epoch, next(alike, None) if incident else None)
+
+    def _judge_saw(self, burst: Burst, free: Table, time_s: float, places: Places, epoch: Epoch) -> None:
+        """Write a line for a saw that goes on, unless the last minute's lines may be of it.
+
+        Among many sounds, it must be the only engine, and the map must show that it is one.
+        """
+        events = self._published.between(time_s - _SAW_LINES_S, time_s + 2 * SAW_GAP_S)
+        engines = [each for each in events if each.location.kind == SAW or each.location.sort]
+        engines = self._heard_near(engines, burst, places)
+        if burst.is_crowded and (
+            engines or origin_of(free, burst.hearers, epoch, has_onset=False) != Origin.NEAR
+        ):
+            return
+        for event in engines:
+            own = self._feed_writer.labels.reports(event.report_ids)
+            free = free[~point_alike(free, own) & ~may_hear(event.location, free, epoch)]
+        if len(hearers := burst.hearers[np.isin(burst.hearers, free["array"])]) >= LEAST_ARRAYS:
+            incident = self._announcer.resting_saw(time_s, free)
+            self._announcer.write(burst._replace(hearers=hearers), free, time_s, places, epoch, incident)
+
+    def events_near(self, burst: Burst, free: Table, places: Places, epoch: Epoch) -> list[Revision]:
+        """Return the events that a burst's neighbours heard first, at its time or at those of its clocks."""
+        read_s = epoch.clock_index.read(free)[1]
+        times_s = np.unique(np.append(read_s[np.isfinite(read_s)], burst.heard_s).round())
+        found = (self._published.between(at_s - 2 * WINDOW_S, at_s + WINDOW_S) for at_s in times_s.tolist())
+        events = list({each.location.event: each for each in chain.from_iterable(found)}.values())
+        return self._heard_near(events, burst, places)
+
+    def _heard_near(self, events: list[Revision], burst: Burst, places: Places) -> list[Revision]:
+        arrays = self._feed_writer.labels.reports([each.report_ids[0] for each in events])["array"]
+        near = np.append(are_near(places.xyz_m, places.xyz_m[burst.hearers[0]]), True)
+        return list(compress(events, near.take(arrays, mode="clip").tolist()))
