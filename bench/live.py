@@ -64,6 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=600.0, help="seconds of sound")
     parser.add_argument("--arrays", type=int, help="in place of the scenario's own number")
     parser.add_argument("--uneven", action="store_true", help="as in `soundfix simulate`")
+    parser.add_argument("--fixes", type=float, help="as in `soundfix simulate`; it needs --ties")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--site", type=Path, help="the cluster.json of a running site; not with --fault")
     parser.add_argument("--start", type=float, help="Unix time of the first sound; default: at once")
@@ -333,7 +334,7 @@ def run(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> 
     cluster = Cluster(folder, args.nodes, stack, args.site)
     world_dir, start_s = folder / "world", args.start or time.time() + LEAD_S
     sizes = [f"--duration={args.duration}", *([f"--arrays={args.arrays}"] if args.arrays else [])]
-    sizes += ["--uneven"] * args.uneven
+    sizes += ["--uneven"] * args.uneven + [f"--fixes={args.fixes}"] * bool(args.fixes)
     command = [*SOUNDFIX, "simulate", args.scenario, f"--seed={args.seed}", f"--start={start_s}", *sizes]
     player = subprocess.Popen(
         [*command, "--out", world_dir, "--to", *cluster.urls],

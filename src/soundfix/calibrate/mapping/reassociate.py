@@ -56,6 +56,9 @@ _YOUNG_S = 3600.0
 _YOUNG_REPORTS = 400_000
 _MAX_LESSON_REPORTS = 400_000  # more teach the noise laws nothing, and take 1 kB each
 _LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, which learns none in a surge
+# A frame that began at its ties is published after fewer reports an array than this. Its first laws are those
+# of a rough map, and its passes follow each other too closely for the tracker to learn better ones.
+_LEARNED_FRAME_REPORTS = 40
 _RESAMPLED_GROWTH = 1.5  # A sample that should be larger by less than this factor will do for one pass.
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
@@ -270,6 +273,7 @@ class Reassociator:
         if not len((association := association.trusted()).sounds):
             return np.zeros(0, np.int64)
         unlearned = frame_state.published is None or working_map.calibration.noise.evidence < _LEARNED_REPORTS
+        unlearned |= frame_state.refined_reports < _LEARNED_FRAME_REPORTS
         if whole and unlearned and frame_state.window_id is not None:
             learn(with_square_ends(lesson) if is_large(working_map) else lesson, working_map, effort)
         matched = np.bincount(association.placements(working_map), minlength=len(working_map.placements))

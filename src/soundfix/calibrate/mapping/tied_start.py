@@ -9,6 +9,7 @@ from soundfix.calibrate.link.headings import MOST_PICKS, NEIGHBOURS, orient_arra
 from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import PLACED, WorkingMap
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import CLOCK, NO_ROW
@@ -17,6 +18,9 @@ from soundfix.model.tables import find_rows
 # The first vote is held at so many reports from the median array, and another after each such share more.
 _FIRST_REPORTS = 12
 _PATIENCE = 0.35
+# A large site's busy tracts would be islands that no sound joins, and a frame must be one body. So its first
+# vote waits until nine arrays in ten have the first of these, or until half have the second.
+_LARGE_FIRST_REPORTS = 10, 60
 _LEAST_WANTING_SHARE = 0.1  # Each vote costs the map two passes, so fewer arrays are left to resection.
 _SPAN_S = 600.0  # The vote knows of no drift, and two clocks part by some tens of milliseconds in this time.
 
@@ -86,6 +90,12 @@ class TiedStart:
         )
         if np.count_nonzero(sent >= MIN_REPORTS) <= max(
             NEIGHBOURS, _LEAST_WANTING_SHARE * len(self.known.places)
+        ):
+            return False
+        if (
+            is_large(self._working_map)
+            and not self._working_map.frames()
+            and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all()
         ):
             return False
         return bool(np.median(sent) >= max(_FIRST_REPORTS, (1 + _PATIENCE) * np.median(tried)))

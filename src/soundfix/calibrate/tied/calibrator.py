@@ -1,10 +1,13 @@
 """A site's calibrator, which publishes either the map from ties or the map from sounds alone.
 
-Ties for half of the arrays give a map before any sound does, and a quiet site keeps that map for good. Once
-sounds are frequent, the map from sounds takes over if it has nearly all the tied arrays, and is tied or
-refutes the ties. With true clocks it does so however quiet the site is. The map from ties comes back, as a
-new frame, whenever it has many arrays that sounds have never placed, or not since the ties say that they were
-moved. Arrays that report no directions never are. It then borrows the places of those with no ties.
+Ties for half of the arrays give a map before any sound does, and a quiet site keeps that map. Once sounds are
+frequent, the map from sounds starts from it, and takes over if it has nearly all the tied arrays, and is tied
+or refutes the ties. With true clocks it does so however quiet the site is. When the site is quiet again, the
+map from ties carries on from the map from sounds: see `handover`.
+
+The map from ties also comes back whenever it has many arrays that sounds have never placed, or not since the
+ties say that they were moved. Arrays that report no directions never are. It then borrows the places of those
+with no ties. Each change of map begins a new frame.
 Its clocks are true or come from receipts, so a recording that has neither gets only the map from sounds.
 """
 
@@ -20,18 +23,19 @@ from soundfix.calibrate.estimator.estimated_map import EstimatedMap
 from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.changes import moves_found_s
-from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.contest import Contest
-from soundfix.calibrate.tied.handover import Places
+from soundfix.calibrate.tied.handover import Places, handed_back
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
-from soundfix.calibrate.tied.plan import is_from_ties
+from soundfix.calibrate.tied.plan import is_from_ties, survey_frame
 from soundfix.calibrate.tied.receipts import MEMORY_S
+from soundfix.calibrate.tied.rush import Rush
 from soundfix.calibrate.tied.tied_map import TiedMap
 from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
 from soundfix.model import earth
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, Refusal, last_numbers
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, SURVEY_LETTER, Calibration, Refusal, last_numbers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -41,7 +45,8 @@ _TAKEOVER_SHARE = 0.9
 _TRUE_PAUSE_S = 1.0  # With true clocks, an array's first report waits this long for an epoch that has it.
 _PAUSE_S = 5.0
 _SPELL_GAP_S = 900.0  # A busy spell has ended once the site has been quiet for this long.
-_RUSH_WAIT_S = 120.0  # A rush that has given no map in this time is one of strays, such as rain.
+_QUIET_S = 1200.0  # Most arrays send a heartbeat within this time.
+_TIED_SHARE = 0.75  # of a map's arrays must have ties that it bears out, for it to be handed back
 # In a rush, a map from sounds with this share of the arrays locates more than the one from ties.
 _RUSH_TAKEOVER_SHARE = 0.4
 
@@ -78,13 +83,12 @@ class SiteCalibrator:
         self._test_sounds: Sequence[KnownSound] = ()
         self._ties: Sequence[Tie] = ()
         self._stays: Sequence[Stay] = ()
-        self._places = Places((), roster)
+        self._places, self._last_tied = Places((), roster), Calibration()
         self._known = set[int]()
         """The arrays that the map from sounds has placed or judged, since it took over."""
         self._due_s = -math.inf
         """When the map from sounds asked to be run again. The map from ties is attended to more often."""
-        self._rush_s = -math.inf, -math.inf
-        """The first and the last round of the newest rush."""
+        self._rush = Rush()
         self._now_s = self._busy_s = -math.inf
         """The time of the last round, and of the last at which the site was busy."""
 
@@ -116,9 +120,10 @@ class SiteCalibrator:
     def run(self, now_s: float) -> Round:
         """Do whatever work is due at this time on the service's clock."""
         pause_s = _TRUE_PAUSE_S if self._options.true_clocks else _PAUSE_S
-        done, effort, self._now_s = Round(None, 0.0, pause_s), Effort(), now_s
+        done, effort = Round(None, 0.0, pause_s), Effort()
         self._traffic.set_tied(self._tied_arrays())
         self._follow_spells(now_s)
+        self._now_s = now_s
         attending = self._tied_map is not None or self._options.true_clocks
         if not attending or (now_s >= self._due_s and self._may_take_over(now_s)):
             self._calibrator.set_known(self._known_now(now_s))
@@ -127,9 +132,11 @@ class SiteCalibrator:
             self._from_sounds = done.calibration or self._from_sounds
         calibration = done.calibration
         if self._tied_map and self._from_sounds.frames and self._is_outdone(now_s, effort):
-            self._tied_map, calibration = None, self._from_sounds
+            self._tied_map, calibration, self._last_tied = None, self._from_sounds, self._published
+        elif not self._tied_map and self._is_quiet_again(now_s):
+            self._hand_back(effort)
         elif not self._tied_map and self._wants_ties(now_s):
-            self._start_from_ties()
+            self._start_from_ties(self._published, self._traffic.recent, self._refuted())
         if self._tied_map:
             calibration = None if self._is_waiting(now_s) else self._tied_map.update(now_s, effort)
         elif calibration and self._options.true_clocks:
@@ -156,6 +163,12 @@ class SiteCalibrator:
 
         What it had made of the quiet hours is worse than the map from ties, and they would slow its linking.
         """
+        if self._stays and self._traffic.is_rushing(now_s):
+            counts = len(self._traffic.sounding(now_s)), len(_timed(self._from_sounds))
+            self._rush.note(now_s, *(count / len(self._stays) for count in counts))
+            # A map from ties that was still in force at a restart had been kept in spite of this rush.
+            if self._tied_map and self._now_s == -math.inf:
+                self._rush.give_up()
         if not self._traffic.is_busy(now_s):
             return
         is_new = self._tied_map is not None and now_s - self._busy_s > _SPELL_GAP_S
@@ -188,10 +201,10 @@ class SiteCalibrator:
         if len(self._stays) < fewest or not (self._options.has_receipts or self._options.true_clocks):
             return False
         traffic = self._traffic
-        if traffic.is_busy(now_s) and not (
-            self._options.true_clocks or (traffic.is_starting(now_s) and not self._published.frames)
-        ):
-            return False
+        if traffic.is_busy(now_s) and not self._options.true_clocks:
+            is_first = not (self._published.frames or self._rush.is_awaited(now_s))
+            if not (traffic.is_starting(now_s) and (is_first or self._rush.has_stalled(now_s))):
+                return False
         tied = self._tied_arrays()
         return len(tied) >= fewest and not self._covers(self._ever_known(), tied)
 
@@ -212,20 +225,13 @@ class SiteCalibrator:
         )
 
     def _is_waiting(self, now_s: float) -> bool:
-        """Return whether the map from ties should stand still, while a new rush gives a map from sounds.
-
-        Matching so many reports on times alone takes longer than they take to come, and would hold that up.
-        """
-        if not (is_from_ties(self._published) and self._traffic.is_rushing(now_s)):
-            return False
-        if not self._covers(_timed(self._published), self._tied_arrays()):
-            return False
-        self._rush_s = (now_s if now_s - self._rush_s[1] > _RUSH_WAIT_S else self._rush_s[0]), now_s
-        return now_s - self._rush_s[0] < _RUSH_WAIT_S
+        """Return whether the map from ties should stand still, while a new rush gives a map from sounds."""
+        is_awaited = is_from_ties(self._published) and self._rush.is_awaited(now_s)
+        return is_awaited and self._covers(_timed(self._published), self._tied_arrays())
 
     def _is_swamped(self, now_s: float, tied: list[int]) -> bool:
-        """Return whether nearly all the ground has a rush of sounds, so that any array can soon be placed."""
-        return self._traffic.is_rushing(now_s) and self._covers(self._traffic.sounding(now_s), tied)
+        """Return whether nearly all the ground has a new rush, so that any array may soon be placed."""
+        return self._rush.is_awaited(now_s) and self._covers(self._traffic.sounding(now_s), tied)
 
     def _covers(self, arrays: Ints | list[int], *wanted: Ints | list[int]) -> bool:
         arrays = np.setdiff1d(arrays, list(self._moved_unheard()))
@@ -248,27 +254,60 @@ class SiteCalibrator:
 
     def _refuted(self) -> set[int]:
         """Return the arrays that sounds have shown not to be where their newest ties put them."""
-        found, index = self._from_sounds, self._roster.arrays.index
+        index = self._roster.arrays.index
         newest = {index.get(stay.tie.array): stay.tie for stay in self._stays}
-        left_s = dict(found.gaps[["array", "from_s"]].tolist())
+        left_s = dict(self._from_sounds.gaps[["array", "from_s"]].tolist())
         left = {
             array
             for array, time_s in left_s.items()
             if array in newest and (newest[array].time or 0) < time_s
         }
+        return left | self._rejected()
+
+    def _rejected(self) -> set[int]:
+        """Return the arrays whose newest ties the map from sounds has set aside."""
+        found, index = self._from_sounds, self._roster.arrays.index
+        newest = {index.get(stay.tie.array): stay.tie for stay in self._stays}
         rejected = found.ties[found.ties["rejection"] != NO_ROW][["array", "lat", "lon"]].tolist()
-        return left | {
+        return {
             array
             for array, *place in rejected
             if array in newest and place == [newest[array].lat, newest[array].lon]
         }
 
-    def _start_from_ties(self) -> None:
-        refuted = self._refuted() - self._moved_unheard()
-        self._tied_map = self._new_map(self._roster, self._published, self._options, refuted)
+    def _is_quiet_again(self, now_s: float) -> bool:
+        """Return whether a well tied map from sounds has so few that heartbeats would keep better clocks."""
+        found, options = self._published, self._options
+        if (
+            options.true_clocks
+            or not options.has_receipts
+            or len(found.frames) != 1
+            or found.frames[0].mirrored
+        ):
+            return False
+        num_timed = len(_timed(found))
+        if not 0 < _TIED_SHARE * num_timed <= np.sum(found.ties["rejection"] == NO_ROW):
+            return False
+        has_ended = now_s - self._busy_s > _SPELL_GAP_S and not found.frames[0].unconfirmed
+        return has_ended and self._traffic.has_been_quiet(now_s - _QUIET_S, now_s)
+
+    def _hand_back(self, effort: Effort) -> None:
+        """Go back to a map from ties, which starts from the map from sounds and a sample of its sounds."""
+        found = _with_surveyed_starts(self._published, self._stays, self._roster)
+        number = max(last_numbers(found)[SURVEY_LETTER], self._options.frame_floor) + 1
+        frame = survey_frame(number, found.frames[0].origin_lat_lon, self._options)
+        past, later = self._traffic.split()
+        effort.spend(Task.ASSOCIATE_REPORT, len(past))
+        self._start_from_ties(handed_back(found, self._last_tied, past, frame), later, self._rejected())
+        self._calibrator.start_again(self._traffic.next_id)
+        self._last_tied = Calibration()
+
+    def _start_from_ties(self, previous: Calibration, reports: Table, refuted: set[int]) -> None:
+        refuted -= self._moved_unheard()
+        self._tied_map = self._new_map(self._roster, previous, self._options, refuted)
         self._tied_map.set_ties(self._ties)
         self._tied_map.set_test_sounds(self._test_sounds)
-        self._tied_map.observe(self._traffic.recent)
+        self._tied_map.observe(reports)
         self._calibrator.rename_frames()
         self._from_sounds, self._known = Calibration(), set()
 

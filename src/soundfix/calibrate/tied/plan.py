@@ -33,6 +33,13 @@ def is_from_ties(calibration: Calibration) -> bool:
     return any(frame.is_surveyed for frame in calibration.frames)
 
 
+def survey_frame(number: int, origin: tuple[float, float] | None, options: CalibratorOptions) -> Frame:
+    """Return the frame of a map from ties."""
+    return Frame(
+        f"{SURVEY_LETTER}{number}", origin, air_lasts_s=_AIR_LASTS_S, by_receipts=not options.true_clocks
+    )
+
+
 class Plan:
     """Carries on from a map from ties, or follows any other with a new frame."""
 
@@ -131,14 +138,7 @@ class Plan:
         has_moved = (moved_m > stations.SAME_PLACE_M).sum() > len(moved_m) / 2
         if has_moved or not self.frames or self._origin != self.frames[0].origin_lat_lon:
             self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
-            self.frames = (
-                Frame(
-                    f"{SURVEY_LETTER}{self.numbers[SURVEY_LETTER]}",
-                    self._origin,
-                    air_lasts_s=_AIR_LASTS_S,
-                    by_receipts=not self._options.true_clocks,
-                ),
-            )
+            self.frames = (survey_frame(self.numbers[SURVEY_LETTER], self._origin, self._options),)
             evidence.keep(np.zeros(len(evidence.seen), bool))
         evidence.find_stations()
         move_sounds(evidence, moves_m)

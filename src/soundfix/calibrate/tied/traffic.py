@@ -11,11 +11,12 @@ from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.model.tables import Recent, widened
+from soundfix.model.tables import Recent, joined, widened
 
 _BUSY_HZ = 1 / 60  # An array that reports sounds this often keeps its clock sharp by them alone.
 _BUSY_SPAN_S = 300.0
 _BUSY_SHARE = 0.25  # of the arrays must have reported a sound in that time
+_QUIET_SHARE = 0.5  # of that rate; between the two, a site keeps whichever map it has
 _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _MOST_REPORTS = 400_000
@@ -40,6 +41,9 @@ class Traffic:
         """The arrays that have reported."""
         self._heard_again, self._tied = set(self.heard), set[int]()
         self._recent, self._first_s, self._num_beats = Recent(REPORT), np.inf, 0
+        self.next_id = 0
+        self._beats = Recent(REPORT)
+        """The heartbeats alone, which a busy spell does not push out."""
         self._sounded: dict[int, int] = {}
         """By the minute of their receipt: the reports that are no heartbeats."""
         self._sounded_s = np.zeros(0)
@@ -48,6 +52,13 @@ class Traffic:
     @property
     def recent(self) -> Table:
         return self._recent.rows.copy()
+
+    def split(self) -> tuple[Table, Table]:
+        """Return the recent reports of the busiest spell, and those since with all heartbeats."""
+        sounded = self._recent.rows[self._recent.rows["kind"] != HEARTBEAT_KIND]
+        first, stop = self._spell(sounded)
+        later = joined(self._beats.rows, sounded[stop:])
+        return sounded[first:stop], later[np.argsort(later["id"], kind="stable")]
 
     @property
     def num_arrays(self) -> int:
@@ -71,7 +82,9 @@ class Traffic:
         arrays, counts = np.unique(reports["array"], return_counts=True)
         self._heard_again.update(self.heard.intersection(arrays.tolist()), arrays[counts > 1].tolist())
         self.heard.update(arrays.tolist())
-        self._recent.append(reports, min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
+        self._recent.append(reports, capacity := min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
+        self._beats.append(reports[reports["kind"] == HEARTBEAT_KIND], capacity)
+        self.next_id = int(reports["id"][-1]) + 1
         self._first_s = min(self._first_s, float(reports["received_s"][0]))
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
         self._num_beats += len(reports) - len(sounded_s)
@@ -94,6 +107,14 @@ class Traffic:
         is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * self.num_arrays
         return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * self.num_arrays)
 
+    def has_been_quiet(self, since_s: float, now_s: float) -> bool:
+        """Return whether sounds have been far from frequent for a while, though the radios have worked."""
+        if self._count_since(since_s) > _QUIET_SHARE * _BUSY_HZ * (now_s - since_s) * self.num_arrays:
+            return False
+        beats = self._beats.rows
+        beating = beats["array"][bisect.bisect_left(beats["received_s"], since_s) :]
+        return 2 * len(np.unique(beating)) > self.num_arrays
+
     def is_rushing(self, now_s: float) -> bool:
         """Return whether reports with directions come far more often than a busy site needs."""
         reports = self._since(now_s - _RUSH_SPAN_S)
@@ -106,11 +127,19 @@ class Traffic:
         return np.flatnonzero(self._sounded_s > now_s - _TALLY_S)
 
     def spell_id(self, now_s: float) -> int:
-        """Return the first report of the busy spell: that from which they most exceed a busy site's rate."""
+        """Return the first report of the spell that has lately made the site busy."""
         reports = self._since(now_s - _BUSY_SPAN_S)
         reports = reports[reports["kind"] != HEARTBEAT_KIND]
-        excess = _BUSY_HZ * self.num_arrays * (reports["received_s"] - now_s) - np.arange(len(reports))
-        return int(reports["id"][excess.argmax()]) if len(reports) else 0
+        return int(reports["id"][self._spell(reports)[0]]) if len(reports) else self.next_id
+
+    def _spell(self, sounded: Table) -> tuple[int, int]:
+        """Return the start and stop of the stretch of reports that most exceeds a busy site's rate."""
+        if not len(sounded):
+            return 0, 0
+        since_s = sounded["received_s"] - sounded["received_s"][0]
+        excess = np.arange(len(sounded)) - _BUSY_HZ * self.num_arrays * since_s
+        stop = int(np.argmax(excess - np.minimum.accumulate(excess))) + 1
+        return int(excess[:stop].argmin()), stop
 
     def is_starting(self, now_s: float) -> bool:
         """Return whether a busy site should be located by its ties while it waits for its first map.
@@ -118,7 +147,7 @@ class Traffic:
         Any site is in the end, since strays make it busy too, and they give no map however long it waits.
         """
         count = self.num_arrays
-        wait_s = _COLD_START_S if count < _FEWEST_STARTING or self.is_rushing(now_s) else _FIRST_RECEIPTS_S
+        wait_s = _COLD_START_S if count < _FEWEST_STARTING else _FIRST_RECEIPTS_S
         return now_s - self._first_s > (_LARGE_START_S if count > _MOST_STARTING else wait_s)
 
     def can_link(self, now_s: float) -> bool:
