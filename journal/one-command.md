@@ -30,6 +30,9 @@ A record is on a majority of the voters. So nothing is lost if every majority of
 A disk is sound if its log can be read and is no copy. While a change of members is pending, every replica counts as a possible voter. Otherwise the command wants `--accept-loss`,
 and the nodes' message already has that option. `test_rejoin.py` has the cases.
 
+In one run of `bench.promises.local` on `grove`, a voter died while the third replica had no vote. The command took 9 s, and the site served 5 s later. No acknowledged report was lost, and the clients' feeds
+agreed. The rule that every epoch is kept failed, since it asks for numbers inside the jump, which no line had named.
+
 ## Giving back
 
 No fence can stop a majority behind a broken link, since it sees what it would see if the others had died. But its disks survive.

@@ -71,6 +71,14 @@ The node now asks the others whether it has a place as soon as its own member sh
 The vote is taken, since the first row is the ordinary one on these sites, and the third needs two failures that overlap with no restart of the absent node.
 Setting `log.take_vote_after_s = inf` gives the other design.
 
+## Under load
+
+`python -m bench.rejoin_soak --absences` begins each round with a vote being taken, and overlaps kills, pauses, power cuts and one old or empty disk. Seeds 101 and 103 on three replicas
+and 102 on five ran 85 rounds with no operator, and lost none of 113,195 acknowledged records. Seed 103 ran on etcd 3.5.16.
+
+`python -m bench.promises.local OUT grove --take-vote-after 6` ran for 420 s, with five votes taken and a power cut beside a dead replica. Every rule of safety held, and no sound was lost in a fault.
+At a load of 30 to 40 it missed the bounds on waits and on a restart's time, and 0.12% of events were ghosts that stayed, where 0.1% is allowed.
+
 ## Wrong guesses
 
 - The lease's check compared only the members' ids. A replica that saw a learner, and then heard that it was no longer joining, removed it just after its promotion. A test of growing to five found that.
