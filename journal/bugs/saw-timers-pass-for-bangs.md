@@ -11,3 +11,5 @@
 - **Open:** In the worst case, 4 of 11 lines are still 430 m off, with semi-majors of 140 to 400 m. Two of their arrays would have to be 80° and 110° wrong.
   So those arrays' learned headings are probably wrong, which was not traced.
 - **Tests:** `test_a_saw_whose_timers_fit_a_bang_has_the_ellipse_of_its_bearings` in `tests/locate/test_coincidences.py`. `tests/site/test_saws_on_a_young_map.py` is the expected failure.
+- **Since traced:** That guess was wrong. Two headings were right to 8°, but both arrays stood in line with the saw, so its timers chose the range. The map learned from that fix, whose sigma was 394 m, and turned three more arrays to suit.
+  A vague sound that is no shot now teaches nothing (`are_guesses` in `tied/lessons.py`), and the test passes. Refusing vague shots in a surge too cost a real shot its lesson, and did not keep thunder out.

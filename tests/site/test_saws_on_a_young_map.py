@@ -8,12 +8,10 @@ import numpy as np
 
 from soundfix.cli.main import main
 from soundfix.model import earth
-from tests.support.open_bugs import open_bug
 
 LAST_SAW, LAST_SAW_S = (54.292269, -2.392268), 1799169489.0
 
 
-@open_bug("Timers and bearings agree on a place 430 m from the saw.")
 def test_no_line_of_the_last_saw_is_further_off_than_its_semi_major(tmp_path):
     with tarfile.open(Path(__file__).with_name("saws-on-a-young-map.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")

@@ -121,6 +121,7 @@ class Learner:
         unfit = np.isin(association.reports["id"], unfit_ids)
         sure &= association.mean(unfit.astype(float)) <= _MOST_UNFIT_SHARE
         sure &= ~are_timers(association, self._unmatched, calibration)
+        sure &= ~lessons.are_guesses(association.sounds)
         self.unsettled, settled = association.reports[~done], association.part(done)
         believed = done & np.append(sure, True)[association.matches["sound"]]
         heard = without_chance_bangs(association.part(believed), around)

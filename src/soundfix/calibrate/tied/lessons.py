@@ -10,6 +10,7 @@ from soundfix.calibrate.tied.stations import present
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s, has_heading
 from soundfix.model.noise import LONGEST_DEAD_S
+from soundfix.model.report import GUNSHOT_KIND
 from soundfix.model.tables import recast, renumbering
 
 LEAST_SUPPORT = 4
@@ -23,6 +24,7 @@ _RIVAL_SHARE = 0.7  # A sound with under this share of another's reports may be 
 # Two shots of a volley have bearings with at least this cosine, at more than this share of their hearers.
 _SAME_SIDE, _SAME_SIDE_SHARE = 0.97, 0.6
 _AIMED_SHARE = 1 / 3  # Bearings from this share of its hearers keep a sound from a false place.
+_VAGUE_M = 120.0  # With so great a sigma, a sound gives its nearer hearers no bearing.
 _MOST_SOUNDS = 40  # One lesson takes no more than these, which have the most reports.
 _EARLY_S = 0.5  # A report may seem this much earlier than its sound, by a rough clock.
 _REACH_HALF_RANGES = 2.0  # No report comes from farther away.
@@ -79,6 +81,15 @@ def _come_from_one_side(heard: Association, ones: Ints, others: Ints) -> Mask:
     return np.asarray(
         (cosines > _SAME_SIDE).sum(axis=1) > _SAME_SIDE_SHARE * np.isfinite(cosines).sum(axis=1)
     )
+
+
+def are_guesses(sounds: Table) -> Mask:
+    """Return the vague sounds that are no shots.
+
+    Their times may be those of the timers by which arrays report a saw. Their hearers would then learn
+    headings that bear a wrong place out.
+    """
+    return np.asarray((_spreads_m2(sounds) > _VAGUE_M**2) & (sounds["kind"] != GUNSHOT_KIND))
 
 
 def worth_keeping(evidence: Evidence, sounds: Table, trusted: Mask) -> Mask:
