@@ -20,12 +20,22 @@ from soundfix.model.errors import InputError
 _NEAR_M = 4.0
 _LABEL = r"datum|\b(?:crs|srs|srid|epsg)\b|coord\w* (?:ref\w* )?sys\w*|spatial ref\w*|reference sys\w*"
 _CODE = re.compile(r"epsg\W*(\d{4,6})")
-_WGS_84 = re.compile(r"wgs\W*(19)?84|world geodetic system\W*(19)?84|crs\W*84|\bitr[fs]")
+_WGS_84 = re.compile(r"(wgs|world geodetic system)\W*((19)?84|$)|crs\W*84|\bitr[fs]|^gps$")
+_OF_HEIGHTS = re.compile(
+    r"\b(?:vert|vertical|height|alt|altitude|elev|elevation)\W*(?:datum|crs|srs|srid|epsg)\b[:= ]*[\w:]*"
+)
+_FORM_OF_ANGLES = re.compile(
+    r"^(?:(?:geographic|lat|latitude|long?|longitude|decimal|degrees|dd|dms)\b\W*)+$"
+)
 # `Datum` is also a date in German, Dutch and Swedish. Nothing that has no letters is a datum's name.
 _NO_DATUM = re.compile(
-    r"\d[./-]\d|\b\d\d?\W+[^\W\d]+\W+\d\d|[^\W\d]+\W+\d\d?\W+\d{4}|^[\W\d]*$|^n/?a$|^none$"
+    r"\d[./-]\d|\d[^\W\d]+\d\d|\b\d\d?\W+[^\W\d]+\W+\d\d|[^\W\d]+\W+\d\d?\W+\d{2}"
+    r"|^[\W\d]*$|^n/?a$|^none$|^unknown$"
 )
-_MONTH = re.compile(r"^(jan|feb|m[aä]+r|apr|ma[ijy]|mei|ju[nl]|aug|sep|o[ck]t|nov|de[cz])\w*\W+(20\d\d)$")
+_MONTH = r"(jan|feb|m[aä]+r|mrz|mrt|apr|ma[ijy]|mei|ju[nl]|aug|sep|o[ck]t|nov|de[cz])\w*"
+_DATE = re.compile(rf"^{_MONTH}\W+(20)?\d\d$|^(20)?\d\d?\W+{_MONTH}(\W+\d\d?)?$")
+# Shorter names, such as ID74 and RT90, are also the tags of trees and the models of devices.
+_UNMISTAKABLE = re.compile(r"ed50|[a-z]{3}")
 _MOST_WORDS = 4
 _MOST_VALUES = 20  # A column with more different values than this is no list of datums.
 
@@ -47,6 +57,9 @@ def refuse_other_datums(
 
 
 def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
+    if _OF_HEIGHTS.search(heading):
+        return False
+    text = _OF_HEIGHTS.sub("", text)
     label = re.search(rf"(?:{_LABEL})\s*[:=,;\t]+([^,;\t]*)", text)
     stated = label[1] if label else text if re.search(_LABEL, heading) else ""
     stated = stated.strip(" \"'")
@@ -54,21 +67,39 @@ def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
         text = f"epsg {stated}"
     if code := _CODE.search(text):
         return not _is_near_wgs_84(code[1], lat, lon)
-    if _WGS_84.search(text):
+    if _WGS_84.search(text) or _WGS_84.search(stated):
         return False
     words = re.findall(r"[a-z]+|\d+", text)
     runs = (words[at : at + n] for n in range(_MOST_WORDS, 0, -1) for at in range(len(words) - n + 1))
     # Many datums are named after a town, so such a name counts only where a datum is being stated.
     names = ("".join(run) for run in runs if stated or (run[0].isalpha() and run[-1].isdigit()))
-    if known := next((each for name in names if (each := _codes_by_name().get(name))), None):
-        return not _is_near_wgs_84(known, lat, lon)
-    return not (_NO_DATUM.search(stated) or _MONTH.search(stated))
+    for name in filter(_codes_by_name().__contains__, names):
+        known = _codes_by_name()[name]
+        if stated or _UNMISTAKABLE.match(name) or _is_used_at(known, lat, lon):
+            return not _is_near_wgs_84(known, lat, lon)
+    return not any(each.search(stated) for each in (_NO_DATUM, _DATE, _FORM_OF_ANGLES))
 
 
 @functools.cache
 def _codes_by_name() -> dict[str, str]:
+    """ArcGIS writes names of its own, such as `GCS_North_American_1983`."""
     found = pyproj.database.query_crs_info("EPSG", [PJType.GEOGRAPHIC_2D_CRS])
-    return {re.sub(r"[^a-z\d]", "", each.name.lower()): each.code for each in found}
+    codes = {_letters(each.name): each.code for each in found}
+    for each in found:
+        crs = pyproj.CRS.from_epsg(each.code)
+        for name in (crs.datum.name if crs.datum else "", (crs.to_wkt("WKT1_ESRI") or '""').split('"')[1]):
+            codes.setdefault(_letters(name.removeprefix("GCS_").removesuffix(" ensemble")), each.code)
+    return codes
+
+
+def _letters(name: str) -> str:
+    return re.sub(r"[^a-z\d]", "", name.lower())
+
+
+def _is_used_at(code: str, lat: float, lon: float) -> bool:
+    if (area := pyproj.CRS.from_epsg(code).area_of_use) is None:
+        return True
+    return area.south <= lat <= area.north and (lon - area.west) % 360 <= (area.east - area.west) % 360
 
 
 def _is_near_wgs_84(code: str, lat: float, lon: float) -> bool:
