@@ -7,7 +7,10 @@ from soundfix.cli.main import main
 from tests.support.cluster.folders import add_reports
 
 
-@pytest.mark.parametrize("place", ["s3://bucket/monday", "ranger@base:monday", "remote:backups/monday", "-"])
+@pytest.mark.parametrize(
+    "place",
+    ["s3://bucket/monday", "ranger@base:monday", "remote:backups/monday", "nas1:a", "10.0.0.2:a", "-"],
+)
 def test_a_backup_goes_only_to_a_local_path(tmp_path, monkeypatch, place):
     add_reports(tmp_path / "site" / "n1", 3)
     monkeypatch.chdir(tmp_path)

@@ -15,7 +15,8 @@ class LocalPath(click.Path):
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
         text = str(value)
-        if re.match(r"[A-Za-z][\w+.-]*:/|[\w.-]+@[\w.-]+:|[A-Za-z][A-Za-z_.-]+:", text):
+        # A colon between digits is that of a time of day.
+        if re.match(r"[\w+.@-]+(?:(?<!\d):|:(?!\d))", text):
             self.fail(f"{text} is not a path on this machine. If it is, write ./{text}", param, ctx)
         if text == "-" and not self.allow_dash:
             self.fail("this cannot be written to standard output, so give a path", param, ctx)
