@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 
 import numpy as np
 import pytest
@@ -10,10 +11,11 @@ import pytest
 from soundfix.store.archive_checks import check_archive
 from soundfix.store.archive_files import export_archive, mend_segments
 from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.blocks import OldBlockDamaged
+from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.salvage import Lost, salvage_archive
 from soundfix.store.segments.files import folder_of
 from soundfix.store.segments.parity import parity_path, rebuilt, store_parity
+from tests.support.open_bugs import open_bug
 from tests.support.store.histories import add_days
 from tests.support.store.ledgers import Store, report
 from tests.support.store.segments import fresh, segment_file
@@ -56,6 +58,20 @@ def test_a_salvage_loses_nothing_with_a_page_of_open_blocks(alone, tmp_path):
         file.write(bytes(SECTOR))
     assert salvage_archive(alone.path, tmp_path / "copy") == Lost()
     assert all_reports(tmp_path / "copy") == sound
+
+
+@open_bug("SQLite puts a block and its spare, which are written together, on neighbouring pages")
+def test_a_salvage_loses_no_report_with_one_page_of_flash_memory(alone, tmp_path):
+    add_days(alone, range(2), flush_share=1)
+    alone.archive.select("PRAGMA wal_checkpoint(TRUNCATE)")
+    alone.close()
+    data, length = alone.path.read_bytes(), 4 * SECTOR
+    for start in range(length, len(data) - length + 1, length):
+        shutil.rmtree(folder := tmp_path / "damaged", ignore_errors=True)
+        folder.mkdir()
+        (folder / "archive").write_bytes(data[:start] + bytes(length) + data[start + length :])
+        with contextlib.suppress(ArchiveDamaged):  # Both copies of the state may be there too.
+            assert salvage_archive(folder / "archive", folder / "copy").reports == 0
 
 
 def test_a_damaged_open_block_is_sealed_sound_and_its_spare_goes(alone):
@@ -117,6 +133,19 @@ def test_a_node_gains_spares_and_parity_when_it_is_left_alone_and_drops_them_amo
             assert all_reports(path) == sound
     with fresh(path) as archive:
         assert not archive.has("spare_blocks")
+
+
+def test_a_node_that_gains_peers_mends_a_segment_before_it_drops_its_parity(alone):
+    """The new peers have no copy yet."""
+    add_days(alone, range(3))
+    alone.writer.seal_all()
+    data = (path := segment_file(alone.path, "reports", 0)).read_bytes()
+    alone.close()
+    path.write_bytes(b"spoiled" + data[7:])
+    with contextlib.closing(ArchiveWriter(alone.path, has_peers=True)) as writer, writer.transaction():
+        pass
+    assert mend_segments(alone.path) == [path.name]
+    assert path.read_bytes() == data and not parity_path(path).exists()
 
 
 @pytest.mark.parametrize("size", [1, SECTOR, 16 * SECTOR + 1, 3_000_001])

@@ -130,17 +130,19 @@ def keeping_segments(path: Path) -> contextlib.AbstractContextManager[None]:
 def mend_segments(path: Path) -> list[str]:
     """Give each segment of a node with no peers sound parity, and return those whose files were rebuilt.
 
-    A node with peers fetches a damaged segment instead, so any parity of its own is deleted.
+    A node with peers fetches a damaged segment instead, so any parity of its own is used once more,
+    since new peers may have no copy yet, and is then deleted.
     """
     mended = []
     with contextlib.closing(Archive(path, patience_s=0)) as archive:
         for name in catalogue_of(archive.blocks):
-            if not has_spares(archive):
-                parity_path(folder_of(path) / name).unlink(missing_ok=True)
-                continue
-            # The check that follows names what is past mending.
-            with keeping_segments(path), contextlib.suppress(OldBlockDamaged):
-                mended += [name] * archive.blocks.files.mend(name)
+            parity, is_alone = parity_path(folder_of(path) / name), has_spares(archive)
+            if is_alone or parity.exists():
+                # The check that follows names what is past mending.
+                with keeping_segments(path), contextlib.suppress(OldBlockDamaged):
+                    mended += [name] * archive.blocks.files.mend(name)
+            if not is_alone:
+                parity.unlink(missing_ok=True)
     return mended
 
 
