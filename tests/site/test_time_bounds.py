@@ -160,7 +160,8 @@ def lines_behind_a_slower_link(
         for name, value in columns.items():
             reports[name][own] = value
     stage, clocks = Stage(heartbeats([0]) if earlier is None else earlier, beats, later), GROVE.clocks.copy()
-    clocks["offset_s"][arrays] += change_s - lag_s * (len(arrays) == len(clocks) and "age_s" not in columns)
+    unstated_s = lag_s - columns.get("age_s", 0.0)
+    clocks["offset_s"][arrays] += change_s - unstated_s * (len(arrays) == len(clocks))
     clocks["boot"][arrays] = columns.get("boot", 0)
     clocks["reference_array_time_s"] = START_S + before_s + clocks["offset_s"]
     stage.until(10)
@@ -198,6 +199,19 @@ def test_ages_from_before_a_reboot_do_not_vouch_for_reports_that_state_none():
     earlier["age_s"] = 0.2
     earliest_s, latest_s = shots_behind_a_slower_link(900, -5000.0, boot=1, earlier=earlier).T
     assert (earliest_s < 0).all() and (latest_s > 0).all()
+
+
+@pytest.mark.parametrize("airtime_s", [0.06, 1.48])
+@pytest.mark.parametrize(("before_s", "change_s", "boot"), [(900, -5000.0, 1), (3 * scripted.DAY_S, 0.0, 0)])
+def test_airtime_alone_does_not_vouch_for_the_way_from_a_gateway(before_s, change_s, boot, airtime_s):
+    """A network server stamps an uplink only once the gateway's link has brought it."""
+    earlier = heartbeats([0, 3, 6])
+    earlier["age_s"] = airtime_s
+    earlier["received_s"] += airtime_s
+    more = {"boot": boot, "earlier": earlier, "age_s": airtime_s, "lag_s": 8.0}
+    for line, time_s in lines_behind_a_slower_link(before_s, change_s, **more):
+        assert bounds_s(line)[0] < time_s < bounds_s(line)[1]
+        assert line.steady_link_assumed
 
 
 def holds_or_says_why_not(line, time_s, states_ages):

@@ -43,6 +43,8 @@ _DRAINING_DELIVERIES = 2
 _DRAINING_GAP_S = 10.0
 _RETURN_TOLERANCES = 4.0
 _HELD_UP_DELIVERIES = 3  # a sound and its echoes
+# An age of up to this may be a LoRa frame's airtime alone, which says nothing of the way from its gateway.
+_LONGEST_AIRTIME_S = 3.0
 # A lead that moves by seconds within one boot and this time has one cause: the clock or the link, not both.
 _ONE_CAUSE_S = 120.0
 
@@ -372,8 +374,8 @@ def _follow(
             _extend(span, lead_s, heard_s, tolerance_s)
         else:
             _begin_span(row, same_clock, heard_s, tolerance_s)
-            # Earlier ages say nothing of a lead that begins without one.
-            row["link"]["states_ages"] &= report["age_s"] > 0
+            # Earlier ages say nothing of a lead that begins without a stated wait.
+            row["link"]["states_ages"] &= report["age_s"] > _LONGEST_AIRTIME_S
         follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
         heed_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
@@ -388,10 +390,13 @@ def _believes_age(row: Record, report: Record, tolerance_s: float) -> bool:
     span, received_s = row["spans"][row["count"] - 1], report["received_s"]
     heard_s, shown_s = received_s - report["age_s"], report["array_time_s"]
     excess_s = _excess_s(span, shown_s - heard_s, heard_s, tolerance_s)
-    if excess_s == 0 and _excess_s(span, shown_s - received_s, received_s, tolerance_s) < -tolerance_s:
+    is_wait = report["age_s"] > _LONGEST_AIRTIME_S
+    is_late = _excess_s(span, shown_s - received_s, received_s, tolerance_s) < -tolerance_s
+    if is_wait and is_late and excess_s == 0:
         row["has_good_ages"] = True
-    row["link"]["states_ages"] = excess_s <= 0 or row["has_good_ages"]
-    return bool(row["link"]["states_ages"])
+    is_believed = excess_s <= 0 or row["has_good_ages"]
+    row["link"]["states_ages"] = is_believed and (is_wait or row["link"]["states_ages"])
+    return bool(is_believed)
 
 
 @kernel
