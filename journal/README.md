@@ -6,11 +6,13 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 - [Measuring a bend from the residuals](a-bend-from-residuals.md)
 - [A cold start by districts on a third of a core](a-cheap-cold-start.md)
+- [A delay for each link](a-delay-for-each-link.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
 - [A district's slight step shows only at its edge](a-step-that-shows-at-its-edge.md)
+- [Ages that nothing has checked](ages-that-nothing-has-checked.md)
 - [An idle site, and the price of an entry](an-idle-site.md)
 - [One arbiter that knows events by their reports](arbiter-and-backfill.md)
 - [The archive: 19 bytes a report, and a year that costs nothing at start-up](archive.md)
@@ -82,6 +84,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [MQTT on a large site](mqtt-at-scale.md)
 - [Event names, and sounds that overlap](names-and-overlaps.md)
 - [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
+- [One command for a lost voter, and reports that come back](one-command.md)
 - [What one disk can promise, and what it cannot](one-disk.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
@@ -89,6 +92,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One measurement model, and flat arrays](one-measurement-model.md)
 - [One owner of the working map, and one model of a clock](one-owner-of-the-working-map.md)
 - [One source, one incident](one-source-one-incident.md)
+- [Brokers other than mosquitto](other-brokers.md)
 - [Where we had fitted our generators, and not physics](other-physics.md)
 - [Telling an outage from a quiet forest](outage-or-silence.md)
 - [Coming back from a stall](overload.md)
@@ -127,6 +131,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [What the calibrator spends, and how a long solve stopped holding it up](solving-less.md)
 - [The ellipses of birds' songs](songs.md)
 - [Standbys: a majority stays hot](standbys.md)
+- [Starting a busy site from its fixes, and handing the map back](starting-a-busy-site-from-fixes.md)
 - [Starting from a survey, and real shots through the front door](starting-from-a-survey.md)
 - [Locating a quiet forest's first shot from phone fixes](starting-from-phone-fixes.md)
 - [Steps between districts](steps-between-districts.md)
@@ -136,8 +141,10 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Stragglers: a second look that costs little](stragglers.md)
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
+- [Taking a silent replica's vote](taking-a-silent-vote.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
+- [The last account: a line for whatever four arrays heard](the-last-account.md)
 - [The log on twenty nodes](the-log-on-twenty-nodes.md)
 - [The real Earth](the-real-earth.md)
 - [The service's share of the wait](the-wait.md)
@@ -146,6 +153,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Time as an interval](time-as-an-interval.md)
 - [Timeouts that follow what is measured](timeouts.md)
 - [What a token can learn, forge and fill](tokens-and-leaks.md)
+- [Times whose seconds and fractions roll over apart](torn-times.md)
 - [Trusting ties only as far as they were checked](trusting-ties.md)
 - [A location from two reports](two-reports.md)
 - [Ties in one plane, and the width of tied ellipses in hills](two-slopes.md)
@@ -156,7 +164,9 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
 - [Odds that follow the weather](weather.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
+- [What a restore keeps for radios and for rangers' tools](what-a-restore-keeps-for-others.md)
 - [Recording what each tool was told](what-a-tool-was-told.md)
+- [Saying what else a line may be](what-else-a-line-may-be.md)
 - [What reaches a phone](what-reaches-a-phone.md)
 - [A history is copied or replaced whole](whole-histories.md)
 - [Ellipses where sounds crowd](worst-area.md)
