@@ -44,6 +44,15 @@ The site takes such a report as a late one. If its token has been revoked since,
 
 A restore is a step back that the operator chose, so a history that it replaces on the site's own machines is given back only if that went on serving afterwards.
 
+## An old disk after a new log
+
+A restart passes over a silent replica if the disks of all members agree on their list, since a later change would be on most of them. A new log is the exception.
+Suppose that n1 and n2 vote, n1 dies, and n2 begins a new log with n3. Of the two members, only n2's disk knows that. An independent test put that disk back, and started n1 and n2 before n3.
+They served the replaced history without two acknowledged reports. When n3 came, it exited before they had seen it, and told the operator to move the only copy of those reports away.
+
+A disk that is known to be a copy now proves nothing, so the two wait for n3. A snapshot of a whole disk cannot be known: the two disks are then exactly those of a power cut beside a dead n3,
+which must resume. That case is an expected failure in `test_silent_votes.py`. But n3 now stays up, so the two stop as soon as they reach it. It names the recovery from its archive, after which they give their own reports back.
+
 ## Left
 
 - Marks, ties and new tokens that only the cut-off side confirmed stay on its disks, and so do uplinks that it still held. Its lines are not kept: the site locates the reports again.

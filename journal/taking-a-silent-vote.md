@@ -29,7 +29,7 @@ etcd grants each id once. The remover then checks that the list still holds. All
 A choice is never withdrawn, because its request may still land. If its maker has left it, the others carry it out as soon as all vote, or else the next replica that restarts does.
 
 **A restart passes over the silent replica only on proof.** All members of the newest list must answer, with that same list and no change pending. A later change would be on a majority
-of them, which is more disks than can be old.
+of them, which is more disks than can be old. [A new log is the exception](one-command.md#an-old-disk-after-a-new-log).
 
 The rules of the earlier design apply as follows. The tests are in `tests/cluster/test_silent_votes.py`, with real members.
 

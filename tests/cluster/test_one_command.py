@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from bench.ports import ports_for_a_site
 from bench.promises import distant
+from soundfix.cluster.files.origin import ETCD_FOLDER
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
+from soundfix.cluster.quorum.copied_folder import note_current
 from tests.support.cluster.folders import invoke, soundfix
 from tests.support.cluster.sites import eventually, group_is_gone
 
@@ -79,6 +81,37 @@ def test_a_report_that_only_a_dead_replica_had_is_given_up_only_knowingly_and_co
     site.report(n2)
     assert len(eventually(lambda: site.call(n2, "/v1/reports", "admin")).splitlines()) == 2
     site.restart(n1)
+    until_all_kept(site, [n1, n2, n3])
+
+
+def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_no_report_is_lost(site):
+    site.up("--nodes", "3")
+    n1, n2, n3 = site.nodes
+    site.report(n3)
+    site.kill(n3)
+    soundfix(*without(site, "n3"))
+    for node in (n1, n2):
+        site.kill(node)
+    folder = site.folder / "n2"
+    snapshot = shutil.copytree(folder, site.folder / "snapshot")
+    start(site, n2, n3)
+    until_advised(site, [n2, n3], "--without n1")
+    soundfix(*without(site, "n1"))
+    site.report(n3)
+    for node in (n2, n3):
+        site.kill(node)
+    shutil.rmtree(folder)
+    note_current(snapshot.rename(folder) / ETCD_FOLDER)  # A snapshot of a whole disk is not known as a copy.
+    site.restart(n1, n2)
+    site.report(n1)
+    start(site, n3)
+    until_advised(site, [n3], "--from-archive n3")
+    for node in (n1, n2):
+        eventually(lambda node=node: "must not serve again" in site.why_not_ready(node))
+    for node in site.nodes:
+        site.kill(node)
+    soundfix("recover", "--settings", site.folder / SETTINGS_FILE, "--from-archive", "n3")
+    site.restart(n1, n2, n3)
     until_all_kept(site, [n1, n2, n3])
 
 

@@ -5,19 +5,23 @@ import contextlib
 import itertools
 import shutil
 import signal
+import time
 
 import pytest
 from aetcd import rpc
 
 from soundfix.cluster.files.keys import any_identity
-from soundfix.cluster.files.origin import Origin
+from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, Untried, declare_origin
 from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import voter
+from soundfix.cluster.quorum.copied_folder import note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.tasks import running
 from tests.support.cluster.logs import append_all, assert_kept, until_waiting, write
+from tests.support.cluster.lost_replicas import go_on_without
 from tests.support.cluster.members import member_urls
+from tests.support.open_bugs import open_case
 
 SOON = {"take_vote_after_s": 1.0}
 
@@ -267,6 +271,34 @@ def test_replicas_that_have_forgotten_who_votes_wait_for_the_one_that_knows(chec
         assert not any(each._voter.member.running for each in cluster.backings.values())
         await cluster.start("n3")
         await assert_kept(cluster, acknowledged, ["n3", "n1", "n2"])
+
+    check(test, **SOON)
+
+
+@pytest.mark.parametrize(
+    "disk", ["copy", open_case("snapshot", reason="It cannot be told from a power cut beside a dead replica")]
+)
+def test_two_voters_do_not_resume_a_log_that_one_of_them_has_replaced_with_the_third_replica(check, disk):
+    async def test(cluster):
+        await cluster.kill("n3")
+        await until_members(cluster, "n1", "n2")
+        await write(cluster, "n1", b"on two voters")
+        put_back = cluster.copy_disk("n2")
+        await cut_power(cluster)
+        declare_origin(cluster.folder("n2"), 0, untried=Untried(given_s=time.time()))
+        shutil.rmtree(cluster.folder("n3"))  # With no archive, n2 could not ask it to give its log up.
+        await cluster.start("n2", "n3")
+        await go_on_without(cluster, "n1")
+        await write(cluster, "n3", b"on the new log")
+        await cut_power(cluster)
+        put_back()
+        if disk == "snapshot":
+            note_current(cluster.folder("n2") / ETCD_FOLDER)
+        await cluster.start("n1", "n2")
+        for backing in cluster.backings.values():
+            while backing.vote_fault() and "and n3 may hold" not in backing.waiting_for:
+                await asyncio.sleep(0.05)
+            assert backing.vote_fault() and not backing._voter.member.running
 
     check(test, **SOON)
 

@@ -81,6 +81,19 @@ class Admission:
                 return Wait(str(self.refusal()))
         return None
 
+    async def wait_beside_replaced(self) -> Wait | None:
+        """A node that has the only disk of a later history stays, since the others stop once they see it."""
+        name, own = self._node.name, self._progress()
+        if not (peers := await self._replicas.ask(self._replicas.others)):
+            return Wait("no other replica answers")
+        urls = self._replicas.urls
+        if any(why_superseded(each, urls.get(other, ""), {name: own}) for other, each in peers.items()):
+            return Wait(
+                f"the other replicas have gone back to a history that was replaced, and only {name} has the "
+                f"later one. Stop every node, run `soundfix recover --from-archive {name}`, and start them"
+            )
+        return None
+
     def leave_if_left_out(self, peers: dict[str, Progress]) -> None:
         """It does so only once a node of the later history can take its reports."""
         ready = {name: each for name, each in peers.items() if each.is_ready}

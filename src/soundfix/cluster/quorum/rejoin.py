@@ -181,7 +181,8 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
 
     That takes a list of members on which all of its members' disks agree. A later change would have been
     stored by a majority of them, which must be more disks than can be old. Otherwise it takes the
-    operator's word on each member's disk, and none that is a copy.
+    operator's word on each member's disk. None may be a copy, since a silent replica may have gone on to
+    a new log beside only that member.
 
     A list can recur. A log from its earlier time would vote for a member that has been removed since, and
     that may still run where no node reaches it. So the disks must also know of the same removals.
@@ -197,11 +198,12 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     sites = {each.site for each in answers.values() if each.site}
     one_history = len({each.origin for each in answers.values()}) == 1 and len(sites) <= 1
     silent = holdings.keys() - answers.keys()
-    has_word = all(silent <= set(each.given_up) and not each.copied for each in agreeing.values())
+    has_word = all(silent <= set(each.given_up) for each in agreeing.values())
     if (
         members
         and sorted(agreeing) == members
         and (majority(len(members)) > may_be_old or has_word)
+        and not any(each.copied for each in agreeing.values())
         and one_history
     ):
         return silent

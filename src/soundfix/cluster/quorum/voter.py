@@ -269,6 +269,8 @@ class Voter:
             if any(folder.origin in each.taken_up for each in peers):
                 # This is an old copy of a disk, whose restore has been carried out and since replaced.
                 folder.forget_untried()
+        if origin < folder.origin and (wait := await self._admission.wait_beside_replaced()):
+            return wait
         folder.join(origin)
         return None
 
@@ -374,7 +376,9 @@ class Voter:
             self._folder.forget_untried()
         elif own.origin > origin:
             # It stays, since the others need its answer. Once they run, `join` says what to do.
-            return Wait("the other replicas have a history that this node's does not replace")
+            return await self._admission.wait_beside_replaced() or Wait(
+                "the other replicas have a history that this node's does not replace"
+            )
         if wait := await self.join(origin):
             return wait
         if own.origin != origin:
