@@ -25,3 +25,4 @@
   `test_the_ellipses_of_rehung_arrays_allow_for_all_having_moved_one_way` moves a tied site by 30 m.
 - **Open.** A quiet site that is rehung 30 m one way before its first shot is not widened. In one world 28 of 30 ellipses missed, and they shrank to 9 m.
   `tests/calibrate/test_rehung_side.py` has the expected failure.
+- **Since closed** for a crew that [reboots arrays in turn](../covering-the-untested.md).

@@ -15,3 +15,6 @@
 
 Each saw's reports counted against the repeats of the other's, so 132 false bangs were trusted in 30 hearings. Reports that are called saws, and are themselves repeated twice,
 no longer count. That leaves 8, which is an expected failure. Asking for only one repeat left 3, but chance gives that on a busy site. With reports of any label exempt, a cold start of `camps` had 0.17% ghosts, against 0.04%.
+
+The last 8 pass for volleys, since some of a saw's many gaps are alike by chance. [A patch](../not-shipped/two-saws.patch) denies that excuse to a sound that is mostly called a saw, and leaves none.
+It is not in use, since cold starts were not compared with it.

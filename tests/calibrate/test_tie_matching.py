@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
@@ -27,9 +28,14 @@ def by_lines(woods):
     return sorted(ALL, key=lambda array: (woods.places[array].real // 275, woods.places[array].imag))
 
 
-def assert_mended(woods, fewest):
+def assert_mended(woods, fewest, by_crew=False):
     assert len(placed(woods)) >= fewest and max(map(woods.error_m, placed(woods))) < 40
-    assert_located(woods.fire(-350 - 80j)[-1:], 30)
+    lines = woods.fire(-350 - 80j)[-1:]
+    if by_crew:
+        # It may have hung them all to one side. Without that doubt the line must be as sharp, and hold.
+        assert woods.last.frames[0].unconfirmed
+        lines[:, 1] = np.sqrt(lines[:, 1] ** 2 - (SIGMAS_95 * SHARED_MOVE_SIGMA_M) ** 2)
+    assert_located(lines, 30)
 
 
 def slip(woods, step, count=NUM_ARRAYS):
@@ -123,7 +129,7 @@ def test_a_crew_is_followed_though_its_route_runs_up_and_down_the_file():
         woods.wait(1200)
     for place in WEST_M[:3]:
         woods.fire(place)
-    assert_mended(woods, 32)
+    assert_mended(woods, 32, by_crew=True)
 
 
 def test_one_shot_that_fits_slipped_names_better_leaves_its_hearers_in_doubt():
@@ -151,7 +157,7 @@ def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_
         woods.wait(1200)
     for place in WEST_M[:3]:
         woods.fire(place)
-    assert_mended(woods, 32)
+    assert_mended(woods, 32, by_crew=True)
     assert set(woods.last.changes["array"]) == set(route) and not woods.last.rejected_ties
 
 
@@ -161,7 +167,7 @@ def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_ea
     swap_the_west(woods)
     for place in (*WEST_M, *(woods.rng.uniform([-600, -600], [100, 600], (6, 2)) @ [1, 1j])):
         woods.fire(place)
-    assert_mended(woods, 32)
+    assert_mended(woods, 32, by_crew=True)
     first = woods.last.placements[woods.last.placements["from_s"] == -np.inf]
     assert np.abs(first["position_m"][:, :2] - before).max() < 15
 
@@ -190,6 +196,16 @@ def along_a_road(seed):
         woods.sound(woods.now_s + 1, place)
         woods.wait(20, 5).wait(HOUR_S)
     return woods
+
+
+def test_ellipses_cover_a_slip_along_a_line_once_its_end_has_shown():
+    woods = along_a_road.__wrapped__(10)
+    for place in (-450 + 60j, -300 - 90j, -550 - 40j, -150 + 100j, -400 - 110j, -600 + 90j):
+        woods.sound(woods.now_s + 1, place)
+        woods.wait(20, 5).wait(HOUR_S)
+    assert len(woods.last.rejected_ties) >= 2
+    errors_m, majors_m = woods.fire(-1000 + 50j).T
+    assert 250 < errors_m.max() < majors_m.min() and woods.last.frames[0].unconfirmed
 
 
 def test_no_right_tie_is_exchanged_along_a_line():

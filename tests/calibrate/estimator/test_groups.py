@@ -4,9 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.location import SIGMAS_95
 from tests.support.calibrate.tied_map import ALL, assert_located
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
@@ -56,7 +58,11 @@ def test_a_crew_that_hangs_each_array_on_the_next_tree_is_followed_by_its_reboot
     fire_in_the_west(woods.wait(HOUR_S))
     assert len(placed(woods)) >= 32 and max(map(woods.error_m, placed(woods))) < 40
     assert not woods.last.rejected_ties
-    assert_located(woods.fire(-350 - 80j)[-1:], 30)
+    # It may have hung them all to one side. Without that doubt the line must be as sharp, and hold.
+    lines = woods.fire(-350 - 80j)[-1:]
+    lines[:, 1] = np.sqrt(lines[:, 1] ** 2 - (SIGMAS_95 * SHARED_MOVE_SIGMA_M) ** 2)
+    assert_located(lines, 30)
+    assert woods.last.frames[0].unconfirmed
 
 
 class SlowEast(Woods):

@@ -7,10 +7,13 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator.belief import Belief
 from soundfix.calibrate.tied import stations
+from soundfix.calibrate.tied.crews import doubt_rehanging
+from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.layout import Stay
 from soundfix.calibrate.tied.tie_doubts import TieDoubts, doubt_ties
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.noise import Noise
 
 _NEIGHBOURS = 15
 _COVERED_SIGMAS = 1.5  # A rival layout's fix lies this far out, which leaves room for a fix's own error.
@@ -76,7 +79,9 @@ def tie_doubts(
         )
         if holds.sum() >= _HOLDING_SHARE * (rows["until_s"] == np.inf).sum():
             rows["tied_from_s"] = rows["from_s"]
-    found, disputed_m = doubt_ties(rows, chances, now_s), placements["disputed_m"] / _COVERED_SIGMAS
+    evidence = Evidence(Noise(), stations=rows)
+    rehanging = doubt_rehanging(evidence, np.full(len(rows), np.nan), chances, now_s)
+    found, disputed_m = doubt_ties(evidence, rehanging, now_s), placements["disputed_m"] / _COVERED_SIGMAS
     is_strained = bool(belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
     covariance_m2 = found.covariance_m2 + disputed_m[:, :, None] * disputed_m[:, None]
     return TieDoubts(covariance_m2, found.unconfirmed or is_strained)

@@ -18,6 +18,8 @@ _REFIT_M = 40.0  # A station is put where the search found it, unless it is alre
 _SEARCH_VOTES = 4e6  # A search costs about as much as so many votes.
 _AHEAD_S = 5.0  # A change is dated this much earlier, since site time and a young clock's line are rough.
 _PROVING_SPOTS = 3
+_BRIEF_S = 3 * 3600.0  # This leaves an hour for the work, between hourly heartbeats.
+_HABIT_S = 2 * 86_400.0
 SAME_BOOT_S = 60.0  # Later fits of its clock change the date of a boot by far less than this.
 
 
@@ -100,6 +102,21 @@ def last_reboots_s(runs: Table, arrays: Ints) -> Floats:
     boots, begun_s = _reboots(runs)
     newest_s = dict(zip(boots["array"].tolist(), begun_s.tolist(), strict=True))
     return np.array([newest_s.get(array, -np.inf) for array in arrays.tolist()])
+
+
+def brief_reboots_s(runs: Table, arrays: Ints) -> Floats:
+    """Return `last_reboots_s`, or NaN for an array that was off for long or that often reboots.
+
+    One that was off for long may only then have been taken out to its tie.
+    """
+    (boots, begun_s), last_s = _reboots(runs), last_reboots_s(runs, arrays)
+    lately = np.isin(boots["array"], arrays)
+    own = arrays.searchsorted(boots["array"][lately])
+    num_boots = np.bincount(own, begun_s[lately] > last_s[own] - _HABIT_S, len(arrays))
+    runs, heard_s = runs[np.isin(runs["array"], arrays)], np.full(len(arrays), -np.inf)
+    own, ended_s = arrays.searchsorted(runs["array"]), runs["last_s"] - runs["offset_s"]
+    np.maximum.at(heard_s, own, np.where(ended_s < last_s[own] + _AHEAD_S / 2, ended_s, -np.inf))
+    return np.where((num_boots == 1) & (last_s < heard_s + _BRIEF_S), last_s, np.nan)
 
 
 def _reboots(runs: Table) -> tuple[Table, Floats]:

@@ -1,6 +1,6 @@
 """Shifts of the whole map that no sound can show: surveys that disagree or have slipped, and rehung arrays.
 
-The rules are those of the map from sounds, in `georeference/eras.py` and `georeference/carrying.py`.
+The rule for surveys is that of the map from sounds, in `georeference/eras.py`.
 """
 
 from typing import NamedTuple
@@ -8,10 +8,12 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.georeference.carrying import LEAST_MOVES, SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.georeference.eras import LATER_TIES
+from soundfix.calibrate.tied.crews import Rehanging
+from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.seams import seam_shifts_m
 from soundfix.calibrate.tied.strain import strain_of
+from soundfix.calibrate.tied.tie_matching import LEAST_WIDTH_M
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
 
@@ -27,7 +29,8 @@ _ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
 _NEXT_SPOTS = 9
 _SPACING_RANK = 4  # Counting a tie itself, the next of its line is about this one in order of distance.
 _ALIKE_SHARE = 0.4  # The arrays at the ends of the survey's lines have slipped another way.
-_ONE_ROUND_S = 14 * 86_400.0  # Arrays that changed within this time were rehung together.
+_LINE_TIES = 9
+_LINE_SLIP_ROWS = 2
 
 
 class TieDoubts(NamedTuple):
@@ -37,30 +40,31 @@ class TieDoubts(NamedTuple):
     """Only the operator, or a new tie, can settle where the map lies."""
 
 
-def doubt_ties(stations: Table, maybe_turned: Floats, now_s: float) -> TieDoubts:
-    """Return the doubts. `maybe_turned` is each station's chance of a rehanging that no sound has shown."""
+def doubt_ties(evidence: Evidence, rehanging: Rehanging, now_s: float) -> TieDoubts:
+    """Return the doubts that further sounds may never remove."""
+    stations = evidence.stations
     # A replay is given all its ties at the start.
-    in_use = stations["anchored"] & (stations["from_s"] <= now_s)
-    is_taken = in_use & (stations["taken_s"] <= now_s)
+    is_taken = stations["anchored"] & (stations["from_s"] <= now_s) & (stations["taken_s"] <= now_s)
     slips_m, adrift_m = _slips_m(stations)
     strain = strain_of(
         stations, stations["placed"] & (stations["from_s"] <= now_s) & (now_s < stations["until_s"])
     )
     shifts_m = _survey_shifts_m(stations, is_taken) + slips_m
     # These may all be measures of one shift, so the longest is taken.
-    rivals_m = np.array([shifts_m, strain.shifts_m, seams_m := seam_shifts_m(stations)])
+    rivals_m = np.array(
+        [shifts_m, strain.shifts_m, _line_slips_m(evidence), seams_m := seam_shifts_m(stations)]
+    )
     shifts_m = (
         rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(stations))] / _COVERED_SIGMAS
     )
-    rehung_m2, is_untied = _rehanging_m2(stations, in_use, is_taken, maybe_turned, now_s)
     round_m2 = (
-        np.maximum(rehung_m2, strain.loose_m2)
+        np.maximum(rehanging.shared_m2, strain.loose_m2)
         + (adrift_m / _COVERED_SIGMAS) ** 2
         + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)
         + _SEAM_ERROR_SHARE**2 * np.vecdot(seams_m, seams_m)
     )
     covariance_m2 = shifts_m[:, :, None] * shifts_m[:, None] + np.multiply.outer(round_m2, np.eye(2))
-    return TieDoubts(covariance_m2, is_untied or bool(shifts_m.any() or adrift_m.any()))
+    return TieDoubts(covariance_m2, rehanging.unconfirmed or bool(shifts_m.any() or adrift_m.any()))
 
 
 def _survey_shifts_m(stations: Table, is_taken: Mask) -> Floats:
@@ -111,30 +115,24 @@ def _slips_m(stations: Table) -> tuple[Floats, Floats]:
     return none_m[0], is_near * spacing_m * (2 * len(off_m) > len(tested))
 
 
-def _rehanging_m2(
-    stations: Table, in_use: Mask, is_taken: Mask, maybe_turned: Floats, now_s: float
-) -> tuple[Floats, bool]:
-    """Return each station's variance from the last rehanging of most, and whether no tie followed it."""
-    # One that sounds have since drawn off its tie was rehung all the more surely.
-    in_use = in_use | (
-        stations["placed"] & (stations["from_s"] <= now_s) & ~np.isnan(stations["fix_m"][:, 0])
-    )
-    from_s, present = stations["from_s"], in_use & (stations["until_s"] > now_s)
-    # These began with a change that sounds showed, and not with a tie of their own.
-    changed = in_use & (from_s > stations["tied_from_s"])
-    for end_s in np.unique(from_s[changed])[::-1].tolist():
-        rehung = changed & (from_s <= end_s) & (from_s > end_s - _ONE_ROUND_S)
-        arrays = np.unique(stations["array"][rehung])
-        suspected = present & ~np.isin(stations["array"], arrays) & (now_s < end_s + _ONE_ROUND_S)
-        num_arrays = len(arrays) + maybe_turned[suspected].sum()
-        if rehung.sum() >= LEAST_MOVES and 2 * num_arrays > present.sum():
-            break
-    else:
-        return np.zeros(len(stations)), False
-    begun_s = from_s[rehung].min()
-    fresh = stations[present & is_taken & (stations["taken_s"] >= begun_s)]
-    weights = fresh["fix_sigma_m"] ** -2.0
-    precision = SHARED_MOVE_SIGMA_M**-2 + weights.sum()
-    # The old ties outvote a few new ones in the fit, so the shift that the new ones show remains an error.
-    shown_m = weights @ (fresh["fix_m"] - fresh["position_m"])[:, :2] / precision
-    return (present | (from_s >= begun_s)) * (1 / precision + shown_m @ shown_m / 2), not len(fresh)
+def _line_slips_m(evidence: Evidence) -> Floats:
+    """Return (n, 2): how far each may lie along a line of ties in which sounds have refuted two neighbours.
+
+    A slipped stretch of a line fits its own sounds, so only its ends show, and not which side has slipped.
+    A test sound shows that for the stations round it.
+    """
+    stations, slips_m = evidence.stations, np.zeros((len(evidence.stations), 2))
+    rows = np.flatnonzero((stations["until_s"] == np.inf) & ~np.isnan(stations["fix_m"][:, 0]))
+    if (refuted := ~stations["anchored"][rows]).sum() < 2 or len(rows) < _LINE_TIES:
+        return slips_m
+    ties = KDTree(stations["fix_m"][rows, :2])
+    near = ties.query(ties.data, _LINE_TIES)[1]
+    arms_m = ties.data[near] - ties.data[near].mean(axis=1, keepdims=True)
+    variances_m2, axes = np.linalg.eigh(arms_m.mT @ arms_m / _LINE_TIES)
+    in_line = variances_m2[:, 0] < LEAST_WIDTH_M**2
+    if (in_line & (refuted[near].sum(axis=1) >= 2)).any():
+        spacings_m = np.sqrt(12 * variances_m2[:, 1] / (_LINE_TIES**2 - 1))
+        tests = KDTree(evidence.sounds["position_m"][evidence.sounds["fix_sigma_m"] > 0, :2])
+        doubted = in_line & (tests.query(ties.data)[0] > _EARSHOT_M)
+        slips_m[rows] = axes[:, :, 1] * (_LINE_SLIP_ROWS * spacings_m * doubted)[:, None]
+    return slips_m

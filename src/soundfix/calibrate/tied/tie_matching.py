@@ -23,11 +23,12 @@ from soundfix.model.tables import joined, recast
 
 NEAR_M = 2500.0
 """A trial takes in the stations within this distance of its newest burst."""
+LEAST_WIDTH_M = 40.0
+"""Ties with a smaller sigma across their main axis stand in a line."""
 
 _MOST_BURSTS = 12
 _FRESH_S = 60.0  # Bursts that are nearer in time may have one cause.
 _EARSHOT_M = 850.0
-_LEAST_WIDTH_M = 40.0  # Ties with a smaller sigma across their main axis stand in a line.
 _VOUCHING_SPOTS = 4
 _FEWEST_UNPLACED = 3  # A burst with so many hearers that are set aside calls for a trial,
 _TRYING_NATS = 2.0  # and so does one that another layout fits this much better.
@@ -147,7 +148,7 @@ class _Trial:
     def is_in_line(self) -> bool:
         """Along a line, a slip of one part fits as well as the opposite slip of the rest."""
         arms_m = self.standing.ties_m - self.standing.ties_m.mean()
-        return bool((np.mean(np.abs(arms_m) ** 2) - abs(np.mean(arms_m**2))) / 2 < _LEAST_WIDTH_M**2)
+        return bool((np.mean(np.abs(arms_m) ** 2) - abs(np.mean(arms_m**2))) / 2 < LEAST_WIDTH_M**2)
 
     def has_unplaced_hearers(self) -> bool:
         """Return whether the newest burst may bring back arrays that are set aside."""

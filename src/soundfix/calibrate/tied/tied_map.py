@@ -18,6 +18,7 @@ from soundfix.calibrate.tied import known_sounds, tables
 from soundfix.calibrate.tied.absences import Absences
 from soundfix.calibrate.tied.bursts import Burst, Bursts
 from soundfix.calibrate.tied.checks import check_ties
+from soundfix.calibrate.tied.crews import doubt_rehanging, visits_s
 from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.calibrate.tied.fit_stations import fit_stations
 from soundfix.calibrate.tied.habits import Habits
@@ -31,7 +32,7 @@ from soundfix.calibrate.tied.moves import moves_of
 from soundfix.calibrate.tied.plan import Plan, is_from_ties
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.calibrate.tied.retrials import Maps, Retrials
-from soundfix.calibrate.tied.review import barely_heard_boots, unproven_boots
+from soundfix.calibrate.tied.review import SAME_BOOT_S, barely_heard_boots, unproven_boots
 from soundfix.calibrate.tied.shared_names import SharedNames
 from soundfix.calibrate.tied.tie_doubts import doubt_ties
 from soundfix.calibrate.tied.tie_matching import Site, TieMatcher
@@ -43,6 +44,7 @@ from soundfix.model.calibration import (
     Calibration,
     Reason,
     State,
+    has_heading,
     last_numbers,
 )
 from soundfix.model.known_sound import KnownSound
@@ -240,6 +242,10 @@ class TiedMap:
         if self._unread:
             habits.observe(joined(*self._unread))
         self._receipts.fit(now_s)
+        # No bearing can show whether a crew has touched an array that had no heading.
+        stations, visited_s = evidence.stations, visits_s(evidence.stations, self._receipts.runs)
+        for row in np.flatnonzero(~has_heading(stations) & (stations["from_s"] < visited_s - SAME_BOOT_S)):
+            self._plan.note_change(int(stations["array"][row]), float(visited_s[row]))
         is_unfitted = self._plan.lay_out(evidence, self._receipts.heard)
         if self._is_told and (origin := self._plan.frames[0].origin_lat_lon):
             self._learner.tests = known_sounds.noted(
@@ -277,7 +283,13 @@ class TiedMap:
         placements = tables.placements_of(evidence.stations, checks, misfits_m)
         chances = turn_chances(evidence, arrays["boot"], now_s)
         doubted = doubted_headings(evidence.stations, chances) | contradicted_headings(evidence)
-        doubts = doubt_ties(evidence.stations, np.maximum(doubted, chances), now_s)
+        visited_s = visits_s(evidence.stations, receipts.runs)
+        rehanging = doubt_rehanging(evidence, visited_s, np.maximum(doubted, chances), now_s)
+        doubts = doubt_ties(evidence, rehanging, now_s)
+        for name in ("shared_covariance_m2", "bending_covariance_m2"):
+            placements[name] += np.multiply.outer(
+                rehanging.untested_m2[evidence.stations["placed"]], np.eye(2)
+            )
         placements["shared_covariance_m2"] += doubts.covariance_m2[evidence.stations["placed"]]
         doubted = doubted[evidence.stations["placed"]]
         self._absences.mark(placements)
