@@ -9,6 +9,7 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import START_S, drone, hear, numbered
+from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until, shots
 from tests.support.site.unplaced import NO_MAP, strays, thunder
 
@@ -64,6 +65,16 @@ def test_neither_a_shower_nor_a_shot_that_all_arrays_hear_is_a_storm():
     drops["doa"] = 0, 0.6, 0.8
     stage = played(drops, shots(150.0, 190.0, count=49), until_s=240)
     assert doubts(stage)[-2:] == [None, None]
+
+
+@open_bug("A peal is found from counts of labels alone, though one place on the ground explains its reports.")
+@pytest.mark.parametrize(
+    ("count", "others"), [(16, slice(None)), (49, slice(None, None, 3))], ids=["falling tree", "loud shot"]
+)
+def test_nor_is_a_located_bang_that_many_detectors_do_not_call_a_shot(count, others):
+    bang = shots(60.0, count=count)
+    bang["kind"][others] = OTHER_KIND
+    assert doubts(played(bang, shots(120.0), calibration=QUIET, until_s=150)) == [None, None]
 
 
 def test_a_new_leader_does_not_take_the_end_of_a_shower_for_a_peal():
