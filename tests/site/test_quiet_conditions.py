@@ -3,6 +3,7 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
+from tests.support.open_bugs import open_bug
 from tests.support.site.doubts import ghost_doubts, lines_of
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
@@ -38,9 +39,21 @@ def test_a_new_site_s_first_drizzle_makes_no_ghosts(tmp_path):
     assert run_trial(tmp_path, "drizzle", 8013, 0, 0.3).counts["ghosts"] == 0
 
 
-def test_a_line_that_mixes_the_first_saws_of_a_new_site_has_a_doubt(tmp_path):
-    run_trial(tmp_path, "saws", 8012, 0, 1)
-    assert all(ghost_doubts(tmp_path))
+@pytest.fixture(scope="module")
+def doubts_of_mixed_saws(tmp_path_factory):
+    run_trial(folder := tmp_path_factory.mktemp("saws"), "saws", 8012, 0, 1)
+    return ghost_doubts(folder)
+
+
+def test_few_lines_mix_the_first_saws_of_a_new_site_and_most_of_those_say_so(doubts_of_mixed_saws):
+    """Every new saw says `engine`, so only `several` warns of the place."""
+    doubts = doubts_of_mixed_saws
+    assert all(doubts) and len(doubts) <= 10 and doubts.count("several") >= len(doubts) / 2
+
+
+@open_bug("journal/bugs/ghosts-in-drizzle-and-among-saws.md")
+def test_every_line_that_mixes_them_says_so(doubts_of_mixed_saws):
+    assert set(doubts_of_mixed_saws) <= {"several"}
 
 
 def test_a_storm_that_drifts_in_on_the_first_day_keeps_every_limit(tmp_path):
@@ -52,7 +65,7 @@ def test_the_storm_of_a_new_site_gets_no_line(tmp_path):
 
 
 def test_a_clap_that_does_get_one_may_be_thunder_from_its_first_line(tmp_path):
-    run_trial(tmp_path, "drifting-storm", 29, 0, 0.02)
+    assert run_trial(tmp_path, "drifting-storm", 29, 0, 0.02).counts["events"] <= 1
     assert all(
         line.get("may_be") == "thunder" for line in lines_of(tmp_path) if line["status"] != "retracted"
     )

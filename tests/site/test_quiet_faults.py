@@ -9,6 +9,8 @@ from bench.quiet_conditions.trial import LIMITS, tally
 from bench.quiet_conditions.worlds import generate
 from bench.second_world.folder import write_world
 from soundfix.cli import replay
+from soundfix.simulator.scoring.feed import load_feed
+from soundfix.simulator.world import NO_EVENT, load_world
 
 
 @pytest.fixture
@@ -42,8 +44,10 @@ def test_ellipses_hold(replayed, condition, seed):
 def test_a_shot_is_one_sure_event_though_detectors_fire_twice(replayed, tmp_path):
     counts = replayed("retriggers", 2).counts
     lines = list(map(json.loads, (tmp_path / "result" / "locations.jsonl").read_text().splitlines()))
-    newest = {line["event"]: line for line in lines if line["status"] != "retracted"}
-    assert sum(not line.get("may_repeat") for line in newest.values()) == counts["shots"] == counts["located"]
+    shots = load_feed(tmp_path / "result" / "locations.jsonl", load_world(tmp_path)).true_event.tolist()
+    newest = {line["event"]: row for row, line in enumerate(lines) if line["status"] != "retracted"}
+    sure = [shots[row] for row in newest.values() if not lines[row].get("may_repeat")]
+    assert len(sure) == len(set(sure) - {NO_EVENT}) == counts["shots"] == counts["located"]
 
 
 def test_two_devices_under_one_name_are_noticed(replayed, tmp_path):

@@ -22,7 +22,9 @@ def ghost_doubts(folder, result="result"):
 
 
 def undoubted_ghost_share(folder, result):
-    """Return such lines that have no doubt, as a share of all events."""
-    return ghost_doubts(folder, result).count(None) / len(
-        {line["event"] for line in lines_of(folder, result)}
-    )
+    """Return such lines that have no doubt, as a share of all events.
+
+    `engine` doubts only a sound's kind, and every real saw has it at first, so it counts as none.
+    """
+    num_sure = sum(doubt in (None, "engine") for doubt in ghost_doubts(folder, result))
+    return num_sure / len({line["event"] for line in lines_of(folder, result)})
