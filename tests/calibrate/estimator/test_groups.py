@@ -88,3 +88,20 @@ def test_one_sound_tells_a_slower_link_from_a_step_of_its_arrays_clocks():
 def test_thunder_and_saws_teach_nothing_and_move_no_array(spell):
     woods = spell(Weathered(1, options=ON).wait(3 * HOUR_S))
     assert not len(woods.last.kept_sounds) and not woods.last.rejected_ties
+
+
+def test_arrays_that_were_set_aside_beyond_a_run_return_with_the_corrected_file():
+    woods = Woods(2, options=ON)
+    right = [woods.ties[array] for array in by_lines(woods)]
+    names = np.roll([tie.array for tie in right[:18]], 1).tolist()
+    woods.ties = [
+        msgspec.structs.replace(tie, array=name) for tie, name in zip(right, names, strict=False)
+    ] + right[18:]
+    woods.restart()
+    woods.wait(3 * HOUR_S)
+    for place in (-650 + 100j, -600 - 300j, -600 + 400j):
+        woods.fire(place)
+    assert not set(by_lines(woods)[18:]) <= set(placed(woods))
+    woods.calibrator.set_ties(right)
+    assert not woods.wait(HOUR_S).last.rejected_ties
+    assert len(placed(woods)) == NUM_ARRAYS and max(map(woods.error_m, ALL)) < 40

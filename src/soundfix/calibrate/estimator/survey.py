@@ -82,6 +82,18 @@ class Survey:
             (array, stay.tie.lat, stay.tie.lon)
             for array, stay in zip(arrays.tolist(), self.stays, strict=True)
         ]
+        if (
+            self._has_changed
+            and self._used
+            and not self._used.issuperset(key for key in keys if key[0] != NO_ROW)
+        ):
+            # A corrected file outweighs a verdict on any of its ties that few sounds have borne out.
+            own = belief.placements
+            is_settled = (own["num_aimed"] >= belief.options.groups.testing_sounds) | (
+                own["from_s"] > -np.inf
+            )
+            settled = set(own["array"][is_settled | (own["until_s"] < np.inf)].tolist())
+            self._used = {key for key in self._used if key[0] in settled}
         for row, key in enumerate(keys):
             if key[0] != NO_ROW and key not in self._used and key[0] not in self._refuted:
                 _take_tie(belief, belief.ties[row : row + 1].copy())
