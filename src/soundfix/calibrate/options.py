@@ -38,8 +38,9 @@ class CalibratorOptions:
     one_estimator: bool = False
     """The map from ties is kept by `calibrate.estimator`, and not by `calibrate.tied`.
 
-    It is off because the estimator has yet to match that map under every fault. Turn it on to compare the two
-    on a recording of a quiet site. journal/one-estimator.md has what it gains, and what it still lacks.
+    On quiet sites its ellipses are a fifth smaller, and it loses fewer shots. It is off because it is worse
+    on busy traffic and under some faults of groups, and takes up to twice the CPU. Turn it on to compare the
+    two maps on a quiet site's recording. journal/one-estimator.md has the figures, and what it still lacks.
     """
     dead_time_s: float | None = None
     """How long the detectors are deaf after a report. A quiet site has too few volleys to learn that."""
