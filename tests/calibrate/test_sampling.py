@@ -36,6 +36,7 @@ def test_so_does_a_small_map():
     world = make_world("fernmoor", 4, num_arrays=200, duration_s=130.0)
     shown = shown_after_a_bend(world, 750.0, for_s=60)
     # How many arrays the very first epoch holds back varies from 35 to 120 with the processor's rounding.
+    assert len(calibrated(shown[0])) > 75
     whole = next(number for number, each in enumerate(shown) if len(calibrated(each)) > 190)
     assert all(np.abs(errors_m(world, each, scaled=True)).max() < 25 for each in shown[: whole + 1])
 
