@@ -163,7 +163,8 @@ class SiteCalibrator:
 
         What it had made of the quiet hours is worse than the map from ties, and they would slow its linking.
         """
-        if self._stays and self._traffic.is_rushing(now_s):
+        # With true clocks the map from ties keeps up with a rush, so it need not give way early.
+        if self._stays and not self._options.true_clocks and self._traffic.is_rushing(now_s):
             counts = len(self._traffic.sounding(now_s)), len(_timed(self._from_sounds))
             self._rush.note(now_s, *(count / len(self._stays) for count in counts))
             # A map from ties that was still in force at a restart had been kept in spite of this rush.
