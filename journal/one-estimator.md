@@ -131,7 +131,7 @@ a cause and not a rate.
 
 4. **Busy traffic.** Among overlapping sounds it takes 2 s for each, and counts only a third of that as effort. With true clocks and a grove at
    its peak, the site went back and forth between this map and the map from sounds. Three of the six tests of `tests/cli/test_survey.py` failed:
-   that one, wrong compasses at peak (not run since they were mended for a quiet site), and arrays with no directions (289 events for 300).
+   that one, wrong compasses at peak (a recall of 97% for 99%), and arrays with no directions (289 events for 300).
 5. **The default map's tests of behaviour.** With the estimator in its place, 165 of 211 passed, a few fixes before the last. Of the other 46,
    two are expected failures that now pass, and some read that map's internals. These are real:
    - Links that have always been slow. One link is found, but only for the arrays that have heard a sound. Two or more are not.
