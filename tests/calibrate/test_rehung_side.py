@@ -57,3 +57,11 @@ def test_a_power_cut_before_the_first_shot_is_no_crew():
     woods = Woods(3).wait(3 * HOUR_S)
     woods.put(list(woods.places), list(woods.places.values()), list(woods.headings.values()))
     assert not woods.wait(2 * HOUR_S).last.frames[0].unconfirmed
+
+
+@open_bug("journal/bugs/rehung-on-nearby-trees.md")
+def test_ellipses_allow_for_all_arrays_having_been_rehung_30_m_east_and_switched_on_together():
+    woods = Woods(3).wait(3 * HOUR_S)
+    woods.put(list(woods.places), [place + 30 for place in woods.places.values()])
+    errors_m, majors_m = woods.wait(2 * HOUR_S).volley(6).T
+    assert np.sum(errors_m > majors_m) <= 1
