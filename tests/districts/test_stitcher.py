@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.state.sim3 import tied_axes
@@ -86,7 +85,6 @@ def test_only_the_arrays_beside_a_border_that_nothing_measures_are_doubted():
     assert np.quantile(np.delete(found, beside)["position_sigma_m"], 0.99) < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bent-map-swings-its-neighbour.md")
 def test_a_bent_map_that_alone_joins_two_others_leaves_them_inside_their_ellipses(monkeypatch):
     def kinked(found, arrays, assignment, ties):
         if assignment.district == 1:
@@ -98,6 +96,24 @@ def test_a_bent_map_that_alone_joins_two_others_leaves_them_inside_their_ellipse
     monkeypatch.setattr("tests.support.districts.drawn.condense", kinked)
     site.versions = [site.version(assignment) for assignment in assign(site.plan, 1)]
     assert np.mean(squared_sigmas(site, stitched(site)) > 5.99) <= 0.05
+
+
+def test_the_doubt_beyond_a_lone_join_spares_the_held_part_and_ends_with_the_maps_youth(monkeypatch):
+    def founded_now(found, arrays, assignment, ties):
+        found = replace(found, frames=(replace(found.frames[0], founded_s=NOW_S),))
+        return condense(found, arrays, assignment, ties if assignment.district == 0 else [])
+
+    def sigmas_m(site, maker, age_s):
+        found = compose(site.plan, maker.advance(NOW_S + age_s).stitch, site.versions).placements
+        each_m, homes = found["shared_covariance_m2"][:, 1, 1] ** 0.5, site.plan.home[found["array"]]
+        return np.array([np.median(each_m[homes == home]) for home in np.unique(homes)])
+
+    monkeypatch.setattr("tests.support.districts.drawn.condense", founded_now)
+    chain, ring = DrawnSite(3, 1, 300, 24, 1.0, seed=1), DrawnSite(2, 2, 300, 32, 1.0, seed=1)
+    maker = chain.maker()
+    first_m, young_m, old_m = (sigmas_m(chain, maker, age_s) for age_s in (0, 100, 200))
+    assert min(first_m[2], young_m[2]) > 500 and max(first_m[0], young_m[0]) < 20 and old_m.max() < 100
+    assert sigmas_m(ring, ring.maker(), 0).max() < 100
 
 
 def test_a_poor_fit_at_a_corner_does_not_part_a_district_from_the_site():

@@ -5,7 +5,7 @@ that is busy in some districts and quiet in others has both kinds, and they are 
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from soundfix.calibrate.state.sim3 import Sim3, tying_of
 from soundfix.districts.stitching.borders import shared_rows
 from soundfix.districts.stitching.continuity import Continuity
 from soundfix.districts.stitching.heights import fit_bumps, level_surveys_m
+from soundfix.districts.stitching.lone_joins import LoneJoins
 from soundfix.districts.stitching.network import join
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.site_ties import TiedNetwork, reprojection
@@ -49,8 +50,10 @@ class Assembly(NamedTuple):
         return np.concatenate([piece.compared["array"] for piece in self.pieces]), np.concatenate(list(at_m))
 
 
-def assemble(pieces: Sequence[Piece], continuity: Continuity, options: CalibratorOptions) -> list[Assembly]:
-    """Return the frames that some pieces make. Both come largest first."""
+def assemble(
+    pieces: Sequence[Piece], young: Set[tuple[int, int]], continuity: Continuity, options: CalibratorOptions
+) -> list[Assembly]:
+    """Return the frames that some pieces make. Both come largest first. `young` has some pieces' keys."""
     surveys = _largest_first([_of_surveys(group, continuity) for group in _group_surveys(pieces)])
     origin = surveys[0].stated.origin_lat_lon if surveys else None
     from_sounds = [piece for piece in pieces if not piece.frame.is_surveyed]
@@ -64,7 +67,7 @@ def assemble(pieces: Sequence[Piece], continuity: Continuity, options: Calibrato
         for network in networks:
             network.refuse_fewer_ties_than(CHECKED_TIES, MIRRORED)
     apart, joined = list[Assembly](), list[Assembly]()
-    for found in _largest_first([_of_network(network, continuity) for network in networks]):
+    for found in _largest_first([_of_network(network, young, continuity) for network in networks]):
         levelled = _levelled_with(surveys[0], found) if origin else None
         (joined if levelled else apart).append(levelled or found)
     if joined:
@@ -101,7 +104,7 @@ def _levelled_with(survey: Assembly, found: Assembly) -> Assembly | None:
     return found._replace(alignments=raised)
 
 
-def _of_network(tied: TiedNetwork, continuity: Continuity) -> Assembly:
+def _of_network(tied: TiedNetwork, young: Set[tuple[int, int]], continuity: Continuity) -> Assembly:
     pieces, motions, found, alignments = tied.network.pieces, tied.network.motions, tied.tie_fit, []
     if found.fit:
         site_from_network = continuity.at_same_height(pieces, motions, found.fit.motion)
@@ -109,9 +112,13 @@ def _of_network(tied: TiedNetwork, continuity: Continuity) -> Assembly:
         site_from_network = continuity.untied_axes(pieces, motions)
     bumps_m = [fit_bumps(tied.network, row) for row in range(len(pieces))]
     steps_m = find_steps(tied.network, bumps_m)
+    has_tie = np.array(["" in tied.verdicts(row) for row in range(len(pieces))]) & bool(found.fit)
+    lone_joins = LoneJoins(tied.network, np.array([piece.key in young for piece in pieces]), has_tie)
     for row, piece in enumerate(pieces):
         network_from_district = motions[row].after(tying_of(piece.frame).inverse())
-        added_m2 = tied.added_m2(row, network_from_district.apply(grid_m(piece)), site_from_network)
+        points_m = network_from_district.apply(grid_m(piece))
+        swung_m2 = np.multiply.outer(lone_joins.variance_m2(row, points_m), np.eye(2))
+        added_m2 = tied.added_m2(row, points_m, site_from_network) + swung_m2
         alignments.append(
             Alignment(
                 NO_ROW,

@@ -61,7 +61,8 @@ class Stitch:
     """By frame, then by a few of its arrays: x and y when the array was first noted there, and how far the
     frame had strayed by then."""
     outdated_s: float = math.inf
-    """When a map first changed a little without being fitted again. Times are fitted for every epoch."""
+    """When a map first changed a little without being fitted again, or when a young one was fitted. Times
+    are fitted for every epoch."""
 
 
 def grid_m(piece: Piece) -> Floats:

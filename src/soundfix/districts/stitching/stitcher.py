@@ -1,5 +1,6 @@
 """Makes a stitch from the districts' pieces. It has no state, so any node can take the work over."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -9,6 +10,7 @@ import numpy as np
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.districts.stitching.assembly import assemble
 from soundfix.districts.stitching.continuity import Continuity
+from soundfix.districts.stitching.lone_joins import is_young
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.stitch import Alignment, Stitch
 from soundfix.districts.stitching.times import fit_times, steadying_s
@@ -29,7 +31,7 @@ def stitch(
     """Return the stitch of some pieces, given the last one that was published and the pieces of that."""
     are_near = len(pieces) == len(earlier_pieces) and all(map(Piece.has_near_map, pieces, earlier_pieces))
     if not are_near or now_s > earlier.outdated_s + _REFIT_S:
-        maps = _stitch_maps(pieces, Continuity(earlier, earlier_pieces, options.frame_floor), options)
+        maps = _stitch_maps(pieces, Continuity(earlier, earlier_pieces, options.frame_floor), options, now_s)
     elif all(map(Piece.has_same_map, pieces, earlier_pieces)):
         maps = earlier
     else:
@@ -37,13 +39,17 @@ def stitch(
     return _stitch_times(pieces, maps, _site_clocks(earlier_pieces, earlier.alignments), now_s)
 
 
-def _stitch_maps(pieces: Sequence[Piece], continuity: Continuity, options: CalibratorOptions) -> Stitch:
+def _stitch_maps(
+    pieces: Sequence[Piece], continuity: Continuity, options: CalibratorOptions, now_s: float
+) -> Stitch:
     pieces, alignments = sorted(pieces, key=lambda piece: -piece.num_own), {}
-    for stated, members, aligned in assemble(pieces, continuity, options):
+    young = {piece.key for piece in pieces if is_young(piece, continuity, now_s)}
+    for stated, members, aligned in assemble(pieces, young, continuity, options):
         frame = continuity.name(stated, members, list(map(Alignment.site_from_piece, aligned, members)))
         for piece, alignment in zip(members, aligned, strict=True):
             alignments[piece.key] = replace(alignment, frame=frame)
-    return continuity.conclude(pieces, alignments)
+    # The doubt of a young map must end even if no map changes.
+    return replace(continuity.conclude(pieces, alignments), outdated_s=now_s if young else math.inf)
 
 
 def _stitch_times(pieces: Sequence[Piece], maps: Stitch, published: Table, now_s: float) -> Stitch:
