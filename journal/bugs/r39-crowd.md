@@ -51,4 +51,21 @@ and so locate fewer. The limit therefore goes by the dead time. The test is `tes
 One world each of `camps`, `rifles`, `rain` and `spots` was never marked.
 
 `test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked`, in the same file, is expected to fail. Its 30 arrays lose 3.5% at 5.5 times the peak, and are never marked.
-It is the worst of 20 such worlds at five to eight times the peak, of which the other unmarked ones lost 0.2 to 1.8%. Its losses were not traced one by one.
+It is the worst of 20 such worlds at five to eight times the peak, of which the other unmarked ones lost 0.2 to 1.8%. Its map is right to 0.9 m. Of its 20 lost sounds, 18 were heard by just three arrays,
+nearly all on the rim, with bearings good to only 2 to 11°. Four of them had a report that came 2 to 4 s late.
+
+Two other signs were tried, and neither tells that world from a well one. One is the share of reports that no line lists, which strays and echoes govern.
+The other is the number of lines that end near the bar for publishing. Each row is the last 90 s of that test's world, with 500 to 630 lines.
+
+| Times the peak, seed | Recall | Reports not listed | Most sounds in a square in 20 s | Lines under log odds 6; under 12 |
+|---|---|---|---|---|
+| 5.5, 6 | **96.5%** | 40% | 49 | 23; 116 |
+| 5.5, 8 | 98.6% | 53% | 56 | 16; 141 |
+| 7, 9 | 99.4% | 54% | 49 | 23; 118 |
+| 5.5, 4 | 99.5% | 45% | 51 | 25; 111 |
+| 5.5, 1 | 99.6% | 53% | 55 | 16; 82 |
+| 5.5, 7 | 99.6% | 48% | 44 | 7; 51 |
+| 5.5, 2 | 99.8% | 42% | 50 | 3; 60 |
+| 7, 3 | 99.8% | 50% | 51 | 10; 67 |
+
+The losing world has the smallest share unlisted, so a limit on that share would mark all seven others first. The learned noise of bearings, times the density, is untried.
