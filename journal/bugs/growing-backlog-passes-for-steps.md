@@ -11,11 +11,13 @@
 - **Fix.** A pile must also outnumber its own voters' votes for their old clocks. And a step that is too slight for receipts to show
   convicts no array whose receipts are far from it. The same world then has 278 arrays `calibrated` after 160 s, and none wrong.
 - **Cost.** None was found. Five fresh worlds of `steps` and `leap`, and four cases of `bench.clock_steps` (0.1 to 1.5 s, seed 8310), score as before.
-- **Still open.** A few sounds can still fit a step of about 0.1 s in some late arrays.
+- **A second fix.** Piles of 6 to 14 votes at 0.07 to 0.13 s still just outnumbered their voters' old votes, by chance. A step under 0.2 s now needs three times
+  those votes, plus three. Seeds 0 to 3, 5 and 6 record no step. Four true steps of 0.1 to 0.2 s (`bench.clock_steps`, 80 arrays, seed 77) are all found; three score as before,
+  and one has 0.57% misses for 0.31%. Asking that margin of every step within the radio's spread misdated true steps on a slow radio.
 
   | The test's world, seeds 0 to 3 | Steps recorded | Arrays left with no clock, of 160 |
   |---|---|---|
   | Before | 21, 41, 31, 20 | 45, 53, 45, 30 |
-  | Now | 12, 0, 4, 0 | 0, 0, 0, 0 |
+  | With the first fix | 12, 0, 4, 0 | 0, 0, 0, 0 |
 
-- **Test.** `tests/calibrate/test_growing_backlogs.py`, whose seed 0 is expected to fail.
+- **Test.** `tests/calibrate/test_growing_backlogs.py`.

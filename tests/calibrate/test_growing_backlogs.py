@@ -7,12 +7,11 @@ from soundfix.model.calibration import Reason
 from tests.support.calibrate.checker import START_S, calibrated_site
 from tests.support.calibrate.clock_steps import in_order_of_receipt
 from tests.support.calibrate.driving import Drive, true_xy
-from tests.support.open_bugs import open_case
 
 GATEWAY_M = 900.0
 
 
-@pytest.mark.parametrize("seed", [1, open_case(0, reason="a few sounds can still fit a step of 0.1 s")])
+@pytest.mark.parametrize("seed", [0, 1])
 def test_gateways_that_fall_ever_further_behind_cost_no_array_its_clock(seed):
     world, good = calibrated_site()
     reports = world.reports[world.reports["received_s"] > world.header.start + START_S - 20]

@@ -41,6 +41,7 @@ _PROVEN_SHARE = 0.15  # of a group; steps go either way, and most leave no proof
 # fifty a vote for any one step.
 _STEP_VOTES = 6
 _STEP_MARGIN = 3.0
+_ECHO_S = 0.2  # Echoes and vague onsets pile up within this of a right clock.
 # So many votes acquit a suspect. One whose reports are too late to use needs more, and this share of its
 # reports, since to take that delay for usual would stop live locating.
 _ACQUITTING_VOTES = 2
@@ -104,8 +105,10 @@ class _Votes:
         # On a large site some suspects are so by chance, and their old clocks say nothing of this step.
         if len(pile_s) < _STEP_MARGIN * self.for_old[np.abs(shifts_s - size_s) < abs(size_s) / 2].sum():
             return None
-        # Echoes and vague onsets pile up beside a right clock, but fewer of them than fit it.
-        if len(pile_s) <= self.for_old[self.count(size_s) > 0].sum():
+        # Fewer echoes pile up beside a right clock than fit it. But the voters were chosen for the largest
+        # of many piles, which can outnumber their few other votes by chance, so it needs the full margin.
+        own_old = self.for_old[self.count(size_s) > 0].sum()
+        if len(pile_s) <= (_STEP_MARGIN * (own_old + 1) if abs(size_s) < _ECHO_S else own_old):
             return None
         return _Step(size_s, float(np.median(np.abs(pile_s - size_s))), unanimous)
 
