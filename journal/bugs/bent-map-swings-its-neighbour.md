@@ -7,3 +7,4 @@
 - **Not covered.** A map that is bent and does not move, or still moves after three more passes, is shown. A chain of pieces with no loop and no tie beyond it cannot reveal that.
 - **The honest answer.** While a piece under 180 s old alone joins others, it and the untied parts beyond it get a sigma of 0.04 of their distance from the rest (`districts/stitching/lone_joins.py`). Both figures rest on this one case. A doubt without end was not chosen, since a sound chain along a river would keep ellipses of kilometres for good. So a bend that outlasts the youth is still not covered.
 - **Test.** `test_a_new_map_that_its_last_pass_has_reshaped_gets_another_before_it_is_shown`. `test_a_bent_map_that_alone_joins_two_others_leaves_them_inside_their_ellipses` covers the wider ellipses.
+- **Cost.** In a six-minute cold start of three untied districts in a row (`fernmoor` 41, 270 arrays), the median final semi-major is 81 m, against 61 m. Recall is the same, and the doubt ends within the run. A row with ties in each district is not widened. The province was not run again.
