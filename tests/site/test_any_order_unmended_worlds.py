@@ -33,4 +33,5 @@ def test_the_copies_that_a_link_14_s_slower_leaves_from_quiet_weeks_say_so():
     """Until shared sounds show the link, each is just like a second shot that only the other arrays heard."""
     played = with_a_slower_half()
     unmarked = [each for each in played.standing if each.report_ids and not each.location.may_repeat]
-    assert max(Counter(played.shot(each)[0] for each in unmarked).values()) == 1
+    shots = {played.shot(each)[0] for each in played.standing}
+    assert Counter(played.shot(each)[0] for each in unmarked) == dict.fromkeys(shots, 1)
