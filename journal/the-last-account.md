@@ -46,6 +46,7 @@ Replaying 150 s of an uneven Fernmoor from nothing, the searches took 0.55 s of 
 - That the search was the weak part. Half of the losses had had a line, and lost it when a neighbouring shot was located.
 - That reading stored reports again is like hearing them. The reading ends, and the silence after it made a busy site look calm.
 - That a clock's step could not pass for a further shot. It does, once the copy has been merged, unless receipts are compared with the shot's own.
+- That the events which list part of a backlog are all that explain it. A shot that was located on time lists none, so its late reports passed for a further shot.
 
 ## What is left
 

@@ -104,9 +104,9 @@ class Announcer:
         if event and line and line.time is not None and abs(time_s - line.time) < LONGEST_WAY_S:
             if more := _anchored_ids(free, line.time, epoch):
                 more, area = sorted([*event.report_ids, *more]), line.region_bbox or area
-                sound = Unlocated(
-                    more, kind, line.time, _TIME_DOUBT_S, area, line.time_earliest or earliest_s, may_be
-                )
+                earliest_s = line.time_earliest or earliest_s
+                may_repeat = may_repeat and bool(line.may_repeat)
+                sound = Unlocated(more, kind, line.time, _TIME_DOUBT_S, area, earliest_s, may_be, may_repeat)
                 self._feed_writer.write_unlocated(sound, event, line.incident)
         elif (
             not incident and self._paid_until_s > self._feed_writer.now_s + (_MOST_AT_ONCE - 1) * _EVENT_GAP_S

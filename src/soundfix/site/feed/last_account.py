@@ -40,15 +40,14 @@ class LastAccount:
         if burst.role == Role.STEADY:
             self._judge_saw(burst, free, time_s, places, epoch)
             return
+        events = self.events_near(burst, free, places, epoch)
+        if burst.role == Role.REST:
+            burst = burst._replace(earlier_ids=[each.report_ids[0] for each in events if is_unplaced(each)])
+        events = list(filterfalse(is_unplaced, events))
         if burst.role == Role.BESIDE:
-            events = [event for event, _ in self._published.owning(burst.earlier_ids)]
-        else:
-            events = self.events_near(burst, free, places, epoch)
-            if burst.role == Role.REST:
-                burst = burst._replace(
-                    earlier_ids=[each.report_ids[0] for each in events if is_unplaced(each)]
-                )
-            events = list(filterfalse(is_unplaced, events))
+            # A backlog's search knows only the events that list part of it. Others were located without it.
+            holders = (event for event, _ in self._published.owning(burst.earlier_ids))
+            events = list({each.location.event: each for each in chain(holders, events)}.values())
         events = [each for each in events if not each.location.sort and each.location.kind != SAW]
         shots = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in events]
         if len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
