@@ -69,7 +69,10 @@ class LastAccount:
                 self._announcer.write(burst, free, time_s, places, epoch, incident, may_repeat=True)
         elif self._announcer.weigh(burst, free, epoch) != Origin.FAR:
             alike = (line.incident for line, own in shots if point_alike(free, own).mean() > 1 / 2)
-            self._announcer.write(burst, free, time_s, places, epoch, next(alike, None) if incident else None)
+            # Arrays that a shot's line lacks may have heard that shot, by clocks that are out.
+            is_apart = any(not np.isin(free["array"], own["array"]).any() for _, own in shots)
+            incident = next(alike, None) if incident else None
+            self._announcer.write(burst, free, time_s, places, epoch, incident, may_repeat=is_apart)
 
     def _judge_saw(self, burst: Burst, free: Table, time_s: float, places: Places, epoch: Epoch) -> None:
         """Write a line for a saw that goes on, unless the last minute's lines may be of it.
@@ -100,5 +103,7 @@ class LastAccount:
 
     def _heard_near(self, events: list[Revision], burst: Burst, places: Places) -> list[Revision]:
         arrays = self._feed_writer.labels.reports([each.report_ids[0] for each in events])["array"]
-        near = np.append(are_near(places.xyz_m, places.xyz_m[burst.hearers[0]]), True)
+        # Leftovers may be of several shots, each near to only some of their hearers.
+        hearers = np.unique(burst.hearers) if burst.role in (Role.REST, Role.BESIDE) else burst.hearers[:1]
+        near = np.append(np.any([are_near(places.xyz_m, at_m) for at_m in places.xyz_m[hearers]], 0), True)
         return list(compress(events, near.take(arrays, mode="clip").tolist()))

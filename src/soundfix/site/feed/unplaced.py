@@ -201,7 +201,11 @@ class Unplaced:
             or self._announcer.weigh(burst, free, epoch) == Origin.FAR
         ):
             return
-        is_read = np.abs(epoch.clock_index.read(free)[1] - burst.heard_s) < 2 * WINDOW_S
+        apart_s = np.abs(epoch.clock_index.read(free)[1] - burst.heard_s)
+        # Behind a slow link, receipts put a shot's spare reports beside the shots of another moment.
+        if burst.role == Role.BESIDE and np.mean(apart_s >= 2 * WINDOW_S) > 1 / 2:
+            return
+        is_read = apart_s < 2 * WINDOW_S
         if is_read.mean() > 1 / 2 and time_s > self._feed_writer.now_s - UNPLACED_WAIT_S / 2:
             free = free[is_read]
         else:
