@@ -37,6 +37,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [What the fixes of 0.7.0 cost](cost-of-the-fixes.md)
 - [What the fixes of 0.5.0 cost](costs-of-0.5.0.md)
 - [The calibration's uncertainty, without a dense inverse](covariance.md)
+- [Covering what a young map from ties has not tested](covering-the-untested.md)
 - [Finding a crack in the map](cracks.md)
 - [Sound that comes from the crest](crests.md)
 - [Locating on other machines](crews.md)
@@ -86,6 +87,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Letting the checker's odds widen ellipses](odds-that-widen-ellipses.md)
 - [One command for a lost voter, and reports that come back](one-command.md)
 - [What one disk can promise, and what it cannot](one-disk.md)
+- [One estimator for the map from ties](one-estimator.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
@@ -190,6 +192,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One map from cells that calibrate apart](not-shipped/stitching-cells.md)
 - [What a node's own process costs](not-shipped/the-nodes-loop.md)
 - [Warm standbys, and where a part's time goes](not-shipped/warm-standbys.md)
+- [Covering uneven lags from the first shot](not-shipped/wide-first-lags.md)
 
 ## Bugs
 
