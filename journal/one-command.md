@@ -52,6 +52,7 @@ They served the replaced history without two acknowledged reports. When n3 came,
 
 A disk that is known to be a copy now proves nothing, so the two wait for n3. A snapshot of a whole disk cannot be known: the two disks are then exactly those of a power cut beside a dead n3,
 which must resume. That case is an expected failure in `test_silent_votes.py`. But n3 now stays up, so the two stop as soon as they reach it. It names the recovery from its archive, after which they give their own reports back.
+They also mark their own folders as old. Without that they resumed again in three runs of ten, whenever they started before n3 after that recovery.
 
 ## Left
 

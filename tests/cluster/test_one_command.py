@@ -111,7 +111,10 @@ def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_an
     for node in site.nodes:
         site.kill(node)
     soundfix("recover", "--settings", site.folder / SETTINGS_FILE, "--from-archive", "n3")
-    site.restart(n1, n2, n3)
+    start(site, n1, n2)
+    for node in (n1, n2):
+        eventually(lambda node=node: "and n3 may hold the newest" in site.why_not_ready(node))
+    site.restart(n3)
     until_all_kept(site, [n1, n2, n3])
 
 

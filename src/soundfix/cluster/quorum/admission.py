@@ -1,10 +1,12 @@
 """Whether this machine may take its node's place among the replicas, which another may have had."""
 
+import contextlib
 from collections.abc import Callable
 
 from soundfix.cluster.files.origin import ETCD_FOLDER
 from soundfix.cluster.files.settings import NodeSettings
 from soundfix.cluster.quorum.channel import Peers, Progress
+from soundfix.cluster.quorum.copied_folder import note_old
 from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
 from soundfix.cluster.quorum.membership import Majority, Place
 from soundfix.cluster.quorum.rejoin import Holding, Wait
@@ -65,6 +67,9 @@ class Admission:
         """Machines that the site has gone on without can be a majority by their own settings."""
         peers, url = await self._replicas.ask([*heard, *self._replicas.workers]), raft_url(self._node)
         if reason := why_superseded(self._progress(), url, peers):
+            # Otherwise its next start could pass over the node that has the later history.
+            with contextlib.suppress(OSError):
+                note_old(self._node.dir / ETCD_FOLDER)
             self.leave_if_left_out(peers)
             return Wait(str(reason))
         own = holdings[self._node.name]

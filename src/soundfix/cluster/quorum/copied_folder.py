@@ -19,6 +19,13 @@ def note_current(folder: Path) -> None:
         write_durably(folder / _TIME_FILE, _changed_ns(folder))
 
 
+def note_old(folder: Path) -> None:
+    """Have a folder that is known to be old count as a copy, until it has caught up."""
+    if not is_copy(folder):
+        write_durably(folder / _WITNESS_FILE, b"")
+        write_durably(folder / _TIME_FILE, b"0")
+
+
 def is_copy(folder: Path) -> bool:
     """Return whether the folder's files have been copied since it last caught up."""
     try:
