@@ -51,8 +51,9 @@ class RaftPorts:
 
     async def vacate(self, live: Majority, places: Sequence[Place], place: Place) -> Place | None:
         """Removes it only if it is the `choose_leaver` of these places, which is returned."""
-        await self._end_streams_to(live, places, place)
         if (leaver := await live.choose_leaver(places, place)) == place:
+            # One that stays must keep its streams: if it leads, proposals on their way to it would be lost.
+            await self._end_streams_to(live, places, place)
             await live.remove(place)
             with contextlib.suppress(rpc.AioRpcError):
                 await live.forget_leaver(places)
