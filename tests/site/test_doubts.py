@@ -9,7 +9,6 @@ from soundfix.model.report import OTHER_KIND
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import QUIET
 from tests.support.locate.forest import START_S, drone, hear, numbered
-from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE, Stage, heartbeats, held_until, shots
 from tests.support.site.unplaced import NO_MAP, strays, thunder
 
@@ -67,7 +66,6 @@ def test_neither_a_shower_nor_a_shot_that_all_arrays_hear_is_a_storm():
     assert doubts(stage)[-2:] == [None, None]
 
 
-@open_bug("A peal is found from counts of labels alone, though one place on the ground explains its reports.")
 @pytest.mark.parametrize(
     ("count", "others"), [(16, slice(None)), (49, slice(None, None, 3))], ids=["falling tree", "loud shot"]
 )
@@ -75,6 +73,13 @@ def test_nor_is_a_located_bang_that_many_detectors_do_not_call_a_shot(count, oth
     bang = shots(60.0, count=count)
     bang["kind"][others] = OTHER_KIND
     assert doubts(played(bang, shots(120.0), calibration=QUIET, until_s=150)) == [None, None]
+
+
+def test_a_new_leader_knows_of_the_storm():
+    stage = played(clap(60.0), shots(150.0, 700.0), until_s=80)
+    stage.restart()
+    stage.until(730, step_s=0.5)
+    assert doubts(stage) == ["thunder", None]
 
 
 def test_a_new_leader_does_not_take_the_end_of_a_shower_for_a_peal():

@@ -278,7 +278,8 @@ class Leader:
         self._feed_writer.note_regions(in_force)
         self._feed_writer.outages = Outages(epoch, verdicts.unreachable)
         has_lost = self.lost_sounds.open != self._checkpoint.lost_sounds
-        if has_lost or _conditions(states) != _conditions(self._regions):
+        has_thundered = self._feed_writer.doubts.storms.going_on != self._checkpoint.peals
+        if has_lost or has_thundered or _conditions(states) != _conditions(self._regions):
             self._checkpoint_s = -math.inf
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
@@ -365,6 +366,7 @@ class Leader:
         self._invalidations.inherit(arrays, checkpoint.epoch or epoch_in_force, checkpoint.last_change)
         self._unsettled.inherit(checkpoint.settled_cursor)
         self.lost_sounds.inherit(checkpoint.lost_sounds)
+        self._feed_writer.doubts.storms.inherit(checkpoint.peals)
         for first_id, stop in (*checkpoint.unsearched, (checkpoint.done_report_id, stop_id)):
             self._unplaced.owe(range(first_id, stop))
         self.withdrawals.inherit(progress := checkpoint.withdrawals)
@@ -385,6 +387,7 @@ class Leader:
             last_change=last_change,
             settled_cursor=self._unsettled.settled_cursor,
             lost_sounds=self.lost_sounds.open,
+            peals=self._feed_writer.doubts.storms.going_on,
             unsearched=self._unplaced.unsearched,
             withdrawals=dict(self.withdrawals.progress),
             lags_s=self._spans.lags_s,

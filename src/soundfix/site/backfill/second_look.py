@@ -36,7 +36,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.refit import read_reports
-from soundfix.site.feed.storms import RUMBLE_S, Storms
+from soundfix.site.feed.storms import RUMBLE_S, Storms, bangs_of
 from soundfix.site.storage.history import History, Revision
 
 # The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one.
@@ -363,7 +363,7 @@ class _Past:
         storms = Storms()
         storms.begin(self._window.since_s)
         storms.hear(self.reports)
-        storms.advance(self._window.until_s, self._epoch)
+        storms.advance(self._window.until_s, self._epoch, lambda *_: bangs_of(found, self._epoch))
         return [judged for sound in sounds if (judged := self._judged_in_noise(sound, storms))]
 
     def _arrays_of(self, sounds: list[Proposal]) -> set[int]:

@@ -15,7 +15,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import ALERT_KINDS, agree
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.storms import RUMBLE_S, Storms
+from soundfix.site.feed.storms import RUMBLE_S, Bang, Storms
 from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
@@ -94,7 +94,7 @@ class Doubts:
         if self.has_gap:
             self.storms.begin(now_s)
         images, self._images, self.has_gap = self._images, [], False
-        peals_s = sorted({peal.time_s for peal in self.storms.advance(now_s, epoch)})
+        peals_s = sorted({peal.time_s for peal in self.storms.advance(now_s, epoch, self._bangs)})
         return [
             *(Later(MayBe.THUNDER, at_s - RUMBLE_S, min(at_s + 2 * RUMBLE_S, now_s)) for at_s in peals_s),
             *(Later(MayBe.ECHO, line.time or 0.0, line.time or 0.0, line.event) for line in images),
@@ -110,6 +110,15 @@ class Doubts:
             if each.location.kind in ALERT_KINDS and each.location.may_be not in (later.may_be, MayBe.THUNDER)
             if self._may_revise(each, epoch)
             if (each.location.event == later.event if later.event else self._may_be_thunder(each))
+        ]
+
+    def _bangs(self, since_s: float, until_s: float) -> list[Bang]:
+        """Return the located ones of a span that are not themselves taken for thunder."""
+        return [
+            Bang(line.time or 0.0, line.frame, line.x or 0.0, line.y or 0.0, line.ellipse.semi_major_m)
+            for each in self._published.between(since_s, until_s)
+            if (line := each.location).ellipse and not line.sort
+            if MayBe.THUNDER not in (line.kind, line.may_be)
         ]
 
     def _may_revise(self, line: Revision, epoch: Epoch) -> bool:

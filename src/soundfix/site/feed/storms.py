@@ -2,16 +2,20 @@
 
 A peal needs no map to show. A good share of the arrays on some square kilometres report at once, and soon
 stop, as they do not in rain, birdsong or an engine's noise. Its reports come from the sky, or many of them
-are not called shots. See journal/what-else-a-line-may-be.md.
+are not called shots, and no bang on the ground explains them.
+See journal/what-else-a-line-may-be.md.
 """
 
 import bisect
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Ints, Table
+from soundfix.locate.proposal import Proposal, Sort
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.location import Ellipse
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
@@ -26,15 +30,41 @@ _SKYWARD_SINE = 0.5
 # A peal has so many hearers, this share of a cell's arrays, and so many times those before and after it.
 _LEAST_HEARERS, _LEAST_SHARE, _LEAST_RISE = 6, 0.25, 4.0
 _MOST_PEALS = 5000  # The backfill may come to a storm weeks later.
+# A far front can pass for a bang that is vague, or that lies beyond its nearest hearer by more than this.
+_AMONG_M = 300.0
+_SPEED_MPS = 340.0
+_ONSET_S = 0.2  # A bang's own report comes within this of its arrival, besides what its ellipse allows.
 
-_SIGN = np.dtype([("step", "i8"), ("array", "i8"), ("is_skyward", "?")])
+_SIGN = np.dtype([("time_s", "f8"), ("step", "i8"), ("array", "i8"), ("is_skyward", "?")])
+
+
+class Bang(NamedTuple):
+    """A located one."""
+
+    time_s: float
+    frame: str | None
+    x_m: float
+    y_m: float
+    semi_major_m: float
+
+
+Bangs = Callable[[float, float], Iterable[Bang]]
+"""Returns at least those between two times."""
+
+
+class PastPeal(msgspec.Struct, frozen=True, array_like=True):
+    """A peal as a checkpoint has it. Its fields are stored by position, so new ones go at the end."""
+
+    time_s: float
+    is_from_sky: bool
+    arrays: list[int]
 
 
 class Peal(NamedTuple):
     time_s: float
     first_array: int
     is_from_sky: bool
-    """Any loud sound with another label than a shot's or a saw's makes a peal that is not."""
+    """A loud sound with other labels than a shot's or a saw's makes one that is not, unless it is located."""
 
 
 class Storms:
@@ -48,6 +78,15 @@ class Storms:
         """In order of time."""
         self._arrays: dict[Peal, Ints] = {}
         """Those of each peal's cell."""
+        self.going_on: list[PastPeal] = []
+        """The last peals of each cell whose storm is not over."""
+
+    def inherit(self, peals: list[PastPeal]) -> None:
+        """Take over a former owner's `going_on`."""
+        for each in peals:
+            if each.arrays:
+                self._add(Peal(each.time_s, each.arrays[0], each.is_from_sky), np.array(each.arrays))
+        self._note_going_on(max((each.time_s for each in peals), default=self._step * _STEP_S))
 
     def begin(self, since_s: float) -> None:
         """Say that it has missed some arrays' reports until this time. They would seem to wake at once."""
@@ -57,14 +96,15 @@ class Storms:
         """Take some `REPORT` rows."""
         self._unread.append(reports)
 
-    def advance(self, now_s: float, epoch: Epoch) -> list[Peal]:
+    def advance(self, now_s: float, epoch: Epoch, bangs: Bangs) -> list[Peal]:
         """Return the peals that have newly ended."""
         if (step := now_s // _STEP_S) == self._step:
             return []
         unread, self._unread, self._step = self._unread, [], step
         signs = joined(self._signs, _signs_of(joined(*unread), epoch)) if unread else self._signs
         signs = signs.compress((signs["step"] >= self._since_step) & (signs["step"] <= step + 1))
-        found = self._find(signs, epoch) if len(signs) >= _LEAST_HEARERS else []
+        found = self._find(signs, epoch, bangs) if len(signs) >= _LEAST_HEARERS else []
+        self._note_going_on(now_s)
         self._since_step = max(self._since_step, step - 2 * _FLANK_STEPS - 1)
         self._signs = signs.compress(signs["step"] >= self._since_step)
         return found
@@ -76,7 +116,21 @@ class Storms:
         near = [peal for peal in near if is_named or peal.is_from_sky]
         return bool(near and np.isin(arrays(), np.concatenate([self._arrays[each] for each in near])).any())
 
-    def _find(self, signs: Table, epoch: Epoch) -> list[Peal]:
+    def _add(self, peal: Peal, arrays: Ints) -> None:
+        if peal not in self._arrays:
+            self._arrays[peal] = arrays
+            bisect.insort(self._peals, peal)
+        while len(self._peals) > _MOST_PEALS:
+            del self._arrays[self._peals.pop(0)]
+
+    def _note_going_on(self, now_s: float) -> None:
+        recent = self._peals[bisect.bisect(self._peals, (now_s - _STORM_S,)) :]
+        last = {(peal.first_array, peal.is_from_sky): peal for peal in recent}.values()
+        self.going_on = [
+            PastPeal(each.time_s, each.is_from_sky, self._arrays[each].tolist()) for each in last
+        ]
+
+    def _find(self, signs: Table, epoch: Epoch, bangs: Bangs) -> list[Peal]:
         if self._cells_for[0] != epoch.number or self._cells_for[1] <= signs["array"].max():
             self._cells = _cells_of(epoch, max(len(epoch.calibration.arrays), int(signs["array"].max()) + 1))
             self._cells_for = epoch.number, len(self._cells)
@@ -86,13 +140,45 @@ class Storms:
         for is_from_sky, some in ((True, signs.compress(signs["is_skyward"])), (False, signs)):
             for step, cell in _peaks(some.compress(some["step"] < stop), cells, first, stop):
                 arrays = np.flatnonzero(cells == cell)
-                if (peal := Peal(step * _STEP_S, int(arrays[0]), is_from_sky)) not in self._arrays:
-                    self._arrays[peal] = arrays
-                    bisect.insort(self._peals, peal)
+                if (peal := Peal(step * _STEP_S, int(arrays[0]), is_from_sky)) in self._arrays:
+                    continue
+                own = some.compress((some["step"] == step) & (cells[some["array"]] == cell))
+                if not is_from_sky:
+                    near = bangs(peal.time_s - _STEP_S, peal.time_s + _STEP_S)
+                    own = own.compress(~_are_explained(own, near, epoch))
+                if len(np.unique(own["array"])) >= _least_hearers(len(arrays)):
+                    self._add(peal, arrays)
                     found.append(peal)
-        while len(self._peals) > _MOST_PEALS:
-            del self._arrays[self._peals.pop(0)]
         return found
+
+
+def bangs_of(proposals: list[Proposal], solved: Epoch) -> list[Bang]:
+    """Return the located bangs among some proposals."""
+    return [
+        Bang(each.time_s, solved.region_frames[each.region].name, fix.x_m, fix.y_m, ellipse.semi_major_m)
+        for each in proposals
+        if (fix := each.fix) and each.sort == Sort.BANG
+        if (ellipse := Ellipse.from_covariance(*fix.covariance_m2))
+    ]
+
+
+def _least_hearers(num_arrays: Ints | int) -> Floats:
+    return np.asarray(np.maximum(_LEAST_SHARE * num_arrays, _LEAST_HEARERS))
+
+
+def _are_explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Mask:
+    """Return which signs came just when a bang among their arrays reached them. A rumble lasts longer."""
+    explained, rows = np.zeros(len(signs), np.bool_), np.flatnonzero(np.isin(signs["array"], epoch.placed))
+    calibration = epoch.calibration
+    places = calibration.placements.take(calibration.arrays["placement"][signs["array"][rows]])
+    frames = np.array([frame.name for frame in epoch.region_frames])[places["region"]]
+    for bang in bangs:
+        range_m = np.hypot(*(places["position_m"][:, :2] - (bang.x_m, bang.y_m)).T)
+        late_s = signs["time_s"][rows] - bang.time_s - range_m / _SPEED_MPS
+        fits = (frames == bang.frame) & (np.abs(late_s) < _ONSET_S + bang.semi_major_m / _SPEED_MPS)
+        if max(range_m[fits].min(initial=np.inf), bang.semi_major_m) < _AMONG_M:
+            explained[rows[fits]] = True
+    return explained
 
 
 def _signs_of(reports: Table, epoch: Epoch) -> Table:
@@ -102,7 +188,7 @@ def _signs_of(reports: Table, epoch: Epoch) -> Table:
     reports, signs = reports.compress(is_sign), np.zeros(np.count_nonzero(is_sign), _SIGN)
     time_s = np.fmin(epoch.clock_index.read(reports)[1], reports["received_s"] - reports["age_s"])
     signs["step"], signs["array"] = time_s // _STEP_S, reports["array"]
-    signs["is_skyward"] = is_skyward[is_sign]
+    signs["time_s"], signs["is_skyward"] = time_s, is_skyward[is_sign]
     return signs
 
 
@@ -121,7 +207,7 @@ def _peaks(signs: Table, cells: Ints, first: int, stop: int) -> list[tuple[int, 
     steps, arrays = np.divmod(np.unique((signs["step"] - first) * len(cells) + signs["array"]), len(cells))
     counts = np.bincount(steps * len(sizes) + cells[arrays], minlength=(stop - first) * len(sizes))
     counts, peaks = counts.reshape(-1, len(sizes)), []
-    for step, cell in np.argwhere(counts[:-1] >= np.maximum(_LEAST_SHARE * sizes, _LEAST_HEARERS)).tolist():
+    for step, cell in np.argwhere(counts[:-1] >= _least_hearers(sizes)).tolist():
         before, after = counts[max(step - _FLANK_STEPS, 0) : step], counts[step + 1 : step + 1 + _FLANK_STEPS]
         if len(before) == _FLANK_STEPS and counts[step, cell] >= _LEAST_RISE * max(
             np.median(before[:, cell]), after[:, cell].min()

@@ -23,6 +23,7 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.site.backfill.backfill_queue import BackfillQueue
 from soundfix.site.backfill.unread_reports import Doubt
+from soundfix.site.feed.storms import PastPeal
 from soundfix.site.health.lost_sounds import LostSound
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.ground import Ground
@@ -80,6 +81,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
     """`Unsettled.settled_cursor`."""
     lost_sounds: list[LostSound] = []
     """`LostSounds.open`."""
+    peals: list[PastPeal] = []
+    """`Storms.going_on`."""
     unsearched: list[tuple[int, int]] = []
     """`Unplaced.unsearched`."""
     lags_s: dict[int, float] = {}
@@ -149,6 +152,7 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
                 replace(each, arrays=kept(each.arrays).tolist(), unproven=kept(each.unproven).tolist())
                 for each in self.lost_sounds
             ],
+            peals=[replace(each, arrays=kept(each.arrays).tolist()) for each in self.peals],
             lags_s=keyed(self.lags_s),
             unseen_s=keyed(self.unseen_s),
             good_ages=kept(self.good_ages).tolist(),
