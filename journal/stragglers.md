@@ -29,6 +29,20 @@ the leader owed six seconds of the whole site for that. But a new part is home t
 of which about 4 is the start of the backfill's process. The first row was also held back at first wherever another node speaks, for fear of that node's clock.
 A part that lags is owed anyway, so half a second of slack is enough. That left 12.6 µs, with the start.
 
+## A busy part
+
+At a province, a part had 500 stragglers every 31 s, whose times spanned 55 s. So each moment's reports were read 3.8 times and its events about six times.
+Each line that may repeat another also started a search for copies, up to two a second, and each search scanned every event for every pair.
+
+| Change | What it costs |
+|---|---|
+| Above 2,000 reports a second, stragglers wait until their half minute is complete, and no copies are sought for them. | Their sounds come 40 to 75 s late, where it was 25 to 55 s. |
+| The lines that may repeat others are compared together, every 30 s. | Such a copy stands for up to 30 s longer. |
+| The reports that other events hold are listed only for a pair that has passed the other tests. That scan was 30% of the profile. | Nothing |
+| The search for a wrong clock's events reads only the suspects' lines. | Nothing |
+
+On three live nodes with 9,000 arrays, these took the backfill from 40 to 11 µs a report, with the same recall, ghosts and twins. That was one run of each, on release 0.7.0.
+
 ## Not built
 
 The work still has a share that follows the site and not the stragglers: a window's reports and events are read once, at about 3 µs a report. Two ways round that were considered.

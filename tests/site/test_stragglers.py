@@ -1,10 +1,13 @@
 """A late report among prompt ones costs little, and still completes its sound."""
 
 import numpy as np
+import pytest
 
-from soundfix.site.backfill import second_look
+from soundfix.simulator.truth import make_world
+from soundfix.site.backfill import backfill, copies, second_look
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from tests.support.locate.forest import START_S, hear
+from tests.support.site.site import Run
 from tests.support.site.stage import GROVE, Stage, shots
 
 PAIRS = 20_000
@@ -55,3 +58,44 @@ def test_a_straggler_completes_its_sound_and_few_strays_are_associated_with_it(m
     stage.until(80)
     assert 20.0 in stage.times_s()
     assert sizes[0] - len(sound) < np.sum(np.abs(strays["array_time_s"] - START_S - 21) < 3) / 4
+
+
+@pytest.mark.parametrize("loss_s", [None, 55])
+def test_a_busy_part_looks_at_each_moment_s_stragglers_once_and_a_takeover_loses_none(monkeypatch, loss_s):
+    world, windows, look = make_world("fernmoor", 17, num_arrays=400, duration_s=70), [], backfill.look_again
+    of_event, time_s = world.origins["event"], world.events["time_s"] - world.header.start
+    delay_s, sounds = np.zeros(len(of_event)), np.flatnonzero((world.num_direct() > 12) & (time_s < 40))[::40]
+    for number, sound in enumerate(sounds):
+        rows = np.flatnonzero(of_event == sound)
+        delay_s[rows[2:4]], delay_s[rows[4:]] = (13 + number % 3 * 5, 15 + number % 3 * 5), np.inf
+
+    def counted(opener, calibration, window, *rest):
+        windows.append(window)
+        return look(opener, calibration, window, *rest)
+
+    monkeypatch.setattr(backfill, "look_again", counted)
+    monkeypatch.setattr(backfill, "_BUSY_HZ", 100.0)
+    monkeypatch.setattr(backfill, "_RARE_SHARE", 0.03)
+    run = Run(world, delay_s)
+    run.start()
+    if loss_s:
+        run.until(loss_s)
+        run.sites.clear()
+        run.start()
+    run.until(150)
+    assert len(sounds) > 5 and run.located().keys() >= set(sounds.tolist())
+    moment_s = world.header.start + 20
+    assert loss_s or sum(each.since_s < moment_s < each.until_s for each in windows) == 1
+
+
+def test_a_busy_part_seeks_the_copies_of_many_lines_at_once(monkeypatch):
+    run, sought = Run(make_world("fernmoor", 17, num_arrays=400, duration_s=70)), []
+    monkeypatch.setattr(backfill, "_BUSY_HZ", 100.0)
+    monkeypatch.setattr(copies, "find_copies", lambda *arguments: sought.append(arguments[-1]) or [])
+    site, ids = run.start(), set()
+    for time_s in range(35, 55):
+        run.until(time_s)
+        site._leader.backfill.seek_copies([line := next(each for each in run.feed[::-1] if each.report_ids)])
+        ids.update(line.report_ids)
+    run.until(100)
+    assert ids <= set().union(*sought) and sum(not ids.isdisjoint(each) for each in sought) <= 5

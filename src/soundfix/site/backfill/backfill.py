@@ -13,6 +13,7 @@ associated stays owed, and is tried again later, while the sweep goes on without
 
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -23,13 +24,14 @@ from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.model.tables import joined
+from soundfix.model.tables import joined, recast
 from soundfix.site.backfill.backfill_queue import (
     LAST_ID,
     MOST_LISTED,
     SPAN,
     BackfillQueue,
     Debtors,
+    as_spans,
     in_spans,
     swept_to,
 )
@@ -54,6 +56,7 @@ from soundfix.site.backfill.unread_reports import (
     find_doubts,
     tabulated,
 )
+from soundfix.site.backfill.waiting_stragglers import LATEST_S, WaitingStragglers
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
@@ -66,6 +69,8 @@ _LATE_S = Locator.HORIZON_S - 3.0
 # While late reports are so rare they are stragglers, and any that the live locator has tried are done with.
 _RARE_SHARE = 0.01
 _RARE_LATE_S = Locator.HORIZON_S - 0.5  # the clocks of cores that keep up differ by less than the slack
+_BUSY_HZ = 2000.0  # With more reports than this, stragglers wait for the others of their time.
+_LEAST_COUNTED_S = 0.1  # A shorter span gives no rate.
 _WAY_S = 3.0  # the arrays that locate a sound hear it within this
 _WINDOW_S = 30.0  # on the largest site this is half a million reports
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
@@ -112,6 +117,8 @@ class Backfill:
         self._sweeps: list[Iterator[bool]] = []
         """Newest first."""
         self._old_debtors, self._old_sweeps = Debtors({}), list[Iterator[bool]]()
+        self._stragglers, self._straggler_sweeps = WaitingStragglers(), list[Iterator[bool]]()
+        self._uncompared, self._compared_s = list[Revision](), -np.inf
         self._now_s, self._num_releases = -np.inf, 0
         self._num_settling = 0
         """How many sweeps wait, in this step, for the live locator to finish with their sounds."""
@@ -129,7 +136,7 @@ class Backfill:
     def settled(self) -> bool:
         """Whether all that is owed waits for a clock, or for another try."""
         return (
-            not (self._sweeps or self._old_sweeps)
+            not (self._sweeps or self._old_sweeps or self._uncompared)
             and self.swept_id() == LAST_ID
             and self._misreadings.settled
         )
@@ -137,7 +144,7 @@ class Backfill:
     @property
     def idle_until_s(self) -> float:
         """A time before which it will do nothing, unless it is told more."""
-        if self._sweeps or self._old_sweeps or not self._misreadings.settled:
+        if self._sweeps or self._old_sweeps or len(self._stragglers.rows) or not self._misreadings.settled:
             return -np.inf
         return min(self._debtors.next_sweep_s(), self._old_debtors.next_sweep_s())
 
@@ -146,7 +153,9 @@ class Backfill:
         doubts = self._doubts.outstanding()
         # Many unread reports take less room as debts, and a sweep will doubt them again.
         as_debts = (doubts["cause"] == Cause.UNREAD) & (len(doubts) > MOST_LISTED)
-        debts, shared = self._debtors.summary(doubts.compress(as_debts))
+        debts, shared = self._debtors.summary(
+            joined(doubts.compress(as_debts), recast(self._stragglers.rows, DOUBT))
+        )
         old_debts, old_shared = self._old_debtors.summary(doubts[:0])
         return replace(
             checkpoint,
@@ -170,6 +179,9 @@ class Backfill:
         """Leave the work on these arrays to their next owner."""
         self._take_noted()
         self._num_releases += len(arrays) > 0
+        if np.isin((stragglers := self._stragglers.rows)["array"], arrays).any():
+            self._debtors.owe(stragglers["array"], stragglers["first_id"], stragglers["last_id"])
+            self._stragglers, self._straggler_sweeps = WaitingStragglers(), []
         self._debtors.release(arrays)
         self._old_debtors.release(arrays)
         self._doubts.release(arrays)
@@ -177,7 +189,8 @@ class Backfill:
 
     def swept_id(self) -> int:
         """Return an id before which all that is owed waits for a clock, or for another try."""
-        return min(self._debtors.swept_id(), self._old_debtors.swept_id())
+        waiting_id = int(self._stragglers.rows["first_id"].min(initial=LAST_ID))
+        return min(self._debtors.swept_id(), self._old_debtors.swept_id(), waiting_id)
 
     def note(self, reports: Table, epoch: Epoch, read_s: float) -> None:
         """Take new reports, which the live locator has read with this epoch, at this time or on receipt."""
@@ -199,6 +212,10 @@ class Backfill:
 
     def seek_copies(self, lines: list[Revision]) -> None:
         """Compare some events with their neighbours, though none of their reports is owed a look."""
+        if len(self._stragglers.rows):
+            # A busy part has some every second, and each search reads 12 s of its events.
+            self._uncompared += lines
+            return
         for line in lines:
             self._copies.note(line.location.time or 0.0, line.location.time or 0.0, set(line.report_ids))
         if lines:
@@ -235,14 +252,31 @@ class Backfill:
             and (spans := self._old_debtors.begin_sweep(now_s, epoch.clocked)) is not None
         ):
             self._old_sweeps.append(self._run(self._old_debtors, spans))
+        if not self._straggler_sweeps and len(due := self._stragglers.due(now_s, _WINDOW_S)):
+            self._straggler_sweeps.append(self._sweep_stragglers(due))
+        if self._uncompared and (now_s > self._compared_s + _WINDOW_S or not len(self._stragglers.rows)):
+            self._compare_together(now_s)
 
     def work(self, now_s: float) -> None:
         """Take one small step of the newest sweep that is not waiting."""
         self._now_s, self.busy, self._num_settling = now_s, self._misreadings.work(now_s), 0
         if not self._misreadings.holds_sweeps:
-            self.busy |= _step(self._sweeps) or (
-                self._num_settling == len(self._sweeps) and not self.holds_old and _step(self._old_sweeps)
+            self.busy |= (
+                _step(self._sweeps)
+                or _step(self._straggler_sweeps)
+                or (
+                    self._num_settling == len(self._sweeps) and not self.holds_old and _step(self._old_sweeps)
+                )
             )
+
+    def _compare_together(self, now_s: float) -> None:
+        """Do `seek_copies` for the lines that have waited, with one search for each window."""
+        sounds = sorted((line.location.time or 0.0, line.report_ids) for line in self._uncompared)
+        for _, group in groupby(sounds, lambda sound: sound[0] // (2 * _WINDOW_S)):
+            times_s, id_lists = zip(*group, strict=True)
+            self._copies.note(times_s[0], times_s[-1], set().union(*id_lists))
+        self._sweeps.insert(0, self._copies.merge(waiting=True))
+        self._uncompared, self._compared_s = [], now_s
 
     def _take_noted(self) -> None:
         """Owe a look to the reports that the live locator passed over, and doubt any that it may misread."""
@@ -253,9 +287,13 @@ class Backfill:
         # An array that has never had a clock needs no doubts, as its debt is not due until it has one.
         clocked = np.append(epoch.clocked, False).take(reports["array"], mode="clip")
         late, sounded = read_s - time_s >= _LATE_S, reports["kind"] != HEARTBEAT_KIND
+        cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
         if (late & sounded).sum() < _RARE_SHARE * sounded.sum():
             late = read_s - time_s >= _RARE_LATE_S
-        cut_short = time_s < self._whole_from_s(reports["array"]) + _WAY_S
+            if sounded.sum() > _BUSY_HZ * max(read_s[-1] - read_s[0], _LEAST_COUNTED_S):
+                waits = sounded & late & ~cut_short & (read_s - time_s < LATEST_S)
+                self._stragglers.add(reports.compress(waits), time_s[waits])
+                late &= ~waits
         self.owe_reports(reports.compress(sounded & (late | cut_short | ~clocked)))
         self._doubts.add(find_doubts(reports.compress(clocked), epoch))
         if (late & sounded).any():
@@ -298,6 +336,16 @@ class Backfill:
         yield from self._copies.merge(waiting=True)
         yield from self._offer_runs(runs)
 
+    def _sweep_stragglers(self, due: Table) -> Steps[None]:
+        """Nothing says that their clocks were wrong, so no copies are sought."""
+        ids, time_s, runs = due["first_id"].copy(), due["time_s"], list[_Found]()
+        spans = as_spans(dict.fromkeys(due["array"].tolist(), (ends := (int(ids.min()), int(ids.max())))))
+        window = Window(ids, ids, time_s.min() - BEFORE_S, time_s.max() + AFTER_S)
+        if not (yield from self._sweep_window(window, spans, runs, seeks_copies=False)):
+            self._debtors.put_off(spans, *ends, self._now_s)
+        yield from self._offer_runs(runs)
+        self._stragglers.remove(due)
+
     def _offer_runs(self, runs: list[_Found]) -> Steps[None]:
         """Offer the events that carry on a saw of the feed's, oldest first, and then the rest."""
         rest = []
@@ -311,7 +359,9 @@ class Backfill:
         for index, event in newest_first([run.sounds[0] for run in rest]):
             yield from self._offer(rest[index]._replace(sounds=[event]))
 
-    def _sweep_window(self, window: Window, spans: Table, runs: list[_Found]) -> Steps[bool]:
+    def _sweep_window(
+        self, window: Window, spans: Table, runs: list[_Found], seeks_copies: bool = True
+    ) -> Steps[bool]:
         """Offer a window's bangs, and add its runs' events to `runs`. Return whether all arrays counted."""
         shunned = np.zeros(len(self._jobs.epoch.clocked), bool)
         before = self._misreadings.num_gross, self._num_releases, spans
@@ -332,8 +382,9 @@ class Backfill:
         # Other sounds may since have taken their own reports back, and left two events of one.
         for found in divided:
             yield from self._offer(found)
-        self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
-        yield from self._copies.merge(waiting=False)
+        if seeks_copies:
+            self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
+            yield from self._copies.merge(waiting=False)
         return not shunned.any()
 
     def _offer(self, found: _Found) -> Steps[None]:
@@ -347,6 +398,9 @@ class Backfill:
             self._arbiter.dealer.deal(partial(self._offer_one, sound, found))
             if self._is_outdated(found):
                 break
+            # A contest may need a refit, which reads the archive. In a crowd most sounds have one.
+            if self._arbiter.is_divided(sound):
+                yield True
         yield True
 
     def _offer_one(self, sound: Proposal, found: _Found) -> None:

@@ -30,7 +30,7 @@ from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
 _IN_FLIGHT_S = 3.0  # the locators may still propose what they read by the old clocks
 _RETRY_S = 30.0
-_PAGES_A_JOB = 20  # That is about 5,000 of a part's lines.
+_PAGES_A_JOB = 20  # That is at most about 5,000 lines that concern the suspects.
 # Where an event's position does not say how long its sound took, a report is within this of its time.
 _LONGEST_WAY_S = 12.0
 _SPEED_MPS, _SPEED_SHARE = 340.0, 0.15
@@ -164,10 +164,11 @@ def find_misread(
     history, index, found = opener(), ClockIndex(calibration.clocks), list[Revision]()
     first_id = int(spans["first_id"].min())
     since_s = history.reports_by_id(first_id, first_id + 1)["received_s"].min(initial=np.inf) - CLOCK_SLACK_S
+    suspects = history.of(np.flatnonzero(spans["last_id"] >= 0))
     for _ in range(_PAGES_A_JOB):
-        page = history.page_before(cursor + 1)
+        page = suspects.page_before(cursor + 1)
         if ids := page.report_ids(first_id):
-            reports = read_reports(ids, history)
+            reports = read_reports(ids, suspects)
             suspect_ids = set(reports["id"][in_spans(reports, spans)].tolist())
             for line in reversed(page.lines):
                 if own_ids := sorted(suspect_ids.intersection(line.report_ids)):

@@ -62,6 +62,7 @@ VAGUE_S = 0.03
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
 _FEWEST_REPORTS = 3  # Fewer cannot be located.
+_MOST_QUIET_ARRAYS = 500  # More arrays have three strays in nearly any window.
 _BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 # A sweep leaves the last stretch to the live locator, so that the two never work on one sound.
@@ -160,7 +161,9 @@ def look_again(
     took with a clock or a placement that has since been replaced, as that event may be a second copy,
     and those that an event holds and does not fit, as after a fault of the map.
     """
-    past = _Past(opener(), calibration, window, shunned, workers)
+    if _is_lone(history := opener(), window, calibration):
+        return []
+    past = _Past(history, calibration, window, shunned, workers)
     wanted = np.isin(past.reports["id"], window.missed_ids)
     if wanted.sum() < _STRAGGLER_SHARE * len(wanted):
         misread = wanted & past.held_since_a_change()
@@ -174,6 +177,14 @@ def look_again(
         past = _Past(opener(), calibration, wider, shunned, workers)
         sounds = past.sounds_in_noise(np.isin(past.reports["id"], wanted_ids), sounds)
     return _parcels(sounds, past.reports)
+
+
+def _is_lone(history: History, window: Window, calibration: Calibration) -> bool:
+    """Return whether a window has too few detections for a sound, as most of a quiet site's have."""
+    if len(window.known_ids) >= _FEWEST_REPORTS or len(calibration.arrays) > _MOST_QUIET_ARRAYS:
+        return False
+    reports = _heard_around(history, window, Epoch(0, calibration))
+    return bool(np.count_nonzero(reports["kind"] != HEARTBEAT_KIND) < _FEWEST_REPORTS)
 
 
 def look_round(
