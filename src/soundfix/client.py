@@ -4,7 +4,7 @@
         async for news in client.follow():
             print(news)
 
-A call goes to the node that answered last. If that node is silent for a moment another is asked as well,
+A call goes to the node that the client is using. If that is silent for a moment another is asked as well,
 which is a *hedge*, and the first answer counts. So a paused node costs that moment and no timeout.
 The moment follows how long answers take. Hedges of reports also have a budget, so a slow site is not sent
 everything twice.
@@ -264,7 +264,8 @@ class Client:
         url, response = race.winner
         if not is_backlog:
             self._answers_s[method].append(race.took_s)
-            self._prefer(url)
+            # The client may have gone home while the node that it asked first was answering.
+            self._prefer(self._urls[0] if url == next(iter(race.causes)) else url)
         if response.status >= 300:
             raise Refused(response.status, race.causes[url])
         return response

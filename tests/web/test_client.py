@@ -16,7 +16,7 @@ from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.store.settings import hash_token, new_token
 from tests.support.web.client import heartbeats
-from tests.support.web.scripted import DEADLINE_S, ROLES, region
+from tests.support.web.scripted import DEADLINE_S, ROLES, region, wait_for
 
 PATIENT = ClientOptions(give_up_s=DEADLINE_S)
 
@@ -121,6 +121,11 @@ def test_status(node, soundfix):
     node.publish(regions=[region(state="degraded")])
     words = soundfix("status").stdout.split()
     assert {"n1", "ready", "degraded", "20%"} <= set(words)
+
+
+def test_status_shows_each_nodes_share_of_the_reports(node, soundfix):
+    run([node.url], "device", lambda client: client.send(heartbeats(10)))
+    wait_for(lambda: "100%" in soundfix("status").stdout.splitlines()[3].split())
 
 
 def test_watch_keeps_a_label_from_driving_the_terminal(node, soundfix):

@@ -42,12 +42,14 @@ async def status(client: Client, as_json: bool) -> None:
 def _print(site: dict[str, Any]) -> None:
     states = ", ".join(f"{count:,} {state}" for state, count in site["arrays"].items() if count)
     click.echo(f"Epoch {site['epoch']}. Arrays: {states or 'none has reported yet'}.\n")
+    site_hz = sum(node.get("reports_per_s", 0.0) for node in site["nodes"])
     print_table(
-        ["NODE", "STATE", "ROLES"],
+        ["NODE", "STATE", "REPORTS", "ROLES"],
         [
             [
                 node["name"],
                 "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down",
+                f"{node['reports_per_s'] / site_hz:.0%}" if site_hz else "-",
                 "; ".join(filter(None, [_seats(node["roles"]), _standbys(node), *node.get("faults", ())])),
             ]
             for node in site["nodes"]

@@ -124,6 +124,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     core_lag_s: float = 0.0
     """How far behind the slowest core is, of the parts that it holds."""
     applied: Applied | None = None
+    reports_hz: float = 0.0
+    """How many live reports it has lately taken in."""
 
 
 class _ReportsFields(_Record):

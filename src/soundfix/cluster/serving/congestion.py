@@ -68,6 +68,7 @@ class Congestion:
         self._strains: dict[str, tuple[float, float]] = {}
         """By node: its lag as a multiple of what is tolerated, and until when that counts."""
         self._backlog_hz, self._paced_s = _LEAST_BACKLOG_HZ, -math.inf
+        presence.reports_hz = lambda: self._usual.hz
         replica.observers.append(self._observe)
         replica.after_entry.append(self._note_entry)
 

@@ -59,6 +59,8 @@ class NodeHealth:
     """What on it does not work. A node with any is not `ready`, though it may still take reports."""
     standby_for: list[str] = field(default_factory=list)
     """The parts' seats that it could take over with no stall."""
+    reports_per_s: float = 0.0
+    """The live reports that it has taken in, over about the last 30 s."""
 
     def unheard(self) -> Self:
         """Return it for a node that has just failed to confirm its last beat."""
@@ -246,6 +248,7 @@ class Peers:
                 clock_error_s=round(self._offset_s(peer, self.offset_s) - self.offset_s, 3),
                 faults=peer.beat.faults if alive else [],
                 standby_for=[seat for seat in peer.beat.ready if alive and seat_kind(seat) == LEADER],
+                reports_per_s=round(peer.beat.reports_hz, 2) if alive else 0.0,
             )
             for name, peer in self._peers.items()
             if name in nodes or now_s - peer.heard_s < _FORGET_S

@@ -102,6 +102,7 @@ class Presence:
         self.faults: Callable[[], list[str]] = list
         self.core_lag: Callable[[], int] = int
         self.core_lag_s: Callable[[], float] = float
+        self.reports_hz: Callable[[], float] = float
         self.usage: Callable[[], Usage | None] = lambda: None
         self.ready = False
         """What the other nodes are told."""
@@ -287,6 +288,7 @@ class Presence:
             ready=ready,
             applied=self.agreement.applied(),
             round_trip_s=self.round_trip_s,
+            reports_hz=self.reports_hz(),
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
