@@ -10,7 +10,7 @@ import soundfix
 
 ROOT = Path(soundfix.__file__).parent
 LAYERS = [
-    "__main__", "cli", "simulator", "plan", "detect", "client", "web", "connectors",
+    "__main__", "cli", "simulator", "plan", "detect", "forwarder", "client", "web", "connectors",
     "cluster", "evidence", "store", "formats",
     "site", "districts", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip

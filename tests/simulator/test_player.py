@@ -102,7 +102,8 @@ def test_a_wrong_token_ends_the_run_with_its_cause():
         asyncio.run(play_to([Node(refusals=1000, status=401).__call__], draw_stage(GROVE, 1, 1e9)))
 
 
-def test_each_gateway_keeps_one_request_open_and_sends_only_its_own_reports(tmp_path):
+@pytest.mark.parametrize(("way", "most"), [("gateways", 1), ("forwarders", 4)])
+def test_each_gateway_keeps_few_requests_open_and_sends_only_its_own_reports(tmp_path, way, most):
     async def node(request):
         reports = list(map(json.loads, (await request.read()).splitlines()))
         (gateway,) = {each["gateway"] for each in reports}
@@ -116,11 +117,11 @@ def test_each_gateway_keeps_one_request_open_and_sends_only_its_own_reports(tmp_
     requests, most_open, arrived, homes = Counter(), [], set(), []
     stage = draw_stage(replace(GROVE, num_arrays=300, duration_s=20, gateways=True), 1, 1e9)
     for shard in range(2):
-        asyncio.run(play_to([node], stage, way="gateways", shard=(shard, 2), out=tmp_path))
+        asyncio.run(play_to([node], stage, way=way, shard=(shard, 2), out=tmp_path))
         homes += requests
         requests.clear()
     assert arrived == set(map(key, (tmp_path / "reports.jsonl").read_text().splitlines()))
-    assert max(most_open) == 1 and len(set(homes)) == len(homes) == 4
+    assert max(most_open) <= most and len(set(homes)) == len(homes) == 4
 
 
 FRAMED = replace(GROVE, duration_s=10, gateways=True, framed=True)

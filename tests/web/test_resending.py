@@ -9,8 +9,9 @@ from collections import Counter
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from soundfix import client
+from soundfix import client, forwarder
 from soundfix.client import Client, ClientOptions
+from soundfix.forwarder import Forwarder
 from tests.support.web.scripted import DEADLINE_S
 
 HASTY = ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S)
@@ -81,11 +82,76 @@ def test_the_clients_of_a_lost_node_spread_over_the_others_and_come_back(monkeyp
     with_servers(4, test)
 
 
+def test_a_gateway_that_always_has_a_request_open_comes_back(monkeypatch):
+    async def test(urls, home, other):
+        home.statuses = itertools.repeat(503)
+        async with Client(urls, "device", ClientOptions(patience_s=DEADLINE_S)) as gateway:
+            await gateway.post(b"away")
+            other.answering.clear()
+            posting = asyncio.create_task(gateway.post(b"open"))
+            await until(lambda: len(other.requests) == 2)
+            home.statuses = itertools.repeat(200)
+            await until(lambda: gateway._num_returns)
+            other.answering.set()
+            await posting
+            await gateway.post(b"back")
+        assert home.requests[-1] == ([b"back"], None)
+
+    monkeypatch.setattr(client, "_RETURN_S", 0.05)
+    with_servers(2, test)
+
+
 def test_a_busy_node_is_not_asked_again_before_its_time():
     async def test(urls, server):
         server.statuses, began_s = iter([429, 200]), time.monotonic()
         async with Client(urls, "device", HASTY) as gateway:
             await gateway.post(b"report")
         assert len(server.requests) == 2 and time.monotonic() - began_s >= 1
+
+    with_servers(1, test)
+
+
+def test_a_fresh_report_waits_for_neither_the_last_answer_nor_the_backlog(monkeypatch):
+    async def test(urls, server):
+        server.answering.clear()
+        acknowledged = []
+        async with Client(urls, "device", HASTY) as gateway, asyncio.TaskGroup() as tasks:
+            queue = Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), print)
+            for number in range(603):
+                queue.put(b"%d\n" % number, number)
+                await until(lambda number=number: len(server.requests) == min(number + 1, 3))
+            clock.skew_s = DEADLINE_S
+            queue.put(b"603\n", 603)
+            server.answering.set()
+        assert sorted(acknowledged) == list(range(604))
+        live = [body for body, priority in server.requests if not priority]
+        assert live == [[b"0"], [b"1"], [b"2"], [b"603"]]
+        backlog = [int(each) for body, priority in server.requests if priority for each in body]
+        assert backlog == list(range(3, 603))
+
+    class Clock:
+        skew_s, time = 0.0, staticmethod(time.time)
+
+        def monotonic(self):
+            return time.monotonic() + self.skew_s
+
+    monkeypatch.setattr(forwarder, "time", clock := Clock())
+    monkeypatch.setattr(forwarder, "_FRESH_S", DEADLINE_S / 2)
+    with_servers(1, test)
+
+
+def test_reports_that_no_node_took_join_the_backlog_and_are_delivered():
+    async def test(urls, server):
+        server.statuses, acknowledged = itertools.repeat(503), []
+
+        def recover(_):
+            server.statuses = itertools.repeat(200)
+
+        async with (
+            Client(urls, "device", ClientOptions(give_up_s=0.5)) as gateway,
+            asyncio.TaskGroup() as tasks,
+        ):
+            Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), recover).put(b"shot\n", 1)
+        assert acknowledged == [1] and server.requests[-1] == ([b"shot"], "u=7")
 
     with_servers(1, test)

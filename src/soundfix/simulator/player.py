@@ -25,6 +25,7 @@ from soundfix.simulator.folder import report_lines, written_deliveries
 from soundfix.simulator.radio import deliveries
 from soundfix.simulator.scoring.figures import Figures, percentile
 from soundfix.simulator.senders import (
+    GATEWAY_WAYS,
     SEND_COLUMNS,
     UPLINK_WAYS,
     Destination,
@@ -137,7 +138,7 @@ def shard_deliveries(
 
 def _make_pieces(stage: Stage, way: Way, shard: tuple[int, int], out: Path | None) -> Iterator[_Piece]:
     fleet, decode = stage.fleet, msgspec.json.Decoder(Report).decode
-    for own in shard_deliveries(stage, shard, out, by_gateway=way == "gateways"):
+    for own in shard_deliveries(stage, shard, out, by_gateway=way in GATEWAY_WAYS):
         for first in range(0, len(own), _PIECE_LINES):
             piece = own[first : first + _PIECE_LINES]
             arrays, lines = (

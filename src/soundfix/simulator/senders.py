@@ -4,6 +4,7 @@
 |---|---|---|---|
 | `batches` | A concentrator on a wired network | All that is due | It is sent again. |
 | `gateways` | The site's gateways | What one gateway has heard since its last | It is sent again. |
+| `forwarders` | Gateways that run a `Forwarder` | What that puts in it | It joins a backlog. |
 | `webhook` | A radio server's HTTP integration | One uplink | It is lost. |
 | `mqtt` | A radio server's MQTT integration | One uplink | The run ends. |
 """
@@ -17,7 +18,7 @@ import time
 from array import array
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -27,10 +28,12 @@ import msgspec
 from soundfix.client import Client, ClientOptions, Refused, Unreachable
 from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.formats.frames import PORT, encode_frames
+from soundfix.forwarder import Forwarder
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 
-Way = Literal["batches", "gateways", "webhook", "mqtt"]
+Way = Literal["batches", "gateways", "forwarders", "webhook", "mqtt"]
+GATEWAY_WAYS = ("gateways", "forwarders")
 UPLINK_WAYS = ("webhook", "mqtt")
 """Those that carry radio frames, and so need a `framed` scenario."""
 SEND_COLUMNS = ("due", "sent", "acknowledged", "reports", "rejected")
@@ -106,12 +109,16 @@ class _Posting(Sender):
         while receipt is None:
             try:
                 receipt = await client.call("POST", "/v1/reports", body=body)
-            except Refused as error:
-                raise InputError(f"the service refused the reports: {error}") from error
             except Unreachable as error:
-                if time.time() - self._warned_s > _WARNING_PERIOD_S:
-                    self._warned_s = time.time()
-                    _LOG.warning("No node is taking reports; still trying. %s", error)
+                self._warn(error)
+        self._note(reports, sent_s, receipt)
+
+    def _warn(self, error: Unreachable) -> None:
+        if time.time() - self._warned_s > _WARNING_PERIOD_S:
+            self._warned_s = time.time()
+            _LOG.warning("No node is taking reports; still trying. %s", error)
+
+    def _note(self, reports: Sequence[Due], sent_s: float, receipt: Any) -> None:
         self.sends.extend((reports[0].due_s, sent_s, time.time(), len(reports), len(receipt["rejected"])))
 
 
@@ -153,6 +160,20 @@ class _Gateways(_Posting):
             del waiting[:_MOST_IN_A_REQUEST]
             await self._post(self._clients[gateway], reports)
         del self._waiting[gateway]
+
+
+class _Forwarders(_Posting):
+    """Each gateway has a client and a forwarder of its own."""
+
+    async def open(self) -> None:
+        self._forwarders: dict[int, Forwarder[Due]] = {}
+
+    async def take(self, reports: Sequence[Due]) -> None:
+        for report in reports:
+            if report.gateway not in self._forwarders:
+                client = await self._client(report.gateway)
+                self._forwarders[report.gateway] = Forwarder(client, self._tasks, self._note, self._warn)
+            self._forwarders[report.gateway].put(report.body, report)
 
 
 class _Uplinks(Sender):
@@ -223,6 +244,7 @@ class _Mqtt(_Uplinks):
 _SENDERS: dict[Way, type[Sender]] = {
     "batches": _Batches,
     "gateways": _Gateways,
+    "forwarders": _Forwarders,
     "webhook": _Webhook,
     "mqtt": _Mqtt,
 }
@@ -239,5 +261,7 @@ async def sending(way: Way, destination: Destination) -> AsyncIterator[Sender]:
                 yield sender
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
+    except Refused as error:
+        raise InputError(f"the service refused the reports: {error}") from error
     except aiomqtt.MqttError as error:
         raise InputError(f"the broker does not take the uplinks: {error}") from error
