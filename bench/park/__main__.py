@@ -39,7 +39,8 @@ def parse_arguments():
     world.add_argument("--duration", type=float, default=1200.0)
     world.add_argument("--uneven", action=argparse.BooleanOptionalAction, help="busy and quiet districts")
     world.add_argument("--via", choices=get_args(Way), default="batches", help="as for `soundfix simulate`")
-    world.add_argument("--ties", action="store_true", help="upload the world's eight phone fixes")
+    world.add_argument("--ties", action="store_true", help="upload the world's phone fixes")
+    world.add_argument("--fixes", type=float, help="the share of arrays that have one; by default eight do")
     world.add_argument("--crowd-at", type=float, help="seconds until the sounds crowd into a twentieth")
     timed = argparse.ArgumentParser(add_help=False, parents=[world])
     timed.add_argument("--start", type=float, required=True, help="Unix time of the world's start")
@@ -92,6 +93,8 @@ def main():
     options.uneven = scenario.uneven if options.uneven is None else options.uneven
     size = {"num_arrays": options.arrays, "duration_s": options.duration}
     scenario = replace(scenario, **size, uneven=options.uneven, framed=options.via in UPLINK_WAYS)
+    if options.fixes is not None:
+        scenario, options.ties = replace(scenario, fix_share=options.fixes), True
     if scenario.district_arrays and options.crowd_at is not None:
         raise SystemExit("--crowd-at moves sounds across the whole site, so it needs --scenario park")
     if options.command == "local":

@@ -16,14 +16,18 @@ from soundfix.store.state import Changes, State
 
 
 def make(scenario, seed, cache):
-    if cache.exists():
+    """Write the true calibration to the cache, unless it holds that of this very world."""
+    world = f"{scenario.name} {scenario.num_arrays} {scenario.duration_s} {seed}"
+    label = cache.with_name(f"{cache.name}.world")
+    if cache.exists() and label.exists() and label.read_text() == world:
         return
     if scenario.district_arrays:
         cache.write_bytes(pickle.dumps(districted_calibration(Districts(draw_stage(scenario, seed)))))
     else:
         size = {name: getattr(scenario, name) for name in ("num_arrays", "duration_s", "uneven")}
-        world = make_world(scenario.name, seed, **size)
-        cache.write_bytes(pickle.dumps((true_calibration(world), world.roster)))
+        made = make_world(scenario.name, seed, **size)
+        cache.write_bytes(pickle.dumps((true_calibration(made), made.roster)))
+    label.write_text(world)
 
 
 def store(node_dir, scenario, seed, start_s, cache):

@@ -2,6 +2,7 @@
 
 heard/D.npy   district D's reports, as the scorer needs them
 sent/D.npy    their keys, sorted, like those of each stretch of time in stored/
+waits/D.npy   when each of its sounds had a third report, and a location
 feed/R.reel   the witness's bytes, until they are packed as R.blocks, with an index of their lines and
               a list of the tiles that need each event
 """
@@ -19,7 +20,7 @@ import numpy as np
 from numpy.lib.recfunctions import repack_fields
 from scipy.sparse import csr_array
 
-from bench.park import tape
+from bench.park import tails, tape
 from bench.park.record import SETTLE_S, keys_of
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.excerpts import excerpt, heard_in, roster_of
@@ -160,6 +161,7 @@ class Worker:
         feed = load_feed(path, world)
         path.unlink()
         counted = Counted(sounds=np.arange(len(world.events)) < num_own, lines=own_lines, reports=own_reports)
+        np.save(self.folder / f"waits/{tile}.npy", tails.waits_of(world, feed, counted.sounds))
         maps = [replace(each, frame=feed.frames.add(frame)) for frame, each in maps]
         return tally(world, feed, maps, counted, since_s, homes)
 

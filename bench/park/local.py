@@ -9,12 +9,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from itertools import cycle, islice
+from itertools import cycle, islice, pairwise
 from urllib.parse import urlsplit
 
 from bench.broker import running_broker
 from bench.live import SOUNDFIX, Cluster
-from bench.park import usage
+from bench.park import stages, tails, usage
 from soundfix.client import Client
 from soundfix.cluster.ports import Ports
 
@@ -42,7 +42,7 @@ def run(options, scenario):
         command += [f"--start={start_s}", f"--cache={options.cache.resolve()}"]
         subprocess.run(command, cwd=options.checkout, check=True)
 
-    if options.cache and not options.cache.exists():
+    if options.cache:  # so that making the cache takes none of the lead
         with tempfile.TemporaryDirectory() as scratch:
             calibrate(scratch, time.time())
     start_s = time.time() + options.lead
@@ -93,23 +93,35 @@ def run(options, scenario):
         watching = [folder / "cluster/cluster.json", folder / "record", f"--clients={options.clients}"]
         world += [f"--scenario={scenario.name}", "--uneven" if scenario.uneven else "--no-uneven"]
         watching += ["--ties"] * options.ties
+        world += [] if options.fixes is None else [f"--fixes={options.fixes}"]
         recorder = start(*BENCH, "record", *watching, "--no-judge", *world)
+        scraped = []
+        for after_s in (WARM_UP_S, options.lose_at or options.duration):
+            time.sleep(max(start_s + after_s - time.time(), 0))
+            scraped.append([metrics_of(node, cluster.tokens["admin"]) for node in cluster.nodes])
         if options.lose_at:
-            time.sleep(start_s + options.lose_at - time.time())
             sign = b"\nsoundfix_" + VICTIMS[options.victim]
-            victim = next(node for node in cluster.nodes if sign in metrics_of(node, cluster.tokens["admin"]))
+            victim = next(node for node, text in zip(cluster.nodes, scraped[-1], strict=True) if sign in text)
             print(f"{time.time() - start_s:.1f} s: losing the {options.victim} {victim['name']}", flush=True)
             # A machine that is lost closes no connection, so its processes are stopped and not killed.
             os.killpg(victim["process"].pid, signal.SIGSTOP)
+        fault_s = time.time() if options.lose_at else None
         recorder.wait()
     subprocess.run([*BENCH, "judge", folder / "record", *world], check=True)
     print((folder / "players.log").read_text())
     for node in cluster.nodes:
         print(node["name"])
         usage.summarise(folder / f"{node['name']}.usage")
+    paths, end_s = sorted(folder.glob("*.usage")), start_s + options.duration
+    for span_s in pairwise(filter(None, (start_s + WARM_UP_S, fault_s, end_s))):
+        print(f"\nFrom {span_s[0] - start_s:.0f} s to {span_s[1] - start_s:.0f} s")
+        usage.print_uses(paths, *span_s)
+    if scenario.district_arrays:
+        tails.summarise(folder / "record", start_s, end_s, fault_s)
+    stages.summarise(*scraped)
     players = [line for line in (folder / "players.log").read_text().splitlines() if line.startswith("{")]
     rate = sum(json.loads(line)["reports"] for line in players) / options.duration
-    usage.account(sorted(folder.glob("*.usage")), start_s + WARM_UP_S, start_s + options.duration, rate)
+    usage.account(paths, start_s + WARM_UP_S, end_s, rate)
 
 
 def metrics_of(node, token):

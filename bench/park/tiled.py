@@ -30,7 +30,7 @@ _SPAWN = multiprocessing.get_context("spawn")
 
 
 def workers(stage, folder, count):
-    for name in ("heard", "sent", "stored", "result"):
+    for name in ("heard", "sent", "stored", "waits", "result"):
         (folder / name).mkdir(parents=True, exist_ok=True)
     return ProcessPoolExecutor(count, _SPAWN, jobs.start, (stage, folder))
 
