@@ -15,5 +15,5 @@
 The scripted worlds lost no sound that one part found. Their CPU time rose from 12.7 to 18.7 s in all, which is the one sweep along the border.
 The real runs differ much from one to the next, since the cut does.
 
-**What remains.** A core that starts under the wider plan does not know that the margin was thin, and owes nothing. That needs the arrays read to be in the checkpoint, and is the test's expected failure.
+**Since.** A core that started under the wider plan, or gained the ground by it, did not know that the margin had been thin. A checkpoint now says which arrays its writer did not read. A margin counts as thin under 1.1 half ranges.
 The twins that the real runs still left were not traced. Some were in frames that had only just joined, and many had been published in the run's last 30 s, so a merge may have been yet to come.

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from soundfix.simulator.truth import make_world
-from tests.support.open_bugs import open_case
+from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site.backfill import invalidations
 from tests.support.site.feed_rules import check_order
 from tests.support.site.parted import Parted, begun, tiles
 
@@ -38,18 +38,32 @@ def count_twins(run):
     return sum(count > 1 for count in events_by_sound(run).values())
 
 
-@pytest.mark.parametrize(
-    "are_replaced", [False, open_case(True, reason="A new core does not know what the former one read")]
-)
-def test_the_twins_of_a_thin_margin_are_merged_once_it_widens(world, whole, are_replaced):
+@pytest.mark.parametrize("change", ["none", "new cores", "parts swap ground", "parts merge"])
+def test_the_twins_of_a_thin_margin_are_merged_once_it_widens(world, whole, change):
     run = Parted(world)
     run.adopt(run.calibration)
     run.follow(homes := tiles(run.calibration, 2, 1), half_ranges=0.1)
     run.until(WIDENED_S)
     assert count_twins(run) >= 10
-    if are_replaced:
+    if change == "new cores":
         run.leaders.clear()
-    run.follow(homes)
+    run.follow({"parts swap ground": 1 - homes, "parts merge": 0 * homes}.get(change, homes))
     run.until(END_S)
     assert count_twins(run) <= count_twins(whole)
     assert events_by_sound(whole).keys() <= events_by_sound(run).keys()
+
+
+def test_ground_that_changes_parts_with_full_margins_owes_no_seam(world, monkeypatch):
+    seams, find = [], invalidations.widened_seams
+    monkeypatch.setattr(
+        invalidations, "widened_seams", lambda *given: seams.append(find(*given)) or seams[-1]
+    )
+    run = begun(world, homes := tiles(true_calibration(world), 2, 1))
+    run.until(15)
+    run.follow(homes, coming := tiles(run.calibration, 1, 2))
+    run.until(30)
+    run.leaders.clear()
+    num_before = len(seams)
+    run.follow(coming)
+    run.until(35)
+    assert 0 < num_before < len(seams) and not any(map(len, seams))

@@ -199,6 +199,8 @@ class Leader:
             if checkpoint:
                 believe(some, checkpoint)
                 self._take_over(some, checkpoint, head.epoch, next_report_id)
+                newly_read = covered.reads(arrays) & checkpoint.were_unread(arrays)
+                self._invalidations.widen(np.isin(arrays, some), newly_read, next_report_id)
         self.withdraw(self._withdrawn, next_report_id)
         tracks = list((self._tracks.recent if (own != was_own).any() else self._inherited).values())
         proposals = [track.proposal for track in tracks]
@@ -395,7 +397,7 @@ class Leader:
             good_ages=self._spans.good_ages,
             raised_s=self._spans.raised_s,
             **msgspec.structs.asdict(verdicts),
-        ).naming(self._own, self._ground, self._plan_number)
+        ).naming(self._own, self._ground, self._plan_number, self._covered or self._ground)
         checkpoint = self.backfill.written_in(checkpoint)
         # The cores of a site's only part stay where they are, and each learns for itself.
         if len(stored := self._history.head().checkpoints) > 1 or len(self._ground.assignment.compared):

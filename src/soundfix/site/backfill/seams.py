@@ -13,7 +13,7 @@ from soundfix.site.epochs.epoch import Epoch
 
 _REACH_HALF_RANGES = 2.0  # A sound that both sides locate has an array on each within this of the other side.
 # Any full margin is wider than this, so a border that moves across sound ground closes no seam.
-_THIN_MARGIN_HALF_RANGES = 1.5
+_THIN_MARGIN_HALF_RANGES = 1.1
 _NUM_NEIGHBOURS = 16  # About so many arrays hear one sound.
 _STRAIN_M = 10.0  # Paths that are out by less hardly ever double a sound.
 _FEWEST_ARRAYS = 3  # Fewer on one side could locate no sound of their own.

@@ -62,6 +62,8 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
 
     former: "list[Checkpoint]" = []
     """Those of the arrays that its part has lost, and that no other has yet been seen to take."""
+    unread: bytes = b""
+    """A bit for each local number: whether its writer was locating without that array."""
     done_report_id: int = 0
     """Every earlier report is on the feed, or is of no use, or is among the debts or doubts."""
     debts: BackfillQueue = {}
@@ -109,6 +111,10 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
         """Return the arrays and the crags of `with_habits`."""
         codes = np.frombuffer(self.crag_codes, np.uint8).reshape(-1, CRAG_BYTES)
         return unpack_numbers(self.crag_arrays), codes.astype(np.int64)
+
+    def were_unread(self, arrays: Ints) -> Mask:
+        """Return which of some local numbers are `unread`."""
+        return np.unpackbits(np.frombuffer(self.unread + b"\0", np.uint8)).take(arrays, mode="clip") > 0
 
     def renumbered(self, numbers: Ints) -> "Checkpoint":
         """Return it with each array's entries under a new number, or without them where that is NO_ROW."""
@@ -158,16 +164,20 @@ class Checkpoint(_Named, msgspec.Struct, frozen=True):
             good_ages=kept(self.good_ages).tolist(),
         ).with_habits(self.site_habits, with_crags[with_crags != NO_ROW], codes[with_crags != NO_ROW])
 
-    def naming(self, own: Mask, ground: Ground, plan_number: int) -> "Checkpoint":
-        """Return it as that of some of a ground's own arrays, given by local number."""
+    def naming(self, own: Mask, ground: Ground, plan_number: int, covered: Ground) -> "Checkpoint":
+        """Return it as that of some of a ground's own arrays, given by local number.
+
+        Its writer locates with the arrays of the ground that its epoch has `covered`.
+        """
         if ground.site_numbers is None:
             return replace(self, plan_number=plan_number)
-        has_all = plan_number == ground.assignment.plan
+        has_all, arrays = plan_number == ground.assignment.plan, np.arange(len(ground.site_numbers))
         return replace(
             self,
             plan_number=plan_number,
             arrays=_packed_ground(ground),
             own=_as_bits(np.flatnonzero(own)),
+            unread=_as_bits(arrays[~(ground.reads(arrays) & covered.reads(arrays))]),
             owns_from=ground.assignment.owns_from if has_all else UNNUMBERED,
         )
 
@@ -199,8 +209,10 @@ def last_checkpoints(
 
     That is in the ground's local numbers. Besides the group's entries, it has those of its writer's margin
     which the ground reads, since a correction may owe a look to any report of an event.
+    Its `unread` are among all the arrays that the ground numbers.
     """
     site_numbers = arrays if ground.site_numbers is None else ground.site_numbers[arrays]
+    count = ground.num_site_arrays if ground.site_numbers is None else len(ground.site_numbers)
     scopes = [(scope, packed, k) for packed in stored.values() for k, scope in enumerate(_scopes(packed))]
     for scope, packed, k in sorted(scopes, key=lambda each: -each[0].plan_number):
         if len(arrays) and (named := _names(scope, site_numbers)).any():
@@ -208,7 +220,12 @@ def last_checkpoints(
             numbers, own = _scope(scope, max(ground.num_site_arrays, int(site_numbers.max()) + 1))
             numbers = ground.local(numbers)
             wanted = np.isin(numbers, arrays[named]) | (~own & ground.reads(numbers))
-            yield arrays[named], (whole, *whole.former)[k].renumbered(np.where(wanted, numbers, NO_ROW))
+            found = (whole, *whole.former)[k]
+            read = numbers[~found.were_unread(np.arange(len(numbers)))]
+            unread = np.ones(count, np.bool_)
+            unread[read[read < len(unread)]] = False
+            found = replace(found, unread=np.packbits(unread).tobytes())
+            yield arrays[named], found.renumbered(np.where(wanted, numbers, NO_ROW))
             arrays, site_numbers = arrays[~named], site_numbers[~named]
     if len(arrays):
         yield arrays, None if stored else Checkpoint()
