@@ -259,8 +259,6 @@ class Core:
         """Take a record of its part's."""
         if record.term == self._term:
             self._follower.hear(outcome.verdicts)
-        # The core can work on the entry's reports while the node writes its lines to the clients.
-        self.offer_news()
 
     def offer_news(self) -> None:
         """Send what the log has brought, unless that can wait."""

@@ -66,7 +66,10 @@ class FeedTail:
         self._archive_turn = asyncio.Lock()
         """It keeps all but one of these reads out of the queue of the archive's other readers."""
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._untold: list[PackedLines] = []
+        """Those of the entry that is being applied."""
         replica.observers.append(self._observe)
+        replica.after_entry.append(self._tell_lines)
 
     def resolve(self, text: str) -> int:
         """Return the place in the feed that a client's cursor names."""
@@ -126,23 +129,33 @@ class FeedTail:
         return revisions[event][-1] if event in revisions else None
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
-        self.num_token_changes += isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
+        is_token = isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
+        if is_token or outcome.regions is not None:
+            self._tell_lines()
+            self.num_token_changes += is_token
         if outcome.regions is not None:
             for listener in list(self.listeners):
                 listener.regions(outcome.regions)
         if outcome.lines:
-            stretch, statuses = self._stretch(outcome.lines), outcome.lines.statuses().tobytes()
-            for listener in list(self.listeners):
-                try:
-                    listener.lines(stretch)
-                except Unavailable:
-                    listener.cut_off()  # Its clients resume from their cursors, once the segment has come.
-            if self._presence.ready:
-                published_s = float(outcome.lines.heads["published_s"][0])
-                self._metrics.delivery.observe(self._presence.now_s() - published_s)
-            for status in set(statuses):
-                self._metrics.lines.labels(STATUSES[status]).inc(statuses.count(status))
-            self._forget()
+            self._untold.append(outcome.lines)
+
+    def _tell_lines(self) -> None:
+        """Hand on an entry's lines together, since a stretch costs far more than its lines do."""
+        if not (untold := self._untold):
+            return
+        first, last = (untold[end].heads["cursor"].item(end) for end in (0, -1))
+        lines, self._untold = self._feed.lines.between(first - 1, last), []
+        stretch, statuses = self._stretch(lines), lines.statuses().tobytes()
+        for listener in list(self.listeners):
+            try:
+                listener.lines(stretch)
+            except Unavailable:
+                listener.cut_off()  # Its clients resume from their cursors, once the segment has come.
+        if self._presence.ready:
+            self._metrics.delivery.observe(self._presence.now_s() - lines.heads["published_s"].item(0))
+        for status in set(statuses):
+            self._metrics.lines.labels(STATUSES[status]).inc(statuses.count(status))
+        self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:
         return Stretch(lines, self._with_earlier, self._array_names)
