@@ -11,3 +11,8 @@ About 870 compiled functions ran with no bounds checks, and [one of them ended a
 The guess was that this would cost the locator a fifth of its speed or more. [Timed in turn](cost-of-the-fixes.md), it cost about 1% in the median run. The first compile took 105 s for 91 s.
 
 The checks let a negative index count from the end, as NumPy does. `NUMBA_BOUNDSCHECK` overrules them, so it is now part of the cache's digest. Before, it did nothing with a warm cache.
+
+## One exception
+
+The checks kept the 24 lanes of `_eliminate`, in `calibrate/solve/elimination.py`, from being vectorised. Without them a district's covariance took 7.1 s for 18.8 s, with the same sigmas.
+So that kernel alone is unchecked. Its three indexes are the same for a whole solve, and `check_indexes` tests them once.

@@ -1,7 +1,7 @@
 """The ways in which hot loops are compiled.
 
-All of them check each index, as NumPy does. A wrong one would otherwise end the process, or change another
-table's memory and go unnoticed.
+They check each index, as NumPy does, unless their names say otherwise. A wrong one would end the process, or
+change another table's memory and go unnoticed.
 """
 
 from collections.abc import Callable
@@ -39,8 +39,18 @@ def brief(function: _Function) -> _Function:
     return _cached(function, nogil=False)
 
 
-def _cached(function: _Function, nogil: bool = True, **options: Any) -> _Function:
-    dispatcher = numba.njit(nogil=nogil, error_model="numpy", boundscheck=True, **options)(function)
+def compiled_unchecked(function: _Function) -> _Function:
+    """Like `compiled`, for a loop that checks would keep from being vectorised. Its callers check instead."""
+    return _cached(function, boundscheck=False)
+
+
+def inlined_unchecked(function: _Function) -> _Function:
+    """Like `inlined`, for the steps of such a loop."""
+    return link_into_callers(function, forceinline=True, boundscheck=False)
+
+
+def _cached(function: _Function, nogil: bool = True, boundscheck: bool = True, **options: Any) -> _Function:
+    dispatcher = numba.njit(nogil=nogil, error_model="numpy", boundscheck=boundscheck, **options)(function)
     dispatcher._cache = DigestCache(dispatcher)
     return cast(_Function, dispatcher)
 
@@ -53,13 +63,13 @@ def inlined(function: _Function) -> _Function:
     return link_into_callers(function, forceinline=True)
 
 
-def link_into_callers(function: _Function, *, forceinline: bool) -> _Function:
+def link_into_callers(function: _Function, *, forceinline: bool, boundscheck: bool = True) -> _Function:
     """Let compiled code call the function, with no reference counts."""
     options = {
         "_nrt": False,
         "no_cfunc_wrapper": True,
         "error_model": "numpy",
-        "boundscheck": True,
+        "boundscheck": boundscheck,
         "forceinline": forceinline,
     }
     function.jit_options = options  # type: ignore[attr-defined]  # for the cache's digest

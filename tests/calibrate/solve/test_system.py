@@ -6,6 +6,7 @@ import pytest
 from bench.alternatives.stitchers import Joint, region_jacobians, written_out
 from bench.geometry_problem import spoiled
 from soundfix.calibrate.solve.descent import advanced
+from soundfix.calibrate.solve.elimination import check_indexes
 from soundfix.calibrate.solve.priors import priors
 from soundfix.calibrate.solve.stages import joint_weighting, refine, refine_system
 from soundfix.calibrate.solve.system import System, count_unknowns, split
@@ -130,3 +131,16 @@ def test_lanes_are_solved_as_each_would_be_alone(problem):
     apart = together[:, 0] - alone
     assert apart @ system.multiply(apart) < 1e-9 * alone @ system.multiply(alone)
     assert not together[:, 1].any()
+
+
+@pytest.mark.parametrize("row", [-1, 10**6])
+def test_an_index_beyond_its_table_is_refused_before_the_unchecked_kernel_runs(problem, row):
+    System(in_one_region(problem), workers := InProcess())
+    (evidence,) = workers.call(lambda region: region._evidence, [()])
+    counts = len(problem.clocks), len(problem.air)
+    check_indexes(evidence, *counts)
+    for column in (evidence.node, evidence.sounds["air"], evidence.observations["sound"]):
+        right, column[-1] = column[-1], row
+        with pytest.raises(IndexError):
+            check_indexes(evidence, *counts)
+        column[-1] = right

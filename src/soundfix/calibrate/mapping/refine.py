@@ -71,6 +71,8 @@ class _Order:
     """Its clocks were tracked from few sounds."""
     inherited: Table | None
     """The placements as they stand, if their priors from before a restart are to be tested."""
+    may_be_moving: bool = False
+    """It is not assessed if it changes the frame's shape much, since another pass must then follow."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -132,11 +134,11 @@ class Refiner:
             due_s = now_s + _SLOWNESS_ALLOWED * alone.spent_s
             self._aside = _Aside(job, self._workers.start(_solve_if_borne_out, order), due_s)
             return []
+        order = replace(order, may_be_moving=assessed and self._may_be_moving(job))
         if (answer := _solve_if_borne_out(order, self._workers, effort)) is None:
             return self._refine_freely(frame, now_s, effort)
-        _charge(effort, order, answer.num_iterations)
-        if assessed and self._is_still_moving(job, answer):
-            answer = replace(answer, uncertainty=None)
+        _charge(effort, replace(order, assessed=answer.uncertainty is not None), answer.num_iterations)
+        if assessed and answer.uncertainty is None:
             working_map.call_for_passes(frame, 1, job.placements)
         self._adopt(job, answer)
         arrays = working_map.placements["array"][job.placements].astype(np.int64)
@@ -158,21 +160,15 @@ class Refiner:
         self._working_map.disinherit(self._working_map.frame_of_placements() == frame)
         return self.refine(frame, now_s, effort)
 
-    def _is_still_moving(self, job: Job, answer: _Answer) -> bool:
-        """Return whether a new frame needs another pass, since this solve has changed its shape much.
-
-        Its sounds were matched by the old shape, so they hold it part of the way there. No sigma shows that.
-        """
+    def _may_be_moving(self, job: Job) -> bool:
+        """Return whether this solve, which is to be a new frame's last, may yet call for another pass."""
         if (
             self._working_map.placements["shown"][job.placements].any()
             or len(job.placements) < _BENDING_ARRAYS
         ):
             return False
-        before, after = (each.poses["position_m"][:, :2] @ [1, 1j] for each in (job.problem, answer.fitted))
-        moved_m = np.abs(np.polyval(np.polyfit(before, after, 1), before) - after)
         self._num_last_passes[job.frame] += 1
-        is_patient = self._num_last_passes[job.frame] <= _MOST_FURTHER_PASSES
-        return is_patient and bool((np.quantile(moved_m, _MOVING_QUANTILES) > _MOVING_M).any())
+        return self._num_last_passes[job.frame] <= _MOST_FURTHER_PASSES
 
     def _adopt(self, job: Job, answer: _Answer) -> None:
         fitted, placements = answer.fitted, self._working_map.placements
@@ -341,7 +337,9 @@ def _solve_if_borne_out(
         poses = order.problem.poses.copy()
         for name in SIGMAS:
             poses[name] = np.inf
-        answer = _solve(replace(order, problem=replace(order.problem, poses=poses)), workers)
+        answer = _solve(
+            replace(order, problem=replace(order.problem, poses=poses), may_be_moving=False), workers
+        )
         _charge(effort or Effort(), order, answer.num_iterations)
         found = answer.uncertainty
         assert found is not None
@@ -366,7 +364,8 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         solutions["refine"] = stages.refine(shifted, workers)
         fitted, counted = solutions["refine"].fitted, [*counted, solutions["refine"]]
     fitted = _in_old_metres(problem, fitted)
-    uncertainty = assess(fitted, 0, workers) if order.assessed else None
+    is_last = order.assessed and not (order.may_be_moving and _is_still_moving(problem, fitted))
+    uncertainty = assess(fitted, 0, workers) if is_last else None
     if uncertainty and abs(uncertainty.crest_share - fitted.crest_share) > _CREST_CHANGE:
         solutions["refine"] = stages.refine(replace(fitted, crest_share=uncertainty.crest_share), workers)
         fitted, counted = _in_old_metres(problem, solutions["refine"].fitted), [*counted, solutions["refine"]]
@@ -379,6 +378,16 @@ def _solve(order: _Order, workers: Workers | None = None) -> _Answer:
         uncertainty,
         sum(solution.num_iterations + 1 for solution in counted),
     )
+
+
+def _is_still_moving(problem: Problem, fitted: Problem) -> bool:
+    """Return whether a solve has changed a frame's shape much.
+
+    Its sounds were matched by the old shape, so they hold it part of the way there. No sigma shows that.
+    """
+    before, after = (each.poses["position_m"][:, :2] @ [1, 1j] for each in (problem, fitted))
+    moved_m = np.abs(np.polyval(np.polyfit(before, after, 1), before) - after)
+    return bool((np.quantile(moved_m, _MOVING_QUANTILES) > _MOVING_M).any())
 
 
 def _in_old_metres(problem: Problem, fitted: Problem) -> Problem:

@@ -21,9 +21,8 @@ from soundfix.calibrate.solve.measurement import (
 )
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.compiler.small_matrices import invert
-from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, compiled_unchecked, inlined_unchecked
 
 _NUM_SHARED = AIR_SIZE + NUM_LATENESS_TERMS
 # Only so that a sound which its rows leave free has an inverse. Stiffer, it would slow the site's bending.
@@ -56,6 +55,19 @@ def invert_sounds(starts: Ints, rows: Rows, covariance: Floats) -> None:
                 covariance[j, a, b] = matrix[a, b]
 
 
+def check_indexes(evidence: Evidence, num_nodes: int, num_air: int) -> None:
+    """Raise IndexError unless `eliminate`, which checks nothing, would stay within its tables."""
+    for name, index, count in (
+        ("node", evidence.node, num_nodes),
+        ("row of air", evidence.sounds["air"], num_air),
+        ("sound", evidence.observations["sound"], len(evidence.sounds)),
+    ):
+        if len(index) and not 0 <= index.min() <= index.max() < count:
+            raise IndexError(f"a solve names a {name} that it does not have")
+    if (np.diff(evidence.observations["sound"]) < 0).any():
+        raise IndexError("a solve's observations are not in order of sound")
+
+
 def eliminate(
     evidence: Evidence, first_air: int, rows: Rows, covariance: Floats, step: Floats, errors: bool
 ) -> tuple[Floats, Floats]:
@@ -72,7 +84,7 @@ def eliminate(
     return gradient.reshape(step.shape), answer.reshape(-1, 4, *lanes)
 
 
-@compiled
+@compiled_unchecked
 def _eliminate(
     evidence: Evidence,
     first_air: int,
@@ -162,13 +174,13 @@ def _eliminate(
     return gradient, answer
 
 
-@kernel
+@inlined_unchecked
 def _at(first: int, row: int, lane: int, width: int) -> np.uint64:
     """Unsigned, so that no index is checked for counting from the end."""
     return np.uint64((first + row) * width + lane)
 
 
-@kernel
+@inlined_unchecked
 def _column(step: Floats, n: int, k: int, width: int) -> tuple[float, ...]:
     return (
         step[_at(n, 0, k, width)],
@@ -182,14 +194,14 @@ def _column(step: Floats, n: int, k: int, width: int) -> tuple[float, ...]:
     )
 
 
-@kernel
+@inlined_unchecked
 def _dot6(by: tuple[float, ...], values: Floats, k: int, width: int) -> float:
     air = by[0] * values[k] + by[1] * values[width + k] + by[2] * values[2 * width + k]
     late = by[3] * values[3 * width + k] + by[4] * values[4 * width + k] + by[5] * values[5 * width + k]
     return float(air + late)
 
 
-@kernel
+@inlined_unchecked
 def _eight(by: Singles, i: int, k: int) -> tuple[float, ...]:
     return (
         by[i, k, 0],
@@ -203,12 +215,12 @@ def _eight(by: Singles, i: int, k: int) -> tuple[float, ...]:
     )
 
 
-@kernel
+@inlined_unchecked
 def _six(by: Singles, i: int) -> tuple[float, ...]:
     return by[i, 0], by[i, 1], by[i, 2], by[i, 3], by[i, 4], by[i, 5]
 
 
-@kernel
+@inlined_unchecked
 def _four(by: Singles, i: int) -> tuple[float, ...]:
     return by[i, 0, 0], by[i, 0, 1], by[i, 1, 0], by[i, 1, 1]
 

@@ -8,7 +8,7 @@ import numpy as np
 from scipy import sparse
 
 from soundfix.calibrate.solve.coarse_space import NUM_MODES, reduce_to_modes
-from soundfix.calibrate.solve.elimination import diagonal_blocks, eliminate, invert_sounds
+from soundfix.calibrate.solve.elimination import check_indexes, diagonal_blocks, eliminate, invert_sounds
 from soundfix.calibrate.solve.measurement import (
     AIR_SIZE,
     NODE_SIZE,
@@ -50,6 +50,7 @@ class Region:
         self._evidence, self._lowering_rad = survey(
             self._sounds, starts, heard, state.nodes, self._outdoors, self._crest_share
         )
+        check_indexes(self._evidence, len(state.nodes), len(state.air))
         self._first_air = NODE_SIZE * len(state.nodes)
         self._still = np.zeros(self._first_air + AIR_SIZE * len(state.air) + len(state.lateness))
         self._pose, self._path = state.nodes["pose"][self._evidence.node], np.zeros(0, np.int64)
@@ -160,6 +161,8 @@ class Region:
         return self._sounds, residuals
 
     def _eliminate(self, rows: Rows, step: Floats, errors: bool) -> tuple[Floats, Floats]:
+        if len(step) != len(self._still):
+            raise IndexError("a step does not have one row for each of the region's unknowns")
         return eliminate(self._evidence, self._first_air, rows, self._covariance, step, errors)
 
 
