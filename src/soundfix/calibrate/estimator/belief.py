@@ -39,6 +39,8 @@ PLACED = np.dtype(
         ("tie", "i8"),  # the row of the survey at which it stands, or NO_ROW
         ("prior_m", "f8", 3),  # the height is NaN without an altitude
         ("prior_sigma_m", "f8"),
+        ("tied_s", "f8"),  # when that tie was taken, or -inf
+        ("hung_s", "f8"),  # when a crew last hung it afresh, perhaps on another tree; or -inf
         ("compass_rad", "f8"),  # NaN without one
         ("spot", "i8"),  # placements with one number here stand in one place,
         ("link", "i8"),  # and those with one number here have one lag
@@ -225,7 +227,7 @@ def new_label(placements: Table, column: str, array: int) -> int:
 
 def stand_at(placements: Table, ties: Table) -> None:
     """Give placements the priors of some ties' spots. A compass is its own array's, so it is left out."""
-    for name in ("tie", "prior_m", "prior_sigma_m", "spot"):
+    for name in ("tie", "prior_m", "prior_sigma_m", "tied_s", "spot"):
         placements[name] = ties[name]
 
 

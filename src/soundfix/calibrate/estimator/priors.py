@@ -28,11 +28,9 @@ from soundfix.calibrate.estimator.belief import (
 )
 from soundfix.calibrate.estimator.gaussians import correlation, inverse
 from soundfix.calibrate.estimator.laws import wrapped
+from soundfix.calibrate.estimator.places import place_covariances_m2
 from soundfix.model.arrays import Floats, Ints
-from soundfix.model.calibration import NO_ROW
-from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
 
-_SAME_SPOT_SIGMA_M = 0.3  # An array that is hung again on its own tree is not exactly where it was.
 _SAME_LINK_SHARE = 1e-3  # of a lag's variance, which differs between placements with one link
 _UNKNOWN_LEVEL_M = 300.0  # Altitudes give the ground's level, so with them it has no prior of its own.
 
@@ -121,27 +119,11 @@ class Prior:
         return np.tensordot(self._patch.learned.shares.get(block.name, block.shares), block.covariances, 1)
 
     def _places(self) -> _Block:
-        """A tie's error is Student's, so its variance is the one expected from where its array stands."""
-        options, placements = self._patch.options.priors, self._patch.placements
-        ties_m, is_tied = placements["prior_m"][:, :2], placements["tie"] != NO_ROW
-        misses_m2 = (np.square(placements["state"][:, :2] - ties_m) + placements["own_variance"][:, :2]).sum(
-            1
-        )
-        stated_m2 = (options.tie_margin * placements["prior_sigma_m"]) ** 2
-        sigmas_m = np.sqrt((options.tie_dof * stated_m2 + misses_m2) / (options.tie_dof + 2))
-        own = np.equal.outer(placements["spot"], placements["spot"]) * np.outer(sigmas_m, sigmas_m)
-        bias_m = is_tied * bias_sigma_m(SIGMAS_68 * placements["prior_sigma_m"])
-        field_m, scale_m = options.tie_field
-        shared = 1 + (field_m / bias_sigma_m(np.inf)) ** 2 * correlation(ties_m, scale_m)
-        covariance = own + _SAME_SPOT_SIGMA_M**2 * np.eye(len(own)) + shared * np.outer(bias_m, bias_m)
-        strain_m, scale_m = options.strain_field
-        strained = covariance + strain_m**2 * (1 + correlation(ties_m, scale_m)) / 2 * np.outer(
-            is_tied, is_tied
-        )
+        options = self._patch.options.priors
         return _Block(
             np.append(self._placement_index(), self._placement_index() + 1),
-            ties_m.T.ravel(),
-            [block_diag(each, each) for each in (covariance, strained)],
+            self._patch.placements["prior_m"][:, :2].T.ravel(),
+            [block_diag(each, each) for each in place_covariances_m2(self._patch)],
             "ties",
             (1 - options.strain_share, options.strain_share),
         )
