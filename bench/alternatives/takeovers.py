@@ -1,9 +1,10 @@
-"""Who takes over from a lost leader: a hot standby, or a cold core that replays the last seconds.
+"""Who takes over from a lost leader: a hot or a warm standby, or a cold core that replays the last seconds.
 
     python -m bench.alternatives.takeovers WORLD... [--ways none hot replay-6-3 habits-3-0 ...]
 
 none        No leader is lost.
-hot         The successor has located all along, as the product's standby has.
+hot         The successor has located all along, as the standby of a light load has.
+warm        It has built its tracks from the feed's lines, as that of a heavy load has.
 young-T     It was cold until T seconds before, as at a second loss soon after a first.
 replay-W-C  It was cold until now. It replays W seconds, and leaves out the sounds of the first C.
 habits-W-C  The same, but it is given what the leader had learned of each array, as a checkpoint could.
@@ -33,17 +34,18 @@ from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
 
 STEP_S, GAP_S, EVERY_S, FIRST_S = 0.04, 0.4, 8.0, 20.0
-WAYS = ["none", "hot", "young-3", "replay-6-3", "replay-3-0", "habits-3-0"]
+WAYS = ["none", "hot", "warm", "young-3", "replay-6-3", "replay-3-0", "habits-3-0"]
 
 
 def play(world, calibration, way, losses_s):
-    """Return the feed, and the CPU time of each takeover."""
+    """Return the feed, the CPU time of each takeover, and the leader's and the standby's in all."""
     name, *numbers = way.split("-")
-    defaults = site_module._REPLAY_S, tracks.CUT_SHORT_S
+    defaults = site_module.REPLAY_S, tracks.CUT_SHORT_S
     if name in ("replay", "habits"):
-        site_module._REPLAY_S, tracks.CUT_SHORT_S = map(float, numbers)
-    early_s = {"hot": np.inf, "young": float(numbers[0]) if numbers else 0}.get(name, -np.inf)
-    history, feed, costs_s = MemoryHistory(world.reports), [], []
+        site_module.REPLAY_S, tracks.CUT_SHORT_S = map(float, numbers)
+    early_s = {"hot": np.inf, "warm": np.inf, "young": float(numbers[0]) if numbers else 0}.get(name, -np.inf)
+    duty.HEAVY_HZ = 0.0 if name == "warm" else np.inf
+    history, feed, costs_s, cpu_s = MemoryHistory(world.reports), [], [], np.zeros(2)
     leader, standby = sites = [Site(world.roster, history, Never()) for _ in range(2)]
     for site in sites:
         site.adopt(1, calibration)
@@ -65,15 +67,17 @@ def play(world, calibration, way, losses_s):
         if batch := leader.decide(now_s):
             history.commit(batch)
             feed += batch.revisions
+        led_s = time.thread_time()
         if lost:
-            costs_s.append(time.thread_time() - began_s)
+            costs_s.append(led_s - began_s)
             standby.stand_by()
         standby.is_spare = now_s + early_s < due_s[0]
         standby.decide(now_s)
+        cpu_s += (led_s - began_s, time.thread_time() - led_s) if now_s > losses_s[0] else 0
         if name == "habits":
             elder.step(reports, now_s)
-    site_module._REPLAY_S, tracks.CUT_SHORT_S = defaults
-    return feed, costs_s
+    site_module.REPLAY_S, tracks.CUT_SHORT_S = defaults
+    return feed, costs_s, cpu_s
 
 
 def inherit(held, elder):
@@ -126,11 +130,11 @@ def main():
         calibration = learned_calibration(world)
         losses_s = np.arange(world.header.start + FIRST_S, world.header.end - 5, EVERY_S)
         for way in options.ways:
-            feed, costs_s = play(world, calibration, way, losses_s)
+            feed, costs_s, cpu_s = play(world, calibration, way, losses_s)
             cost_ms = 1000 * np.median(costs_s or [0])
-            print(
-                f"{folder.name} {way}: {score(world, feed, losses_s)}, takeover {cost_ms:.0f} ms", flush=True
-            )
+            leader_us, standby_us = 1e6 * cpu_s / np.sum(world.reports["received_s"] > losses_s[0])
+            print(f"{folder.name} {way}: {score(world, feed, losses_s)}, takeover {cost_ms:.0f} ms,", end=" ")
+            print(f"leader {leader_us:.0f} and standby {standby_us:.0f} µs a report", flush=True)
 
 
 if __name__ == "__main__":

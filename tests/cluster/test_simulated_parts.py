@@ -7,6 +7,7 @@ import pytest
 
 from soundfix.cluster.serving import feed
 from soundfix.simulator.truth import make_world
+from soundfix.site.parts import duty
 from tests.support.cluster.restless import Restless
 from tests.support.cluster.simulated_faults import DURATION_S, FAULTS, check_promises, new_cluster, play
 
@@ -21,8 +22,11 @@ RUNS = [*(("grove", seed) for seed in range(NUM_SEEDS)), *(("wide", seed) for se
 
 
 @pytest.mark.parametrize(("name", "seed"), RUNS)
-def test_every_promise_holds_while_parts_split_merge_and_move(monkeypatch, tmp_path, name, seed):
+@pytest.mark.parametrize("standbys", ["hot", "warm"])
+def test_every_promise_holds_while_parts_split_merge_and_move(monkeypatch, tmp_path, name, seed, standbys):
     world = WORLDS[name]()
+    if standbys == "warm":
+        monkeypatch.setattr(duty, "HEAVY_HZ", -1.0)
     monkeypatch.setattr(feed, "_RECENT_LINES", 8)
     with new_cluster(monkeypatch, tmp_path, world, seed, num_nodes=4) as cluster:
         cluster.trouble, restless = 0.05, Restless(cluster, most_parts=5)

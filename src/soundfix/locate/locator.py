@@ -5,6 +5,7 @@ change. It does not depend on how the stream is cut into calls.
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ from soundfix.locate.state.memory import (
     with_room,
 )
 from soundfix.locate.state.scene import Scene, lay_out, steady_arrays
+from soundfix.locate.state.told import Told, tabulate
 from soundfix.locate.stream import follow_rows, read_again
 from soundfix.locate.sustained.workspace import Workspace
 from soundfix.model.arrays import Ints, Mask, Table
@@ -147,16 +149,36 @@ class Locator:
         """Take `REPORT` rows in order of id, each at its `received_s`, and then let time run to `now_s`."""
         if not len(reports) and now_s < self._next_deadline_s:
             return []
+        return self._drive(reports, now_s)
+
+    def new_number(self) -> int:
+        """Return the number under which another locator's event will be proposed here."""
+        self._memory.scratch["last_number"] += 1
+        return int(self._memory.scratch["last_number"])
+
+    def follow(self, reports: Table, lines: Sequence[Told]) -> list[Proposal]:
+        """Take `REPORT` rows that another locator has made these lines of, for a third of the work of `step`.
+
+        The lines are in order of `after_id`. What is proposed stands for them, and is not for publishing.
+        """
+        told, told_ids = tabulate(lines, self._frames)
+        self._memory, scratch = self._memory._replace(told=told, told_ids=told_ids), self._memory.scratch
+        scratch["following"], scratch["next_told"] = True, 0
+        proposals = self._drive(reports, -math.inf)
+        scratch["following"] = False
+        return proposals
+
+    def ignored(self) -> dict[str, int]:
+        """Return how many reports were turned away, by cause."""
+        return {cause: int(self._memory.scratch[cause]) for cause in REFUSALS}
+
+    def _drive(self, reports: Table, now_s: float) -> list[Proposal]:
         memory, reports = self._memory, np.ascontiguousarray(self._numbering.reports(reports))
         clock_rows, times_s = self._clocks.read(reports)
         proposals = drive(self._scene, memory, self._workspace, reports, clock_rows, times_s, float(now_s))
         deadline_s = memory.deadlines["due_s"][0] if memory.scratch["num_deadlines"] else math.inf
         self._next_deadline_s = float(min(deadline_s, memory.scratch["sweep_s"]))
         return proposals
-
-    def ignored(self) -> dict[str, int]:
-        """Return how many reports were turned away, by cause."""
-        return {cause: int(self._memory.scratch[cause]) for cause in REFUSALS}
 
 
 def count_arrays(calibration: Calibration) -> int:

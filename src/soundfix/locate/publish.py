@@ -159,6 +159,8 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
         elif _is_ready(scene, memory, track):
             track["number"] = track["serial"]
         return
+    if memory.scratch["following"]:
+        return
     # No step comes near filling the outbox.
     if memory.scratch["num_proposed"] + MAX_MEMBERS >= len(memory.proposed):
         return

@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.locate.associate.drafts import gain_by_joining, window_s
 from soundfix.locate.associate.events import expire
 from soundfix.locate.associate.evidence import place_of_array
+from soundfix.locate.associate.following import take_told
 from soundfix.locate.associate.intake import admit, read
 from soundfix.locate.associate.search import search
 from soundfix.locate.associate.tracks import adopt, check, follow_up, join, move_frame, set_aside
@@ -18,6 +19,7 @@ from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_coming, fetch_track
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.kernels.reference import by_reference
+from soundfix.locate.state.deadlines import pop_deadline
 from soundfix.locate.state.memory import (
     AWAITED,
     NOBODY,
@@ -25,7 +27,6 @@ from soundfix.locate.state.memory import (
     Memory,
     at,
     expected_between,
-    pop_deadline,
 )
 from soundfix.locate.state.scene import Scene
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -55,7 +56,10 @@ def _advance(
     scratch, index = memory.scratch, first
     while scratch["num_proposed"] + PROPOSALS_PER_STEP <= len(memory.proposed):
         next_s = reports[index]["received_s"] if index < len(reports) else now_s
-        if scratch["num_deadlines"] and memory.deadlines[0]["due_s"] <= min(next_s, scratch["sweep_s"]):
+        if _is_line_due(memory, reports, index):
+            take_told(scene, memory, memory.told[scratch["next_told"]])
+            scratch["next_told"] += 1
+        elif scratch["num_deadlines"] and memory.deadlines[0]["due_s"] <= min(next_s, scratch["sweep_s"]):
             scratch["now_s"] = max(scratch["now_s"], memory.deadlines[0]["due_s"])
             serial = pop_deadline(memory)
             if serial < 0:
@@ -79,6 +83,15 @@ def _advance(
 
 
 @kernel
+def _is_line_due(memory: Memory, reports: Table, index: int) -> bool:
+    """Return whether a line that the locator has been told of comes before the report at `index`."""
+    if memory.scratch["next_told"] == len(memory.told):
+        return False
+    after_id = memory.told[memory.scratch["next_told"]]["after_id"]
+    return bool(index == len(reports) or after_id < reports[index]["id"])
+
+
+@kernel
 def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
     """Give a new report to the track that explains it best; failing a firm one, look for a new sound."""
     serial, gain = _best_track(scene, memory, heard)
@@ -88,6 +101,8 @@ def _explain(scene: Scene, memory: Memory, heard: Record) -> None:
         note_stray(scene, memory, heard)
     else:
         note_member(memory, heard)
+    if memory.scratch["following"]:
+        return
     if gain < scene.options["firm_odds"] and heard["usable"] and search(scene, memory, heard):
         if memory.drafts[1]["odds"] >= scene.options["publish_odds"]:
             clear_strays(memory, memory.drafts[1])

@@ -286,7 +286,7 @@ class Leader:
         if is_news(states, self._regions):
             self._regions, self._regions_changed = states, True
         self._unsettled.retract(heard_s, next_report_id, self.backfill.swept_id)
-        self._progress.append((heard_s, next_report_id))
+        self._progress.append((heard_s, self._tracks.reached_id(next_report_id)))
         while self._progress[1][0] < heard_s - OPEN_S:
             self._progress.popleft()
         if heard_s - self._checkpoint_s >= _CHECKPOINT_S:
@@ -321,7 +321,7 @@ class Leader:
 
     def _work_on_the_past(self, heard_s: float) -> None:
         self._invalidations.work(heard_s)
-        if not self._invalidations.is_reading:
+        if not (self._invalidations.is_reading or len(self._tracks.waiting)):
             self.backfill.work(heard_s)
         self._unsettled.work()
         # A correction gives up on an event that is revised meanwhile.
@@ -435,7 +435,10 @@ class Leader:
             self._dealer.deal(partial(self._live_arbiter.disown, self._disowned.pop()))
 
     def _inherit(self, track: Track) -> None:
-        if track.withdrawn:
+        if track.decided_s <= self._tracks.followed_s:
+            if not track.withdrawn:
+                self._dealer.deal(partial(self._live_arbiter.attach, track.proposal))
+        elif track.withdrawn:
             self._disowned.append(track.proposal)
         else:
             self._dealer.deal(partial(self._follow, track.proposal, track.solved), track.proposal.track)

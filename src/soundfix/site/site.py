@@ -10,14 +10,11 @@ import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from operator import attrgetter
-from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
-from soundfix.locate.locator import Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
@@ -34,7 +31,7 @@ from soundfix.site.feed.withdrawals import Withdrawn, without_withdrawn
 from soundfix.site.health.crowding import Crowding
 from soundfix.site.health.deafness import Deafness
 from soundfix.site.health.own_regions import OwnRegions, keepers, overloaded
-from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability, Survey
+from soundfix.site.health.reachability import LEAST_SKIP_S, Reachability
 from soundfix.site.health.regions import Regions
 from soundfix.site.jobs import Jobs
 from soundfix.site.leader import OPEN_S, Leader
@@ -43,36 +40,20 @@ from soundfix.site.parts.duty import Duty
 from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.parts.lateness import Lateness
 from soundfix.site.parts.local_history import LocalHistory
+from soundfix.site.parts.prepared import Prepared
+from soundfix.site.parts.rereading import REPLAY_S, REREAD_S, recent_past, standby_replay_s
+from soundfix.site.parts.told_lines import ToldLines
 from soundfix.site.parts.tracks import CUT_SHORT_S, Tracks
 from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.labels import Labels
 
-# A new core re-reads this much of the past, to find the tracks that were open. Sounds in the first
-# part of it are cut short, so their tracks are left to the backfill.
-_REREAD_S = 10.0
-_MOST_REREAD = 40_000  # More reports would take seconds, so a busier part reads only the next span.
-# A cold core that must lead at once reads this much. One that is to stand by reads as far back
-# as a locator remembers saws and known spots, but within the next bounds only about half a second's work.
-_REPLAY_S = 6.0
-_STANDBY_REPLAY_S = (4.0, 30.0)
-_STANDBY_REPLAY_REPORTS = 20_000
+_REPORTS_A_STEP = (
+    1000  # So many take about 50 ms, after which their lines leave and the node hears of the core.
+)
 _CHORES_S = 1.0
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_EPOCH = Epoch(0, Calibration())
 _NO_REPORTS = np.zeros(0, REPORT)
-
-
-class Prepared(NamedTuple):
-    """An epoch for one ground, with all that can be worked out from it beforehand."""
-
-    epoch: Epoch
-    ground: Ground
-    regions: Regions
-    keepers: dict[str, int]
-    survey: Survey | None
-    setting: Setting
-    renewed: Tracks | None
-    """If the ground has new local numbers: the locator with which the core begins again."""
 
 
 class Site:
@@ -115,8 +96,7 @@ class Site:
         self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
         self._chores_s = self._followed_s = -math.inf
         self.ground = Ground(assignment, len(roster.arrays))
-        self._history = LocalHistory(history, self.ground)
-        self._tracks = Tracks()
+        self._history, self._tracks = LocalHistory(history, self.ground), Tracks()
         self._prepared = Prepared(
             _NO_EPOCH, self.ground, Regions(_NO_EPOCH), {}, None, self._tracks.setting, None
         )
@@ -129,7 +109,7 @@ class Site:
         self._crowding: Crowding | None = None
         self._proposals: list[Proposal] = []
         """Those that the leader has yet to be given."""
-        self._begin(_REREAD_S)
+        self._begin(REREAD_S)
 
     def _begin(self, reread_s: float) -> None:
         """Make all that goes by local numbers, and queue the last reports."""
@@ -140,9 +120,8 @@ class Site:
         self._places.set_ties(self._read_ties)
         self._name_arrays()
         self._begin_reading(np.arange(len(self._roster.arrays)))
-        recent = _recent_past(self._history, self.next_report_id, reread_s)
-        if len(recent) > _MOST_REREAD:
-            recent = recent[recent["received_s"].searchsorted(recent["received_s"][-1] - _REPLAY_S) :]
+        recent = recent_past(self._history, self.next_report_id, reread_s)
+        self._duty.weigh(len(recent) / reread_s)
         self._unread, self._read_id = [recent], 0
         if len(recent):
             self._tracks.begin_at(float(recent["received_s"][0]))
@@ -153,9 +132,15 @@ class Site:
         return self._leader is not None and (self._leader.backfill.busy or self._leader.withdrawals.busy)
 
     @property
+    def located_id(self) -> int:
+        """That of the next report to locate. Unless it is `next_report_id`, call `decide` again at once."""
+        is_behind = self._tracks.is_behind(self._heard_s)
+        return self._tracks.reached_id(self.next_report_id) if is_behind else self.next_report_id
+
+    @property
     def settled(self) -> bool:
         """Whether everything that can be located so far has been, open tracks aside."""
-        return self._leader is not None and self._leader.settled and self._chores_s >= self._received_s
+        return self._leader is not None and self._leader.settled and self._has_caught_up()
 
     @property
     def is_cold(self) -> bool:
@@ -167,7 +152,7 @@ class Site:
         """Whether it has followed its own arrays' open sounds from their start, or nearly all of them."""
         whole_from_s = self._tracks.whole_from_s(self._own_arrays())
         has_heard = not len(whole_from_s) or np.median(whole_from_s) + OPEN_S - CUT_SHORT_S <= self._heard_s
-        return bool(has_heard) and not self.is_cold
+        return bool(has_heard) and self._tracks.is_prompt(self._heard_s)
 
     @property
     def needs_epoch(self) -> bool:
@@ -192,7 +177,7 @@ class Site:
         steady_until_s, awaited = self._reachability.outlook()
         if (site_numbers := self.ground.site_numbers) is not None:
             awaited = np.bincount(site_numbers[np.flatnonzero(awaited[: len(site_numbers)])]) > 0
-        if self._leader is None or self._chores_s < self._received_s:
+        if self._leader is None or not self._has_caught_up():
             return -math.inf, awaited
         return min(steady_until_s, self._leader.idle_until_s), awaited
 
@@ -257,7 +242,7 @@ class Site:
         """Say which reports do not count, and which arrays no region waits for. `absent` may be short."""
         earlier, self._withdrawals, self._absent = self._withdrawals, withdrawals, absent
         if self._leader and withdrawals != earlier:
-            self._leader.withdraw(self._local_withdrawals(), self.next_report_id)
+            self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
 
     def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
         """Replace the ties. Until an epoch places their arrays, they give a sound its rough area."""
@@ -268,14 +253,16 @@ class Site:
         """Continue the part's feed from where history says it ends."""
         self.receive(_NO_REPORTS)
         self._published.abandon_draft()
+        self._resume(REPLAY_S)
+        self._tracks.add(self._take_unread())
         self._follow_leader()
-        self._resume(_REPLAY_S)
-        self._locate(self._take_unread())
+        self._witnessed(self._tracks.follow() if self._tracks.told else self._tracks.step(self._heard_s))
+        self._tracks.told = None
         jobs = Jobs(self._history, self._executor, self._workers, self._epoch)
         self._leader = Leader(
             self._roster, self.ground, jobs, self._labels, self._spans, self._published, self._tracks
         )
-        self._leader.withdraw(self._local_withdrawals(), self.next_report_id)
+        self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
         self._take_over(self._leader)
         published = [each for states in self._history.head().regions.values() for each in states]
         self._deafness, self._crowding = Deafness(published), Crowding(published)
@@ -291,14 +278,19 @@ class Site:
         self._keep_duty(now_s)
         read_s, reports = self._heard_s, self._take_unread()
         self._keep_time(reports, now_s)
+        (tracks := self._tracks).add(reports)
+        if not self._leader and (self._duty.is_heavy or abs(now_s - self._followed_s) >= _FOLLOW_S):
+            self._followed_s = now_s
+            self._follow_leader()
         # The node of a site's only part refuses reports instead.
-        may_skip = len(reports) and not (self.ground.is_whole or self._instant)
-        if may_skip and self._lateness.must_skip(now_s, float(reports["received_s"][0])):
-            self._tracks.begin_at(self._heard_s)
+        may_skip = len(tracks.waiting) and not (self.ground.is_whole or self._instant)
+        most = math.inf if self._instant else _REPORTS_A_STEP
+        if may_skip and self._lateness.must_skip(now_s, tracks.reached_s(now_s)):
+            tracks.skip(self._heard_s)
             if self._leader:
                 self._leader.skip(self.next_report_id)
                 self._lateness.note_gap(now_s)
-        elif (proposals := self._locate(reports)) and self._leader:
+        elif (proposals := self._witnessed(tracks.step(self._heard_s, most))) and self._leader:
             self._proposals += proposals
         if self._leader:
             self._leader.note(reports, read_s)
@@ -324,16 +316,16 @@ class Site:
         if leader:
             leader.backfill.holds_old = self.holds_old_debts
             leader.begin(None if self._instant else now_s)
-        elif abs(now_s - self._followed_s) >= _FOLLOW_S:
-            self._followed_s = now_s
-            self._follow_leader()
         self.locate(now_s)
         if leader:
             leader.publish(self._proposals)
             self._proposals = []
         if abs(now_s - self._chores_s) >= _CHORES_S:
             self._do_chores(now_s)
-        return leader.finish(now_s, self._heard_s) if leader else None
+        return leader.finish(now_s, self._tracks.reached_s(self._heard_s)) if leader else None
+
+    def _has_caught_up(self) -> bool:
+        return self._chores_s >= self._received_s and not len(self._tracks.waiting)
 
     def _renumber(self, ground: Ground, tracks: Tracks) -> None:
         self.stand_by()
@@ -342,7 +334,7 @@ class Site:
         self.ground = ground if is_current else Ground(now.assignment, now.num_site_arrays, ground)
         self._tracks = tracks
         self._history.cover(self.ground)
-        self._begin(_REPLAY_S)
+        self._begin(REPLAY_S)
 
     def _cover(self, ground: Ground) -> None:
         earlier, self.ground = self.ground, ground
@@ -354,7 +346,7 @@ class Site:
             self._tracks.begin_at(max(self._heard_s, self._handed_s), arrays)
             self._chores_s = -math.inf
         if self._leader:
-            self._leader.withdraw(self._local_withdrawals(), self.next_report_id)
+            self._leader.withdraw(self._history.localised(self._withdrawals), self.next_report_id)
             self._take_over(self._leader)
 
     def _take_over(self, leader: Leader) -> None:
@@ -382,14 +374,6 @@ class Site:
     def _own_arrays(self) -> Ints:
         return np.flatnonzero(self.ground.owns(np.arange(len(self._roster.arrays))))
 
-    def _local_withdrawals(self) -> Sequence[Withdrawn]:
-        return [
-            msgspec.structs.replace(each, number=int(self.ground.local(np.array([each.number]))[0]))
-            if each.column == "array" and each.number >= 0 and not self.ground.is_whole
-            else each
-            for each in self._withdrawals
-        ]
-
     def _keep_time(self, reports: Table, now_s: float) -> None:
         # A core that has fallen behind must not take reports still on their way to it for silence.
         self._heard_s = max(self._heard_s, self._handed_s)
@@ -409,19 +393,25 @@ class Site:
         if may_be_cold and not self.is_cold:
             self._tracks.go_cold()
         elif self.is_cold and not may_be_cold:
-            self._resume(
-                float(np.clip(_STANDBY_REPLAY_REPORTS / (self._duty.load_hz + 1), *_STANDBY_REPLAY_S))
-            )
+            self._resume(standby_replay_s(self._duty.load_hz))
 
     def _resume(self, span_s: float) -> None:
         """If it is cold, find the open tracks again from the last reports that it has taken note of."""
         if self.is_cold:
-            recent = _recent_past(self._history, self._read_id, span_s)
+            recent = recent_past(self._history, self._read_id, span_s)
             self._tracks.resume(float(recent["received_s"].min(initial=self._heard_s)))
-            self._locate(recent)
+            self._tracks.add(recent)
 
     def _follow_leader(self) -> None:
-        self._published.follow()
+        taken, tracks = self._published.follow(), self._tracks
+        if self.is_cold or not (self._duty.is_heavy and self._published.has_begun) or self._instant:
+            tracks.told = None
+        elif tracks.told:
+            tracks.told.add(taken.lines if taken else [], self._labels.is_home)
+        elif len(tracks.waiting):
+            tracks.told = ToldLines(tracks.locator.new_number)
+            since_s = max(tracks.reached_s(self._heard_s), self._heard_s - REREAD_S) - CUT_SHORT_S
+            tracks.told.add(self._published.between(since_s, self._heard_s), self._labels.is_home)
         stored = self._history.head().checkpoints
         if stored.get(self.ground.part) != self._checkpoint:
             self._checkpoint = stored.get(self.ground.part)
@@ -436,7 +426,7 @@ class Site:
             return reports
         self._labels.extend(reports)
         self._heard_s = max(self._heard_s, float(reports["received_s"][-1]))
-        if len(reports := without_withdrawn(reports, self._local_withdrawals())):
+        if len(reports := without_withdrawn(reports, self._history.localised(self._withdrawals))):
             self._hear(reports)
         return reports
 
@@ -447,8 +437,7 @@ class Site:
         if self._deafness:
             self._deafness.hear(reports)
 
-    def _locate(self, reports: Table) -> list[Proposal]:
-        proposals = self._tracks.step(reports, self._heard_s)
+    def _witnessed(self, proposals: list[Proposal]) -> list[Proposal]:
         self._reachability.witness(proposals, self._epoch)
         if self._deafness:
             self._deafness.witness(proposals)
@@ -457,10 +446,10 @@ class Site:
         return proposals
 
     def _do_chores(self, now_s: float) -> None:
-        self._chores_s, epoch = now_s, self._epoch
+        self._chores_s, epoch, reached_s = now_s, self._epoch, self._tracks.reached_s(self._heard_s)
         self._labels.trim(self._heard_s)
         self._tracks.forget(self._heard_s)
-        self._bursts.advance(self._heard_s, len(self._roster.arrays), epoch)
+        self._bursts.advance(reached_s, len(self._roster.arrays), epoch)
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), epoch)
         present = ~widened(self.ground.mask(self._absent)[: len(reachable)], len(reachable))
         present &= self.ground.reads(np.arange(len(reachable)))
@@ -482,7 +471,7 @@ class Site:
         )
         if self._leader:
             verdicts = self._reachability.verdicts(self.next_report_id)
-            self._leader.do_chores(self._heard_s, own, states, verdicts, self.next_report_id)
+            self._leader.do_chores(reached_s, own, states, verdicts, self.next_report_id)
         else:
             self._published.age(self._heard_s)
             if self._tracks.recent or self.is_cold:
@@ -497,13 +486,3 @@ class Site:
         kept = {name for name, is_own in zip(keepers, own.tolist(), strict=True) if is_own}
         num_present = len(self._site_roster.arrays) - int(np.count_nonzero(self._absent))
         return self._own_regions.divide(judged, kept, published, num_present, now_s)
-
-
-def _recent_past(history: History, stop_id: int, span_s: float) -> Table:
-    """Return the reports received in this span up to the site's newest."""
-    newest = history.reports_by_id(max(0, stop_id - 1), stop_id)
-    if not len(newest):
-        return newest
-    since_s = float(newest["received_s"][0]) - span_s
-    around = history.reports_around(since_s, since_s + 2 * span_s)
-    return around[(around["received_s"] >= since_s) & (around["id"] < stop_id)]

@@ -30,7 +30,8 @@ from soundfix.cluster.roles.priorities import yield_to_node
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.site.parts.ground import Ground
-from soundfix.site.site import Prepared, Site
+from soundfix.site.parts.prepared import Prepared
+from soundfix.site.site import Site
 from soundfix.site.warm import warm_up
 from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.blocks import ArchiveDamaged
@@ -94,6 +95,8 @@ class CoreHost:
     @property
     def wait_s(self) -> float:
         """How long the next `step` may wait if no message comes."""
+        if self._site.located_id < self._site.next_report_id:
+            return 0.0
         active = self._site.busy or time.monotonic() - self._heard_s < _QUIET_S
         if self._status.resting and not active:
             return LOOK_S
@@ -131,7 +134,7 @@ class CoreHost:
             site = self._site
             replies.append(
                 Pulse(
-                    site.next_report_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time()
+                    site.located_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time()
                 )
             )
         return replies

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import time
+from dataclasses import replace
 from typing import NoReturn
 
 import numpy as np
@@ -37,6 +38,9 @@ _READ_AHEAD_S = 6.0
 _LONGEST_WAIT_S = 30.0  # A move is given up if some part finds no holder in this long.
 _LOOK_EVERY_S = 0.25
 _FULL_SHARE = 0.6  # The machines are full when the parts' holders alone take this share of their spare cores.
+# Each of several parts is meant for this share of the load. Their machines are fuller than one part's, and a
+# core that is busy for over four fifths of the time that it can get makes long queues.
+_SHARE_AMONG_SEVERAL = 0.8
 _BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
 
 _logger = logging.getLogger(__name__)
@@ -122,7 +126,7 @@ class PartsPlanner:
             parts=self.plan,
             loads_hz=loads_hz,
             present=~self._census.absent()[: len(loads_hz)],
-            options=options,
+            options=replace(options, load_hz=_SHARE_AMONG_SEVERAL * options.load_hz),
             num_cores=self._most_parts(),
             may_merge=may_merge,
             may_recut=may_recut,

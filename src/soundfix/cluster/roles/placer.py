@@ -18,7 +18,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats
-from soundfix.site.balancing.demands import CUTTING, Demand, demands_of
+from soundfix.site.balancing.demands import CUTTING, HEAVY_CORES, Demand, demands_of
 from soundfix.site.balancing.placing import Job, Machine, placed
 from soundfix.store.archive import Archive
 from soundfix.store.records import (
@@ -142,6 +142,7 @@ class Placer:
             able=able,
             holder=None if seat.origin == NOBODY else seat.node,
             ready=[beat.node for beat in beats if name in beat.ready] if is_part else (),
+            is_heavy=is_part and demand.cores > HEAVY_CORES,
             stays=name in (LEADER, CALIBRATOR),
         )
 

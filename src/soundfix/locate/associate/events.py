@@ -9,7 +9,8 @@ import math
 
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.proposal import Sort
-from soundfix.locate.state.memory import NOBODY, Memory, at, push_deadline
+from soundfix.locate.state.deadlines import push_deadline
+from soundfix.locate.state.memory import NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
 
 # A run's event goes to a bang that has its reports only at these log odds, since the run may have just taken

@@ -8,7 +8,7 @@ import math
 
 from soundfix.locate.associate.activity import note_sound
 from soundfix.locate.associate.crowds import FIRST_CHECK_S
-from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report
+from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report, gain_by_joining
 from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
     ECHO_WINDOW_S,
@@ -45,6 +45,7 @@ from soundfix.locate.sources.cracks import has_rifles, is_crack, note_shot, trac
 from soundfix.locate.sources.flights import seek_flight
 from soundfix.locate.sources.mimics import give_way
 from soundfix.locate.sources.readings import weigh_readings
+from soundfix.locate.state.deadlines import push_deadline
 from soundfix.locate.state.memory import (
     BEST_DEAL,
     CRACKS,
@@ -56,7 +57,6 @@ from soundfix.locate.state.memory import (
     at,
     heard_between,
     note_expected,
-    push_deadline,
 )
 from soundfix.locate.state.scene import Scene
 
@@ -66,6 +66,8 @@ _FADING = 0.7
 _CERTAIN_ODDS = 60.0
 # With these log odds on a bullet, the members that it shows to be cracks leave their track.
 _FLIGHT_ODDS = 3.0
+# A locator that follows another seeks a bullet for one sound in so many, which shows where there are rifles.
+_TRACED_ONE_IN = 8
 
 
 @kernel
@@ -140,6 +142,10 @@ def join(scene: Scene, memory: Memory, track: Record, heard: Record, gain: float
         return False
     _take(scene, track, heard, gain)
     unsettled = replaces or track["count"] <= YOUNG + 1 or has_strayed(track)
+    if memory.scratch["following"]:
+        if replaces or has_strayed(track):
+            fit(scene, memory, track)
+        return False
     if not (unsettled or _is_wanted(scene, memory, track)):
         return False
     _judge(scene, memory, track)
@@ -170,6 +176,29 @@ def _take(scene: Scene, track: Record, heard: Record, gain: float) -> None:
     heard["track"], heard["gain"] = track["serial"], gain
     fold_in(scene.laws, track, heard, gain)
     _credit(track, gain)
+
+
+@kernel
+def take_from_any(scene: Scene, memory: Memory, track: Record, heard: Record) -> None:
+    """Give a track a report, whichever holds it, and in place of any from the same array."""
+    if heard["track"] == track["serial"] or track["count"] == MAX_MEMBERS:
+        return
+    _take_from_owner(scene, memory, heard)
+    place = place_of_array(memory, track, heard["array"])
+    if place < track["count"]:
+        _release(memory, track, place)
+    _take(scene, track, heard, gain_by_joining(scene.laws, track, heard))
+
+
+@kernel
+def _take_from_owner(scene: Scene, memory: Memory, heard: Record) -> bool:
+    """Free a report, and judge the track that held it. Return whether one did."""
+    if heard["track"] == NOBODY:
+        return False
+    owner = at(memory.tracks, heard["track"])
+    _give_up(memory, owner, heard)
+    _review(scene, memory, owner, -math.inf)
+    return True
 
 
 @kernel
@@ -208,7 +237,7 @@ def _survives(scene: Scene, memory: Memory, track: Record, least_odds: float) ->
         viable = track["count"] == 2 and memory.degraded[track["region"]]
     if not (viable and track["odds"] >= least_odds):
         orphan(scene, memory, track)
-        _dissolve(memory, track)
+        dissolve(memory, track)
     return bool(track["serial"] != NOBODY)
 
 
@@ -237,20 +266,20 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     fetch(track, TRACK_LINES)
     close_s = closing_s(memory, track)
     age_s, closing = scratch["now_s"] - track["born_s"], scratch["now_s"] >= close_s
+    if scratch["following"]:
+        _check_lightly(scene, memory, track, close_s)
+        return
     if closing:
         fetch_members(memory, track)
-        _gather(scene, memory, track)
+        gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
         _try_known_spots(scene, memory, track)
         if track["serial"] != NOBODY and give_way(scene, memory, track):
-            _dissolve(memory, track)
+            dissolve(memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
             if track["count"] > YOUNG:
-                had_bullet = _part_from_flight(scene, memory, track) or _set_cracks_aside(
-                    scene, memory, track
-                )
-                note_shot(scratch, track["family"], had_bullet)
+                _seek_bullet(scene, memory, track)
             if not scratch["streaming"]:
                 weigh_readings(scene, memory, track)
             _learn_from(scene, memory, track)
@@ -263,7 +292,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         _review(scene, memory, track, -math.inf if spared else options["withdraw_odds"])
         settled = track["serial"] != NOBODY and scratch["streaming"] and age_s > options["reprieve_s"] / 2
         if settled and give_way(scene, memory, track):
-            _dissolve(memory, track)
+            dissolve(memory, track)
         # Each wait is as long as all those before it.
         close_s = min(close_s, scratch["now_s"] + max(age_s, FIRST_CHECK_S))
         if is_on_quiet_site(track) and scratch["now_s"] < track["born_s"] + GATHER_S:
@@ -275,6 +304,27 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
     memory.drafts[1] = track
     if absorb_twin(scene, memory):
         adopt(scene, memory, memory.drafts[1])
+
+
+@kernel
+def _check_lightly(scene: Scene, memory: Memory, track: Record, close_s: float) -> None:
+    """Meet the deadline of a track that another locator judges."""
+    now_s = memory.scratch["now_s"]
+    if now_s < close_s:
+        # If that locator is lost, a young track must soon be judged here.
+        wait_s = max(now_s - track["born_s"], FIRST_CHECK_S) if track["count"] <= YOUNG else math.inf
+        push_deadline(memory, min(close_s, now_s + wait_s), track["serial"])
+        return
+    if track["count"] > YOUNG and track["serial"] % _TRACED_ONE_IN == 0:
+        _seek_bullet(scene, memory, track)
+    _learn_from(scene, memory, track)
+
+
+@kernel
+def _seek_bullet(scene: Scene, memory: Memory, track: Record) -> None:
+    """Part a closing track from any cracks, and count it towards the share of shots that have them."""
+    had_bullet = _part_from_flight(scene, memory, track) or _set_cracks_aside(scene, memory, track)
+    note_shot(memory.scratch, track["family"], had_bullet)
 
 
 @kernel
@@ -310,7 +360,7 @@ def _part_from_flight(scene: Scene, memory: Memory, track: Record) -> bool:
                 _give_up(memory, track, heard)
             heard["usable"] &= heard["track"] != NOBODY
     _judge(scene, memory, track)
-    _gather(scene, memory, track)
+    gather(scene, memory, track)
     _judge(scene, memory, track)
     return True
 
@@ -366,7 +416,7 @@ def _become(memory: Memory, track: Record, draft: Record) -> None:
 
 
 @kernel
-def _gather(scene: Scene, memory: Memory, track: Record) -> None:
+def gather(scene: Scene, memory: Memory, track: Record) -> None:
     """Take in the reports that came while the track stood elsewhere, or that another explains less well."""
     scratch = memory.scratch
     find_witnesses(scene, memory, track)
@@ -379,10 +429,7 @@ def _gather(scene: Scene, memory: Memory, track: Record) -> None:
         if serial == NOBODY:
             continue
         heard = at(memory.heard, serial)
-        if heard["track"] != NOBODY:
-            owner = at(memory.tracks, heard["track"])
-            _give_up(memory, owner, heard)
-            _review(scene, memory, owner, -math.inf)
+        if _take_from_owner(scene, memory, heard):
             # Judging the owner has put its own witnesses in `scratch`.
             find_witnesses(scene, memory, track)
         _take(scene, track, heard, gain)
@@ -407,7 +454,7 @@ def _empty(memory: Memory, track: Record) -> None:
 
 
 @kernel
-def _dissolve(memory: Memory, track: Record) -> None:
+def dissolve(memory: Memory, track: Record) -> None:
     _empty(memory, track)
     track["serial"] = NOBODY
 
@@ -460,4 +507,4 @@ def _forget(memory: Memory, track: Record) -> None:
     for k in range(track["count"]):
         at(memory.heard, track["members"][k])["usable"] = False
     abandon(memory, track)
-    _dissolve(memory, track)
+    dissolve(memory, track)

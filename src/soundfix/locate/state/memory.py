@@ -15,6 +15,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.heard import HEARD
 from soundfix.locate.state.proposed import EVENT, PROPOSED
 from soundfix.locate.state.scene import FAMILIES, MAX_NEAR
+from soundfix.locate.state.told import TOLD
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import inlined
 from soundfix.model.report import REPORT
@@ -239,6 +240,8 @@ SCRATCH = np.dtype(
     [
         ("now_s", "f8"),
         ("streaming", "?"),  # false in a batch, which proposes nothing and knows of no radio
+        ("following", "?"),  # see following.py
+        ("next_told", "i8"),
         ("last_heard", "i8"),
         ("last_track", "i8"),
         ("last_run", "i8"),
@@ -345,6 +348,9 @@ class Memory(NamedTuple):
     """A heap, as long as `tracks`."""
     proposed: Table
     proposed_ids: Ints
+    told: Table
+    """The lines to take in this step, while it follows another locator."""
+    told_ids: Ints
 
 
 def empty_memory(streaming: bool) -> Memory:
@@ -364,6 +370,8 @@ def empty_memory(streaming: bool) -> Memory:
         deadlines=np.zeros(1, DEADLINE),
         proposed=np.zeros(_OUTBOX, PROPOSED),
         proposed_ids=np.zeros(_OUTBOX * MAX_MEMBERS, np.int64),
+        told=np.zeros(0, TOLD),
+        told_ids=np.zeros(0, np.int64),
     )
 
 
@@ -481,30 +489,3 @@ def _between(times_s: Floats, count: int, from_s: float, until_s: float) -> rang
     while first > oldest and times_s[(first - 1) & last] >= from_s:
         first -= 1
     return range(first, stop)
-
-
-@kernel
-def push_deadline(memory: Memory, due_s: float, track: int) -> None:
-    heap, place = memory.deadlines, memory.scratch["num_deadlines"]
-    memory.scratch["num_deadlines"] += 1
-    while place > 0 and heap[(place - 1) // 2]["due_s"] > due_s:
-        heap[place] = heap[(place - 1) // 2]
-        place = (place - 1) // 2
-    heap[place]["due_s"], heap[place]["track"] = due_s, track
-
-
-@kernel
-def pop_deadline(memory: Memory) -> int:
-    """Remove the earliest deadline, and return its track's serial."""
-    heap, track = memory.deadlines, memory.deadlines[0]["track"]
-    last = memory.scratch["num_deadlines"] = memory.scratch["num_deadlines"] - 1
-    place, child = 0, 1
-    while child < last:
-        if child + 1 < last and heap[child + 1]["due_s"] < heap[child]["due_s"]:
-            child += 1
-        if heap[last]["due_s"] <= heap[child]["due_s"]:
-            break
-        heap[place] = heap[child]
-        place, child = child, 2 * child + 1
-    heap[place] = heap[last]
-    return int(track)

@@ -22,6 +22,8 @@ from soundfix.model.jit import compiled_whole
 _OFF_BEAM_HZ = 1.5
 # The share of runs among all sounds follows this many of the newest tracks.
 _TRACKS_REMEMBERED = 20_000.0
+# A locator that follows another tries one seed in so many. A run gives several a second, and nobody waits.
+_FOLLOWED_SEEDS_ONE_IN = 5
 
 
 @compiled_whole
@@ -50,6 +52,8 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
         if _is_outbox_full(memory):
             return
         scratch["last_seed"] = serial
+        if scratch["following"] and serial % _FOLLOWED_SEEDS_ONE_IN:
+            continue
         seed = at(memory.heard, serial)
         if (
             is_loose(seed, serial, seed["frame"])

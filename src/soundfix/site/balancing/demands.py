@@ -7,6 +7,7 @@ import numpy as np
 from soundfix.districts.plan import NO_DISTRICT, Plan
 from soundfix.model.arrays import Floats
 from soundfix.site.balancing.loads import IDLE_CORES
+from soundfix.site.parts.duty import HEAVY_HZ
 
 
 class Demand(NamedTuple):
@@ -27,6 +28,8 @@ CUTTING = Demand(cores=0.5, memory_bytes=1.5e9)
 """That of planning and stitching the districts."""
 # A part's memory includes its backfill's.
 _PART = _Prices(Demand(IDLE_CORES, 0.6e9), report_s=45e-6, array_cores=0.0, array_bytes=40e3)
+HEAVY_CORES = _PART.idle.cores + _PART.report_s * HEAVY_HZ
+"""A part that demands more has a warm standby."""
 # At an ordinary peak about half of a district's time is fixed. So even small districts are spread.
 _DISTRICT = _Prices(Demand(0.1, 0.1e9), report_s=40e-6, array_cores=5e-6, array_bytes=250e3)
 

@@ -16,7 +16,8 @@ from typing import NamedTuple
 Placing = dict[str, list[str]]
 """By seat, its nodes."""
 
-_STANDBY_SHARE = 0.75  # A standby does this much of its holder's work, since it does not arbitrate.
+_HOT_SHARE = 0.75  # A hot standby does this much of its holder's work, since it does not arbitrate.
+_WARM_SHARE = 0.35  # A warm one does not search either.
 _WORTH_A_MOVE = 1.25  # Work moves when its node is this much more strained than the new one would be.
 _STRAINED = 0.7  # A district leaves only a node with more strain than this.
 _FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while another node has room.
@@ -48,6 +49,8 @@ class Job:
     holder: str | None = None
     ready: Collection[str] = ()
     """The other nodes that could take it over with no stall."""
+    is_heavy: bool = False
+    """Whether its standby is warm."""
     stays: bool = False
     """Whether its holder keeps it for as long as it can, because it has duties to the whole site."""
 
@@ -205,4 +208,4 @@ class _Placer:
 
 
 def _cores(job: Job, rank: int) -> float:
-    return job.cores * (_STANDBY_SHARE if rank else 1.0)
+    return job.cores * ((_WARM_SHARE if job.is_heavy else _HOT_SHARE) if rank else 1.0)

@@ -71,6 +71,12 @@ class Arbiter:
         if line := self._publish(proposal, solved, own):
             self._track_lines[proposal.track] = line
 
+    def attach(self, proposal: Proposal) -> None:
+        """Let a live track go on with the event that has exactly its reports, if there is one."""
+        own = self._same_sound(proposal) if self._recall(proposal) else None
+        if own and own.report_ids == proposal.report_ids:
+            self._track_lines[proposal.track] = own.location
+
     def offer(self, proposal: Proposal, solved: Epoch) -> None:
         """Publish a sound found afterwards, unless the feed already has it about as well."""
         if not self._recall(proposal):

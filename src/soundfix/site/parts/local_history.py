@@ -1,14 +1,16 @@
 """History as one part's core sees it: the reports and calibrations of its ground, in local numbers."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from functools import partial
 
+import msgspec
 import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.site.parts.ground import Ground
 from soundfix.site.storage.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision
 
@@ -26,6 +28,15 @@ class LocalHistory:
         """Answer for this ground from now on."""
         self._ground, self._narrowed = ground, LRUCache[Calibration, Calibration](_CACHED_EPOCHS)
         self._near = self._site if ground.read_arrays is None else self._site.of(ground.read_arrays)
+
+    def localised(self, withdrawals: Sequence[Withdrawn]) -> Sequence[Withdrawn]:
+        """Return some of the site's withdrawals with local numbers for their arrays."""
+        return [
+            msgspec.structs.replace(each, number=int(self._ground.local(np.array([each.number]))[0]))
+            if each.column == "array" and each.number >= 0 and not self._ground.is_whole
+            else each
+            for each in withdrawals
+        ]
 
     def head(self) -> Head:
         return self._near.head()

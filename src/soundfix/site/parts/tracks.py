@@ -1,9 +1,11 @@
 """A core's live locator, and the tracks that it has lately proposed.
 
 Every hot core of a part locates all that it reads, its margin too. Whoever takes some arrays over therefore
-has their recent tracks at hand, and brings the feed up to them.
+has their recent tracks at hand, and brings the feed up to them. A warm core builds its tracks from the feed's
+lines instead. It keeps back the reports that the holder has not been seen to pass, and goes on from there.
 """
 
+import bisect
 import math
 from collections import Counter, OrderedDict
 from typing import NamedTuple
@@ -15,7 +17,10 @@ from soundfix.locate.locator import Locator, Setting
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.report import REPORT
+from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.parts.told_lines import ToldLines
 
 MEMORY_S = 10.0
 """How long a track is remembered after its last proposal. It is far longer than a takeover."""
@@ -25,6 +30,10 @@ CUT_SHORT_S = 3.0
 # A locator has heard only the fringe of an array's sounds if it lacked so many arrays within this distance.
 _UNREAD_NEIGHBOURS = 3
 _NEIGHBOURLY_HALF_RANGES = 2.0
+# A warm core locates by itself the reports that its holder has not passed in this long.
+_LONGEST_KEPT_S = 1.5
+_FOLLOWED_MEMORY_S = 4.0  # A track that the feed has had for this long will not be withdrawn any more.
+_PROMPT_S = 0.5  # A locator that is no further behind than this catches up within a few steps.
 
 
 class Track(NamedTuple):
@@ -43,6 +52,12 @@ class Tracks:
     def __init__(self) -> None:
         self.is_cold = False
         """Whether it locates nothing."""
+        self.told: ToldLines | None = None
+        """While it is warm: the feed's lines, which the caller adds."""
+        self.followed_s = -math.inf
+        """The tracks that were decided by this time only stand for lines of the feed."""
+        self.waiting = np.zeros(0, REPORT)
+        """The reports that it has been given, and has yet to locate."""
         self.recent: OrderedDict[int, Track] = OrderedDict()
         """By number, oldest first."""
         self._epoch = Epoch(0, Calibration())
@@ -84,20 +99,55 @@ class Tracks:
         near = placed[others[placed]][apart_m[:, 0] < np.inf]
         self.begin_at(time_s, np.append(np.flatnonzero(new), near))
 
-    def step(self, reports: Table, now_s: float) -> list[Proposal]:
-        """Take the next reports, let time run to `now_s`, and return what is proposed."""
-        proposals, recent = [] if self.is_cold else self.locator.step(reports, now_s), self.recent
-        for new in proposals:
-            earlier = recent.pop(new.track, None)
-            if new.report_ids:
-                recent[new.track] = Track(new, self._epoch, False, new.decided_s)
-            elif earlier:
-                recent[new.track] = earlier._replace(withdrawn=True, decided_s=new.decided_s)
-        return proposals
+    def add(self, reports: Table) -> None:
+        """Take the next reports."""
+        if len(reports) and not self.is_cold:
+            self.waiting = joined(self.waiting, reports) if len(self.waiting) else reports
+
+    def reached_s(self, now_s: float) -> float:
+        """Return how far the locator has come, if it has been given the reports up to this time."""
+        return float(self.waiting[0]["received_s"]) if len(self.waiting) else now_s
+
+    def reached_id(self, stop_id: int) -> int:
+        """Return the same as a report's id."""
+        return int(self.waiting[0]["id"]) if len(self.waiting) else stop_id
+
+    def is_behind(self, now_s: float) -> bool:
+        """Return whether a `step` has more to do at once."""
+        return bool(self._num_passed() or self._num_due(now_s))
+
+    def is_prompt(self, now_s: float) -> bool:
+        """Return whether it is not cold, and is nearly as far on as it should be."""
+        return not (
+            self.is_cold or self.reached_s(now_s) < now_s - _PROMPT_S - _LONGEST_KEPT_S * bool(self.told)
+        )
+
+    def skip(self, now_s: float) -> None:
+        """Give up the reports that wait."""
+        self.waiting = self.waiting[:0]
+        self.begin_at(now_s)
+
+    def step(self, now_s: float, most: float = math.inf) -> list[Proposal]:
+        """Locate at most so many reports, and return the proposals. With none left, time runs to `now_s`."""
+        if self.is_cold:
+            return []
+        if self._num_passed():
+            return self.follow(most)
+        reports = self._take(min(self._num_due(now_s), most))
+        is_through = not (len(self.waiting) or self.told)
+        return self._kept(self.locator.step(reports, now_s if is_through else -math.inf))
+
+    def follow(self, most: float = math.inf) -> list[Proposal]:
+        """Do the share of a warm core's `step` that the holder has done already."""
+        if not (self.told and len(reports := self._take(min(self._num_passed(), most)))):
+            return []
+        self.followed_s = float(reports[-1]["received_s"])
+        return self._kept(self.locator.follow(reports, self.told.take(int(reports[-1]["id"]) + 1)))
 
     def forget(self, now_s: float) -> None:
         """Drop old tracks. Call it about once a second."""
-        while self.recent and next(iter(self.recent.values())).decided_s < now_s - MEMORY_S:
+        until_s = max(now_s - MEMORY_S, self.followed_s - _FOLLOWED_MEMORY_S)
+        while self.recent and next(iter(self.recent.values())).decided_s < until_s:
             self.recent.popitem(last=False)
 
     def go_cold(self) -> None:
@@ -115,9 +165,32 @@ class Tracks:
         new, self._ignored = ignored - self._ignored, ignored
         return dict(new)
 
+    def _num_passed(self) -> int:
+        return bisect.bisect_right(self.waiting["id"], self.told.passed_id) if self.told else 0
+
+    def _num_due(self, now_s: float) -> int:
+        if not self.told:
+            return len(self.waiting)
+        return bisect.bisect_right(self.waiting["received_s"], now_s - _LONGEST_KEPT_S)
+
+    def _take(self, count: float) -> Table:
+        taken, self.waiting = self.waiting[: int(count)], self.waiting[int(count) :]
+        return taken
+
+    def _kept(self, proposals: list[Proposal]) -> list[Proposal]:
+        recent = self.recent
+        for new in proposals:
+            earlier = recent.pop(new.track, None)
+            if new.report_ids:
+                recent[new.track] = Track(new, self._epoch, False, new.decided_s)
+            elif earlier:
+                recent[new.track] = earlier._replace(withdrawn=True, decided_s=new.decided_s)
+        return proposals
+
     def _renew(self, *, is_cold: bool) -> None:
         self._ignored.subtract(self.locator.ignored())
         self.is_cold, self.locator = is_cold, Locator(Calibration(), share=0.0 if is_cold else 1.0)
         self.locator.enter(self.setting)
         self.locator.set_reachable(self._reachable, self._degraded)
         self.recent.clear()
+        self.told, self.waiting = None, self.waiting[:0]

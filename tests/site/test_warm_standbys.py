@@ -1,0 +1,73 @@
+"""A standby that builds its tracks from the feed's lines takes over as one that has located them does."""
+
+import numpy as np
+import pytest
+
+from soundfix.locate.locator import Locator
+from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.site import site
+from soundfix.site.parts import duty
+from soundfix.site.parts.checkpoint import Checkpoint
+from tests.support.site.parted import assert_as_good, begun, share_held_up, tiles
+
+END_S = 50
+GAP_S = 0.4
+
+
+@pytest.fixture(autouse=True)
+def every_load_is_heavy(monkeypatch):
+    monkeypatch.setattr(duty, "HEAVY_HZ", -1.0)
+
+
+@pytest.fixture(scope="module")
+def world():
+    return make_world("fernmoor", 31, num_arrays=800, duration_s=END_S)
+
+
+def with_losses(world, columns, is_new):
+    run = begun(world, tiles(true_calibration(world), columns, 1))
+    for loss_s in range(11, END_S, 11):
+        for part in range(columns * (not is_new)):
+            run.stand_by(part)
+        run.until(loss_s)
+        run.leaders.clear()
+        run.until(loss_s + GAP_S)
+        for part in range(columns):
+            run.lead(part)
+    run.until(END_S + 60)
+    return run
+
+
+@pytest.mark.parametrize(("columns", "is_new"), [(1, False), (3, False), (3, True)])
+def test_takeovers_lose_double_and_hold_up_no_more_sounds(world, monkeypatch, columns, is_new):
+    warm = with_losses(world, columns, is_new)
+    monkeypatch.setattr(duty, "HEAVY_HZ", np.inf)
+    hot = with_losses(world, columns, is_new)
+    assert_as_good(warm, hot)
+    assert share_held_up(warm, hot, 0.2) <= 0.005
+
+
+def test_it_searches_only_the_reports_that_its_holder_has_long_failed_to_pass(world, monkeypatch):
+    run = begun(world)
+    run.stand_by(0)
+    run.until(2)
+    standby, searched, step = run.standbys[0], [], Locator.step
+
+    def count(locator, reports, now_s):
+        searched.extend(reports["received_s"] if locator is standby._tracks.locator else ())
+        return step(locator, reports, now_s)
+
+    monkeypatch.setattr(Locator, "step", count)
+    run.until(10)
+    assert standby.is_ready and not searched
+    run.paused.add(run.leaders[0])
+    run.until(15)
+    assert standby.is_ready and run.now_s - 2 < max(searched) < run.now_s - 1
+
+
+def test_a_checkpoint_does_not_take_reports_that_wait_as_done(world, monkeypatch):
+    monkeypatch.setattr(site, "_REPORTS_A_STEP", 20)
+    run = begun(world)
+    run.until(25)
+    done_id = Checkpoint.decode(run.history.head().checkpoints[0]).done_report_id
+    assert 0 < done_id < np.max([line.report_ids[-1] for line in run.feed if line.report_ids])
