@@ -89,8 +89,9 @@ class Cluster:
         stack: contextlib.ExitStack,
         site: Path | None = None,
         soundfix: tuple = SOUNDFIX,
+        port: int | None = None,
     ) -> None:
-        self._stack, self._soundfix = stack, soundfix
+        self._stack, self._soundfix, self._port = stack, soundfix, port
         self._log = stack.enter_context((folder / "service.log").open("wb"))
         self._cpu_s: dict[tuple[str, psutil.Process], float] = {}
         self.peak_memory_mb: Counter = Counter()
@@ -101,7 +102,8 @@ class Cluster:
         self._nodes_here = [] if site else self.nodes
 
     def _bring_up(self, folder: Path, num_nodes: int) -> Path:
-        up = self._start([*self._soundfix, "up", "--dir", str(folder / "cluster"), "--nodes", str(num_nodes)])
+        options = [f"--dir={folder / 'cluster'}", f"--nodes={num_nodes}"]
+        up = self._start([*self._soundfix, "up", *options, *[f"--port={self._port}"] * bool(self._port)])
         description, deadline_s = folder / "cluster/cluster.json", time.monotonic() + START_TIMEOUT_S
         while not description.exists():
             if up.poll() is not None or time.monotonic() > deadline_s:

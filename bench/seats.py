@@ -29,6 +29,7 @@ from bench.promises.faults import DOWN_S, Machine
 from bench.promises.site import Site
 from soundfix.cli.main import main as run_command
 from soundfix.cluster.ports import Ports
+from soundfix.cluster.roles.core import Core
 from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import LEADER, Claim, Feed, seat_kind
 
@@ -45,6 +46,22 @@ def run_node(variant, notes):
             key = [record.seat, record.term, getattr(record, "sequence", None)]
             print(json.dumps([time.time(), key]), file=file)
 
+    def note_calls(owner, name, phase_of):
+        call = getattr(owner, name)
+
+        def noted(*arguments):
+            if phase := phase_of(*arguments):
+                print(json.dumps([time.time(), *phase]), file=phases)
+            return call(*arguments)
+
+        setattr(owner, name, noted)
+
+    phases = Path(notes).with_suffix(".phases").open("a", buffering=1)  # noqa: SIM115
+    note_calls(Seats, "_compete", lambda _, claim, *__: (claim.seat, "suspected"))
+    note_calls(Seats, "_claim", lambda _, claim: (claim.seat, "claimed"))
+    note_calls(Core, "lead", lambda core, _: (core.seat, "won"))
+    note_calls(Core, "_keep_committing", lambda core, _: (core.seat, "told"))
+    note_calls(Core, "_commit_waiting", lambda core, tenure: not tenure.sequence and (core.seat, "decided"))
     Seats._observe = note
     Seats._may_claim = lambda seats, seat: seat_kind(seat) == LEADER and may_claim(seats, seat)
     choose(variant)
@@ -66,7 +83,7 @@ def play(options, stack):
     """Return when the world began, and each fault's time, name and the seats that it hit."""
     folder = options.folder
     with contextlib.ExitStack() as laying_out:
-        nodes = Cluster(folder, options.nodes, laying_out).nodes
+        nodes = Cluster(folder, options.nodes, laying_out, port=options.port).nodes
     with (folder / "cluster/soundfix.toml").open("a") as settings:
         settings.write(f"[parts]\nload_hz = {options.part_hz}\n")
     site, machines = Site.load(folder / "cluster"), {}
@@ -116,6 +133,18 @@ def play(options, stack):
     return start_s, done
 
 
+def show_phases(folder, fault_s, hit):
+    """Print how long after a fault each seat's successor reached each phase of its takeover."""
+    for path in folder.glob("*.phases"):
+        reached = defaultdict(dict)
+        for time_s, seat, phase in map(json.loads, path.read_text().splitlines()):
+            if seat in hit and fault_s < time_s < fault_s + AFTER_S:
+                reached[seat].setdefault(phase, time_s - fault_s)
+        for seat, phases in reached.items():
+            if "won" in phases:
+                print(f"    {seat}:", ", ".join(f"{phase} {at_s:.2f}" for phase, at_s in phases.items()))
+
+
 def report(options, start_s, faults):
     notes = [
         json.loads(line) for path in options.folder.glob("*.notes") for line in path.read_text().splitlines()
@@ -141,6 +170,7 @@ def report(options, start_s, faults):
     show("no fault", calm_s := start_s + options.settle, calm_s + options.calm - 1, [])
     for time_s, name, hit in faults:
         show(name, time_s, time_s + AFTER_S, hit)
+        show_phases(options.folder, time_s, hit)
         show("  afterwards", time_s + AFTER_S, time_s + options.every - 1, hit)
     usage.account(
         sorted(options.folder.glob("*.usage")), calm_s, calm_s + options.calm - 1, 0.85 * options.arrays
@@ -161,6 +191,7 @@ def main():
     parser.add_argument("--part-hz", type=float, default=2500.0, help="the setting parts.load_hz")
     parser.add_argument("--players", type=int, default=2)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--port", type=int, help="the first node's")
     parser.add_argument("--variant", default="chosen")
     options = parser.parse_intermixed_args()
     options.folder.mkdir(parents=True)

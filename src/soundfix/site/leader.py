@@ -56,6 +56,8 @@ _OF_NO_ARRAY = msgspec.msgpack.encode(Checkpoint(owns_from=UNNUMBERED))
 _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been set
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
+# Seconds of sounds may wait while frames join. Past so many refits in a step, the backfill locates the rest.
+_MOST_REFITS_A_STEP = 8
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
 _BACKFILL_GAP_S = 0.015
 _MOVING_S = 30.0  # Ground that a plan lets another part read may become that part's within this.
@@ -116,6 +118,7 @@ class Leader:
         self._checkpoint_changed = self._checkpoint_was_sent = self._is_handing_over = False
         self._progress: deque[tuple[float, int]] = deque()
         self._num_refits = self._num_backfill_steps = 0
+        """The refits are those of this step."""
         self._now_s: float | None = None
         self._chores_s = self._backfilled_s = self._moving_until_s = -math.inf
 
@@ -153,7 +156,7 @@ class Leader:
 
     def begin(self, now_s: float | None) -> None:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
-        self._feed_writer.epoch, self._now_s = self._epoch.number, now_s
+        self._feed_writer.epoch, self._now_s, self._num_refits = self._epoch.number, now_s, 0
         self._feed_writer.advance(self._history.head().published_s if now_s is None else now_s)
         if taken := self._dealer.follow():
             self._unsettled.note(taken.lines)
@@ -450,7 +453,8 @@ class Leader:
             and not self._epoch.keeps(solved, proposal.region)
         ):
             # A position in a frame that has since been replaced is worked out again in the new one.
-            if (again := self._refit(proposal.report_ids, proposal.sort)) is None:
+            has_time = self._now_s is None or self._num_refits < _MOST_REFITS_A_STEP
+            if not (has_time and (again := self._refit(proposal.report_ids, proposal.sort))):
                 self._owe_reports(proposal.report_ids)
                 return
             proposal, solved = in_place_of(proposal, again)

@@ -133,9 +133,7 @@ class CoreHost:
             self._pulsed_s = started_s
             site = self._site
             replies.append(
-                Pulse(
-                    site.located_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time()
-                )
+                Pulse(site.located_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time())
             )
         return replies
 
