@@ -56,7 +56,7 @@ def run_node(variant, notes):
 
         setattr(owner, name, noted)
 
-    phases = Path(notes).with_suffix(".phases").open("a", buffering=1)  # noqa: SIM115
+    phases = Path(notes).with_suffix(".phases").open("a", buffering=1)
     note_calls(Seats, "_compete", lambda _, claim, *__: (claim.seat, "suspected"))
     note_calls(Seats, "_claim", lambda _, claim: (claim.seat, "claimed"))
     note_calls(Core, "lead", lambda core, _: (core.seat, "won"))
