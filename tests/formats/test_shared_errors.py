@@ -30,6 +30,9 @@ def tie_file(title="", heading="note", value="", place="-2.33310,34.83320"):
         {"title": "# Survey of the north ridge in OSGB36"},
         {"title": "crs=urn:ogc:def:crs:EPSG::4277"},
         {"title": "Datum: WGS 72"},
+        {"title": "Survey in NAD 1927", "place": "40.44061,-109.99589"},
+        {"heading": "datum", "value": "Arc 60"},
+        {"heading": "datum", "value": "GGRS 1987", "place": "38.24104,23.72133"},
         {"title": "Datum: GCS_North_American_1927"},
         {"title": "Vertical datum: EGM96 Horizontal datum: Cape"},
         {"heading": "system", "value": "ID74", "place": "-2.33310,113.83320"},
@@ -67,6 +70,16 @@ def test_a_file_that_names_another_datum_is_refused(saying):
         {"heading": "datum", "value": "GCS_North_American_1983", "place": "40.44061,-79.99589"},
         {"heading": "datum", "value": "North American Datum 1983", "place": "40.44061,-79.99589"},
         {"heading": "datum", "value": "GCS_ETRS_1989", "place": "54.31204,-2.47133"},
+        {"heading": "datum", "value": "NAD 1983", "place": "40.44061,-79.99589"},
+        *(
+            {"heading": "datum", "value": each, "place": "47.21504,2.07133"}
+            for each in ("RGF93", "RGF93 / Lambert-93", "EUREF89", "EUREF 1989", "ETRS", "IGS14")
+        ),
+        {"heading": "datum", "value": "EUREF-FIN", "place": "62.24104,25.72133"},
+        {"heading": "datum", "value": "NZGD2K", "place": "-41.28664,174.77557"},
+        {"heading": "datum", "value": "CGCS2000", "place": "30.59276,114.30525"},
+        {"heading": "datum", "value": "POSGAR 07", "place": "-34.60372,-58.38159"},
+        {"heading": "tree", "value": "Arc 60"},
     ],
     ids=str,
 )

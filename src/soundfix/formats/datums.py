@@ -36,6 +36,9 @@ _MONTH = r"(jan|feb|m[aä]+r|mrz|mrt|apr|ma[ijy]|mei|ju[nl]|aug|sep|o[ck]t|nov|d
 _DATE = re.compile(rf"^{_MONTH}\W+(20)?\d\d$|^(20)?\d\d?\W+{_MONTH}(\W+\d\d?)?$")
 # Shorter names, such as ID74 and RT90, are also the tags of trees and the models of devices.
 _UNMISTAKABLE = re.compile(r"ed50|[a-z]{3}")
+_YEAR = re.compile(r"(?<=[a-z])(?:19|20)(\d\d)(?!\d)")
+_EARTH_CENTRED_AXIS_M = 6_378_137.0
+_OF_ONE_GRID = re.compile(r"Intermediate|-IRF")  # These have that axis, and are shifted on purpose.
 _MOST_WORDS = 4
 _MOST_VALUES = 20  # A column with more different values than this is no list of datums.
 
@@ -73,9 +76,11 @@ def _names_another(text: str, heading: str, lat: float, lon: float) -> bool:
     runs = (words[at : at + n] for n in range(_MOST_WORDS, 0, -1) for at in range(len(words) - n + 1))
     # Many datums are named after a town, so such a name counts only where a datum is being stated.
     names = ("".join(run) for run in runs if stated or (run[0].isalpha() and run[-1].isdigit()))
-    for name in filter(_codes_by_name().__contains__, names):
-        known = _codes_by_name()[name]
-        if stated or _UNMISTAKABLE.match(name) or _is_used_at(known, lat, lon):
+    for name in names:
+        known = _codes_by_name().get(name)
+        if known is None and (stated or _YEAR.search(name)):
+            known = _codes_by_stem().get(_stem(name))
+        if known and (stated or _UNMISTAKABLE.match(name) or _is_used_at(known, lat, lon)):
             return not _is_near_wgs_84(known, lat, lon)
     return not any(each.search(stated) for each in (_NO_DATUM, _DATE, _FORM_OF_ANGLES))
 
@@ -89,7 +94,21 @@ def _codes_by_name() -> dict[str, str]:
         crs = pyproj.CRS.from_epsg(each.code)
         for name in (crs.datum.name if crs.datum else "", (crs.to_wkt("WKT1_ESRI") or '""').split('"')[1]):
             codes.setdefault(_letters(name.removeprefix("GCS_").removesuffix(" ensemble")), each.code)
+    for each in pyproj.database.query_crs_info("EPSG", [PJType.PROJECTED_CRS]):
+        if " / " in each.name:  # Some datums' usual abbreviations, such as CGCS2000, appear only there.
+            codes.setdefault(_letters(each.name.partition(" / ")[0]), each.code)
     return codes
+
+
+@functools.cache
+def _codes_by_stem() -> dict[str, str]:
+    return {_stem(name): code for name, code in reversed(_codes_by_name().items())}
+
+
+def _stem(name: str) -> str:
+    """Return what the spellings of one datum share, such as `nad83` for NAD 1983 and `rgf93` for RGF93 v1."""
+    name = _YEAR.sub(r"\1", re.sub(r"2k$", "2000", name))
+    return re.sub(r"(?<=\d)v\d[a-z]?$", "", re.sub(r"^(euref|etrs|etrf)(89)?$", "etrs89", name))
 
 
 def _letters(name: str) -> str:
@@ -111,4 +130,7 @@ def _is_near_wgs_84(code: str, lat: float, lon: float) -> bool:
         ]:
             shift_m = pyproj.Geod(ellps="WGS84").inv(lon, lat, *way.transform(lon, lat))[2]
             return bool(shift_m <= _NEAR_M and way.accuracy <= _NEAR_M)
+        # EPSG lists no conversion for many datums that satellites have fixed, such as CGCS2000 and IGS14.
+        if datum and datum.ellipsoid and not _OF_ONE_GRID.search(datum.name):
+            return bool(datum.ellipsoid.semi_major_metre == _EARTH_CENTRED_AXIS_M)
     return False
