@@ -19,9 +19,7 @@ from soundfix.store.archive_events import read_incident, revisions_of
 from soundfix.store.archive_files import RESTORED_POSITION
 from soundfix.store.archive_search import find_events
 from soundfix.store.blocks import seal, verify
-from soundfix.store.database import Database
 from soundfix.store.queries import Query
-from soundfix.store.segments.spares import drop_spares
 from soundfix.store.senders import Sender
 from tests.support.cluster.copies import at_level, bring, withdraw
 from tests.support.cluster.folders import (
@@ -74,8 +72,6 @@ def numbered(epoch):
 def spoil(site, table, where):
     """`where` is a block's first number, or for a table that is no series an SQL condition."""
     if isinstance(where, int):
-        with contextlib.closing(Database(site / "n1" / ARCHIVE_FILE)) as db:
-            drop_spares(db)  # A block is lost only with its second copy.
         spoil_block(site / "n1" / ARCHIVE_FILE, table, where)
         return
     with contextlib.closing(sqlite3.connect(site / "n1" / ARCHIVE_FILE, isolation_level=None)) as db:

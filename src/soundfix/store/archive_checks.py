@@ -55,6 +55,15 @@ def check_archive(path: Path, *, whole: bool = False, partial: bool = False) -> 
         return position
 
 
+def is_sqlite_file_sound(path: Path) -> bool:
+    """Return whether all but an archive's segments is sound. `sqlite3.Error` and `OSError` may pass."""
+    try:
+        check_archive(path, whole=True, partial=True)
+    except ArchiveDamaged:
+        return False
+    return True
+
+
 def take_over(path: Path, *, whole: bool = False, partial: bool = False) -> int:
     """Like `check_archive`, for a node that is about to write it. `sqlite3.Error` and `OSError` may pass.
 

@@ -25,9 +25,8 @@ from soundfix.store.disk import holding_lock
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Entry
 from soundfix.store.segments.files import SegmentGone, folder_of, store_copy
-from soundfix.store.segments.parity import parity_path
+from soundfix.store.segments.parity import keeps_parity, parity_path
 from soundfix.store.segments.sealing import catalogue_of, forget_positions
-from soundfix.store.segments.spares import has_spares
 from soundfix.store.senders import REGAINED_PREFIX, RETURN_PREFIX, SENDER_PREFIX
 from soundfix.store.state import Changes, Seat, Setting, State
 
@@ -136,7 +135,7 @@ def mend_segments(path: Path) -> list[str]:
     mended = []
     with contextlib.closing(Archive(path, patience_s=0)) as archive:
         for name in catalogue_of(archive.blocks):
-            parity, is_alone = parity_path(folder_of(path) / name), has_spares(archive)
+            parity, is_alone = parity_path(folder_of(path) / name), keeps_parity(archive)
             if is_alone or parity.exists():
                 # The check that follows names what is past mending.
                 with keeping_segments(path), contextlib.suppress(OldBlockDamaged):

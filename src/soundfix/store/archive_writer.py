@@ -30,9 +30,9 @@ from soundfix.store.segments.epochs import add_epoch
 from soundfix.store.segments.frozen import has_frozen_tables
 from soundfix.store.segments.ground import Cells
 from soundfix.store.segments.lines import add_lines, index_rows
+from soundfix.store.segments.parity import set_keeps_parity
 from soundfix.store.segments.reports import add_reports
 from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
-from soundfix.store.segments.spares import add_spares, drop_spares
 from soundfix.store.segments.versions import add_link
 from soundfix.store.segments.writer import TABLES, BlockWriter
 from soundfix.store.state import Changes, State
@@ -108,7 +108,7 @@ class SyncFailed(OSError):
 class ArchiveWriter:
     """The file's one writer. It belongs to one thread at a time.
 
-    Unless it `has_peers` that keep the same history, it keeps enough more to rebuild what its disk damages.
+    Unless it `has_peers` that keep the same history, each segment gets parity.
     """
 
     def __init__(self, path: Path, *, has_peers: bool = False) -> None:
@@ -160,7 +160,7 @@ class ArchiveWriter:
             with self._db:
                 if not self._is_upgraded:
                     _upgrade(self._archive)
-                    (drop_spares if self._has_peers else add_spares)(self._archive)
+                    set_keeps_parity(self._archive, not self._has_peers)
                 yield self._blocks
         self._is_upgraded = True
 

@@ -5,6 +5,8 @@ Followers see a record only after that fsync, from memory when they keep up.
 """
 
 import asyncio
+import contextlib
+import logging
 import sqlite3
 import zlib
 from collections.abc import AsyncGenerator, Callable
@@ -13,6 +15,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from soundfix.model.errors import InputError
+from soundfix.store.database import error_code
+from soundfix.store.disk import sync_path
 from soundfix.store.log import Entry, Trimmed, Unavailable, check_size
 
 _FORMAT = 1
@@ -20,12 +24,14 @@ _FORMAT = 1
 _READ_BYTES = 4 << 20
 # A commit writes whole pages, each with a header. At the usual 4,096 bytes, each wears two of the disk's.
 _PAGE_BYTES = 1024
+_TRIMMED_AT_ONCE = 256  # Appends wait while records are deleted.
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS records (position INTEGER PRIMARY KEY, crc INTEGER NOT NULL, record BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS trimmed (id INTEGER PRIMARY KEY CHECK (id = 1), through INTEGER NOT NULL);
 """
 
 _T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
 
 
 class SqliteLog:
@@ -33,6 +39,10 @@ class SqliteLog:
 
     def __init__(self, path: Path, archived: int = 0) -> None:
         self._path = path
+        self.trimmed = 0
+        """The last position that has left it."""
+        self.logged_bytes = 0
+        """About what it held when it was opened, and all that has entered it since."""
         try:
             self._db = sqlite3.connect(path, check_same_thread=False)
             self._head = self._prepare(archived)
@@ -68,12 +78,13 @@ class SqliteLog:
         return self._head
 
     async def trim(self, through: int) -> None:
-        self._newest = []
+        self._newest, through = [], min(through, self._head)
         try:
-            await self._in_thread(self._delete, min(through, self._head))
+            while self.trimmed < through:
+                await self._in_thread(self._trim_toward, through)
             if through > 0:
                 await self._in_thread(self._resize_pages)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise Unavailable(f"cannot trim the log: {error}") from error
 
     @property
@@ -99,6 +110,7 @@ class SqliteLog:
                         answer.set_exception(Unavailable(f"cannot write the log: {error}"))
                 continue
             self._head, self._newest = entries[-1][0], entries
+            self.logged_bytes += sum(len(record) for _, record in entries)
             self._grown.set()
             self._grown = asyncio.Event()
             for (position, _), (_, answer) in zip(entries, group, strict=True):
@@ -112,6 +124,9 @@ class SqliteLog:
         """Creates what is missing, and returns the head."""
         # Opening an existing log writes nothing, not even shared memory, so it works on a full disk.
         self._db.executescript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL")
+        self._db.execute(
+            "PRAGMA secure_delete = FAST"
+        )  # Some builds would write every record again, as zeros.
         (found,) = self._db.execute("PRAGMA user_version").fetchone()
         if found == 0:
             self._db.executescript(f"PRAGMA page_size = {_PAGE_BYTES}")
@@ -120,6 +135,10 @@ class SqliteLog:
             raise InputError(f"the log {self._path} has format {found}; this version reads format {_FORMAT}")
         (head,) = self._db.execute(
             "SELECT coalesce((SELECT max(position) FROM records), (SELECT through FROM trimmed), 0)"
+        ).fetchone()
+        self.trimmed, self.logged_bytes = self._db.execute(
+            """SELECT coalesce((SELECT through FROM trimmed), 0), (page_count - freelist_count) * page_size
+            FROM pragma_page_count, pragma_freelist_count, pragma_page_size"""
         ).fetchone()
         if head < archived:
             self._delete(archived)
@@ -138,6 +157,40 @@ class SqliteLog:
                 "ON CONFLICT (id) DO UPDATE SET through = max(through, excluded.through)",
                 (through,),
             )
+        self.trimmed = max(self.trimmed, through)
+
+    def _trim_toward(self, through: int) -> None:
+        try:
+            self._delete(min(through, self.trimmed + _TRIMMED_AT_ONCE))
+        except sqlite3.DatabaseError as error:
+            if error_code(error) != sqlite3.SQLITE_CORRUPT:
+                raise
+            self._rewrite_after(through)
+            _logger.error(
+                "%s was damaged, in records that it no longer needs: the disk may be failing", self._path
+            )
+
+    def _rewrite_after(self, through: int) -> None:
+        """SQLite cannot delete rows from a damaged page, so the later ones move to a new file."""
+        (draft := self._path.with_name(f"{self._path.name}.part")).unlink(missing_ok=True)
+        with contextlib.closing(sqlite3.connect(draft)) as new:
+            new.executescript(f"PRAGMA page_size = {_PAGE_BYTES}; {_SCHEMA} PRAGMA user_version = {_FORMAT}")
+            with new:
+                later = self._db.execute("SELECT * FROM records WHERE position > ?", (through,))
+                new.executemany("INSERT INTO records VALUES (?, ?, ?)", later)
+                new.execute("INSERT INTO trimmed VALUES (1, ?)", (through,))
+            new.execute("PRAGMA journal_mode = WAL")
+        sync_path(draft)
+        # The old write-ahead file must be empty, or SQLite would apply it to the new file.
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        self._db.close()
+        try:
+            draft.rename(self._path)
+            sync_path(self._path.parent)
+        finally:
+            logged_bytes, self._db = self.logged_bytes, sqlite3.connect(self._path, check_same_thread=False)
+            self._prepare(0)
+            self.logged_bytes = logged_bytes
 
     def _resize_pages(self) -> None:
         """Rewrites an earlier release's log. That is one transaction, which cannot be made in WAL mode."""

@@ -19,6 +19,7 @@ from soundfix.cluster.backup.held_uplinks import held_in
 from soundfix.cluster.backup.stopped import (
     UNREADABLE,
     local_folders,
+    mended_folder,
     read_survivors,
     readable_folder,
     rest_of_log,
@@ -102,6 +103,7 @@ def _back_up(
             readable = scratch.enter_context(
                 readable_folder(folder, destination.parent, ARCHIVE_FILE, EMBEDDED_LOG_FILE)
             )
+            readable = scratch.enter_context(mended_folder(folder, readable, destination.parent))
             rest, doubt = _rest_of_stopped(settings, folder, readable, stopped)
             locks.close()
         if uplinks and not settings:

@@ -17,6 +17,7 @@ from soundfix.cluster.files.log_end import load_log_end
 from soundfix.cluster.files.origin import (
     ARCHIVE_FILE,
     EMBEDDED_LOG_FILE,
+    SPARE_FILE,
     TRIAL_KEY,
     archives_set_aside,
     load_origin,
@@ -26,6 +27,7 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import count_members, read_remains, voted_end
 from soundfix.model.errors import InputError
+from soundfix.store.archive_checks import is_sqlite_file_sound
 from soundfix.store.archive_files import ledger_after
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.damaged import DamagedArchive
@@ -116,10 +118,36 @@ def readable_folder(folder: Path, spare: Path, *names: str) -> Iterator[Path]:
         yield folder
         return
     with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=spare) as copy:
-        for name in names:
-            for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
-                shutil.copyfile(path, Path(copy, path.name))
+        _copy_sqlite_files(folder, names, Path(copy))
         yield Path(copy)
+
+
+@contextlib.contextmanager
+def mended_folder(folder: Path, readable: Path, room: Path) -> Iterator[Path]:
+    """Yield a `readable_folder`, or if a single node's archive is damaged, one with its spare and its log."""
+    parts = folder / SPARE_FILE, folder / EMBEDDED_LOG_FILE
+    if all(map(Path.exists, parts)) and not is_sqlite_file_sound(readable / ARCHIVE_FILE):
+        with tempfile.TemporaryDirectory(prefix=".soundfix-", dir=room) as name:
+            shutil.copyfile(parts[0], (copy := Path(name)) / ARCHIVE_FILE)
+            _copy_sqlite_files(folder, [EMBEDDED_LOG_FILE], copy)
+            if is_sqlite_file_sound(copy / ARCHIVE_FILE) and _has_rest_of_log(copy):
+                yield copy
+                return
+    yield readable
+
+
+def _has_rest_of_log(folder: Path) -> bool:
+    try:
+        rest_of_log(folder, ())
+    except UNREADABLE:
+        return False
+    return True
+
+
+def _copy_sqlite_files(folder: Path, names: Sequence[str], destination: Path) -> None:
+    for name in names:
+        for path in (*folder.glob(name), *folder.glob(f"{name}-wal")):
+            shutil.copyfile(path, destination / path.name)
 
 
 def read_history(path: Path, rest: Sequence[Entry] = ()) -> History:

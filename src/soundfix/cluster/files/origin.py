@@ -25,6 +25,8 @@ from soundfix.store.segments.files import folder_of, make_folder, names_in
 ARCHIVE_FILE = "archive.sqlite"
 ETCD_FOLDER = "etcd"
 EMBEDDED_LOG_FILE = "log.sqlite"
+SPARE_FILE = f"{EMBEDDED_LOG_FILE}-spare"
+"""A single node's earlier copy of its archive. It goes wherever the log does, which has the rest."""
 LOG_END_FILE = "log-end"
 _ORIGIN_FILE = "origin"
 UNTRIED_FILE = "untried"

@@ -19,7 +19,7 @@ from aetcd import rpc
 
 from soundfix.cluster.files.folder import REFILL_PATIENCE_S, NodeFolder
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE
+from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, SPARE_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
 from soundfix.cluster.quorum.election_timer import ElectionTimer
@@ -31,6 +31,7 @@ from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.roster import Roster
+from soundfix.cluster.quorum.spare import Spare
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
@@ -82,17 +83,21 @@ async def _embedded(settings: LogSettings, folder: NodeFolder) -> AsyncIterator[
     async def keep_trimming() -> None:
         trimmer = Trimmer(settings)
         while True:
-            await _trim(log, trimmer.trim_through(time.monotonic(), [folder.synced], folder.synced))
+            if backing.seats() is not None:
+                await spare.renew_if_due()
+            through = trimmer.trim_through(time.monotonic(), [folder.synced], folder.synced)
+            await _trim(log, spare.limit_trim(through))
             await asyncio.sleep(settings.keep_s / _TRIMS_PER_KEEP)
 
-    if folder.origin.base and not folder.archive.exists():
+    if folder.origin.base and not (folder.archive.exists() or (folder.path / SPARE_FILE).exists()):
         raise InputError(f"{folder.archive} is missing: restore the site from a backup")
     if folder.is_unread and not (folder.path / EMBEDDED_LOG_FILE).exists():
         raise InputError(f"cannot read {folder.archive}: {folder.damage or 'look for a full disk'}")
     log = SqliteLog(folder.path / EMBEDDED_LOG_FILE, folder.archived)
     try:
+        backing = Embedded(log, spare := Spare(folder, log))
         async with running(keep_trimming()):
-            yield Embedded(log, folder)
+            yield backing
     finally:
         await log.close()
 

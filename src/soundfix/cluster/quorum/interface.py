@@ -1,11 +1,10 @@
 """What a node asks of whatever stands behind its service, and the answers on a site of one node."""
 
-import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from typing import Protocol
 
-from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.quorum.holders import Holders
+from soundfix.cluster.quorum.spare import Spare
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.store.log import Log
@@ -71,12 +70,12 @@ class Embedded:
     relay = searches = holders = None
     waiting_for = "starting"
 
-    def __init__(self, log: SqliteLog, folder: NodeFolder) -> None:
+    def __init__(self, log: SqliteLog, spare: Spare) -> None:
         self.seats: Seats = lambda: None
         self.take_reports: TakeReports | None = None
         self.rest = Rest()
         self._log = log
-        self._folder = folder
+        self._spare = spare
 
     def vote_fault(self) -> str | None:
         return None
@@ -91,14 +90,14 @@ class Embedded:
         return set()
 
     async def log(self) -> Log:
+        await self._spare.make_first()
         return self._log
 
     async def refill(self, cause: str) -> bool:
-        """There is nowhere to copy from."""
-        return False
+        return await self._spare.refill(cause)
 
     async def until_replaceable(self) -> None:
-        await asyncio.Event().wait()
+        await self._spare.until_needed(self.rest)
 
     async def step_back(self) -> None:
         """There is no other node."""

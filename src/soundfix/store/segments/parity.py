@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.model.arrays import Table
+from soundfix.store.database import Database
 from soundfix.store.disk import replacing
 
 _SECTOR_BYTES = 4096
@@ -22,6 +23,18 @@ _SECTORS_PER_GROUP = 32
 _FEWEST_GROUPS = 16
 _SIZE = struct.Struct("<Q")
 _CHECKSUM = np.dtype("<u4")
+
+
+def keeps_parity(db: Database) -> bool:
+    """Return whether this archive's segments are to have it."""
+    return db.has("keeps_parity")
+
+
+def set_keeps_parity(db: Database, is_kept: bool) -> None:
+    """Say so in the archive, for whoever seals or checks a segment."""
+    db.select(
+        "CREATE TABLE IF NOT EXISTS keeps_parity (x)" if is_kept else "DROP TABLE IF EXISTS keeps_parity"
+    )
 
 
 def parity_path(segment: Path) -> Path:

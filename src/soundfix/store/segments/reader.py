@@ -26,7 +26,6 @@ from soundfix.store.segments.files import (
     read_trailer,
     span_of,
 )
-from soundfix.store.segments.spares import has_spares
 
 TALLY_MODULUS = 2**63
 
@@ -106,17 +105,9 @@ class BlockReader:
     def open_segment(self, series: Series) -> Segment:
         """Return the open blocks of a series."""
 
-        def read_from(table: str, unit: Unit) -> bytes:
-            sql = f"SELECT max(block) FROM {table} WHERE place = ?"
-            return checked(self.db.select(sql, unit.place)[0][0], unit)
-
         def read(unit: Unit) -> bytes:
-            try:
-                return read_from(f"open_{series}", unit)
-            except ArchiveDamaged:
-                if not has_spares(self.db):
-                    raise
-                return read_from("spare_blocks", unit)
+            sql = f"SELECT max(block) FROM open_{series} WHERE place = ?"
+            return checked(self.db.select(sql, unit.place)[0][0], unit)
 
         return Segment(self.directory(series), read)
 

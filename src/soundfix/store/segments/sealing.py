@@ -24,9 +24,9 @@ from soundfix.store.segments.directory import (
 from soundfix.store.segments.files import folder_of, name_of, whole_of, write_segment
 from soundfix.store.segments.frozen import has_frozen_tables
 from soundfix.store.segments.lines import tiles_of_index
+from soundfix.store.segments.parity import keeps_parity
 from soundfix.store.segments.reader import BlockReader, Segment
 from soundfix.store.segments.reports import TIME_GRAIN_S, index_of_late
-from soundfix.store.segments.spares import has_spares
 from soundfix.store.segments.writer import BlockWriter, block_entries
 
 _MOST_RANGES = 256  # Of one column. A row of the catalogue then takes 0.1% of a full segment at the most.
@@ -57,7 +57,7 @@ def write_next(reader: BlockReader, position: Callable[[], int], damaged: set[in
                 except ArchiveDamaged:
                     damaged.add(crc)
                     raise
-                if has_spares(reader.db):
+                if keeps_parity(reader.db):
                     reader.files.mend(name_of(series, whole))
                 return Sealed(series, blocks, entries_of(whole, _ranges_of(blocks, whole, position())))
     return None

@@ -1,0 +1,133 @@
+"""A single node's spare: an earlier copy of its archive's SQLite file, with the log kept from there on.
+
+Whatever damages the archive's file, the node puts the spare in its place and applies the log again, as a node
+of several does with a peer's copy. The spare is renewed once the log since it is as large as itself. So it
+at most doubles what the log writes, and the archive's own writes cost nothing more. See journal/one-disk.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import sqlite3
+from pathlib import Path
+from typing import NamedTuple
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import SPARE_FILE
+from soundfix.store.archive import Archive
+from soundfix.store.archive_checks import is_sqlite_file_sound
+from soundfix.store.archive_files import export_state, read_state
+from soundfix.store.archive_writer import create_archive
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.rest import Rest
+from soundfix.store.retention import Horizon
+from soundfix.store.sqlite_log import SqliteLog
+
+_QUICK_BYTES = 128 * 2**20  # A larger file is first copied while the node serves, and not before.
+_SPACE_NEEDED = 2  # With less free space than so many copies take, reports have the better claim to it.
+_LOOK_S, _RESTING_LOOK_S = 1.0, 60.0
+_CHECK_AGAIN_S = 3600.0
+_FAULTS = (OSError, sqlite3.Error, ArchiveDamaged)
+
+_logger = logging.getLogger(__name__)
+
+
+class _Reach(NamedTuple):
+    position: int
+    horizon: Horizon
+
+
+class Spare:
+    """Lock the folder first."""
+
+    def __init__(self, folder: NodeFolder, log: SqliteLog) -> None:
+        self._folder, self._log, self._path = folder, log, folder.path / SPARE_FILE
+        self._copying = asyncio.Lock()
+        self._reach: _Reach | None = None
+        self._logged_bytes = 0
+        self._trouble: str | None = None
+        with contextlib.suppress(*_FAULTS):
+            reach = _reach_of(self._path)
+            self._reach = reach if log.trimmed <= reach.position else None
+
+    def limit_trim(self, through: int) -> int:
+        """Return how much of the log may go, given how much the archive has no need of."""
+        return min(through, self._reach.position) if self._reach else through
+
+    async def make_first(self) -> None:
+        """See that there is one before anything is confirmed. The archive must not be open."""
+        if not self._reach and self._folder.archive_bytes <= _QUICK_BYTES:
+            if not self._folder.archive.exists():
+                await asyncio.to_thread(create_archive, self._folder.archive)
+            await self.renew_if_due()
+
+    async def renew_if_due(self) -> None:
+        """Note any damage that the copying meets. The last spare stays until the next has been checked."""
+        async with self._copying:
+            try:
+                await asyncio.to_thread(self._renew_if_due)
+                self._trouble = None
+            except _FAULTS as error:
+                if isinstance(error, ArchiveDamaged):
+                    self._folder.damage = str(error)
+                if str(error) != self._trouble:
+                    _logger.warning("cannot renew the spare copy of the archive: %s", error)
+                self._trouble = str(error)
+
+    async def until_needed(self, rest: Rest) -> None:
+        """Return once the archive is known to be damaged where the spare can mend it."""
+        while True:
+            while not self._folder.damage:
+                await rest.sleep(_LOOK_S, _RESTING_LOOK_S)
+            with contextlib.suppress(*_FAULTS):
+                if await self._is_needed() and await asyncio.to_thread(is_sqlite_file_sound, self._path):
+                    return
+            await asyncio.sleep(_CHECK_AGAIN_S)
+
+    async def refill(self, cause: str) -> bool:
+        """Implement `Backing.refill`."""
+        async with self._copying:
+            try:
+                if not await self._is_needed():
+                    return False
+                with self._folder.scratch_file() as copy:
+                    await asyncio.to_thread(shutil.copyfile, self._path, copy)
+                    await asyncio.to_thread(self._folder.take_copy, copy)
+            except _FAULTS as error:
+                _logger.warning("could not put the spare in the archive's place: %r", error)
+                return False
+        _logger.error("the archive is being rebuilt from its spare (%s): the disk may be failing", cause)
+        return True
+
+    async def _is_needed(self) -> bool:
+        def is_archive_of_use() -> bool:
+            path = self._folder.archive
+            return is_sqlite_file_sound(path) and read_state(path).position >= self._log.trimmed
+
+        if not self._reach or self._reach.position > await self._log.head():
+            return False
+        return not await asyncio.to_thread(is_archive_of_use)
+
+    def _renew_if_due(self) -> None:
+        archive, logged_bytes = self._folder.archive, self._log.logged_bytes
+        if self._reach and self._path.exists():
+            is_short = logged_bytes - self._logged_bytes < self._path.stat().st_size
+            # What retention deletes must leave the spare too, before the segments that it lists are gone.
+            if is_short and _horizon_of(archive) == self._reach.horizon:
+                return
+        if shutil.disk_usage(archive).free < _SPACE_NEEDED * self._folder.archive_bytes:
+            self._path.unlink(missing_ok=True)
+            self._reach = None
+            raise OSError("the disk has too little room")
+        export_state(archive, self._path)
+        self._reach, self._logged_bytes = _reach_of(self._path), logged_bytes
+
+
+def _reach_of(path: Path) -> _Reach:
+    return _Reach(read_state(path).position, _horizon_of(path))
+
+
+def _horizon_of(path: Path) -> Horizon:
+    with contextlib.closing(Archive(path)) as archive:
+        return archive.horizon()

@@ -1,0 +1,196 @@
+"""A single node loses nothing that it has confirmed, wherever one patch of its files is damaged."""
+
+import asyncio
+import contextlib
+import shutil
+import sqlite3
+
+import numpy as np
+import pytest
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, SPARE_FILE, archives_set_aside
+from soundfix.cluster.quorum.spare import Spare
+from soundfix.store.archive_files import ledger_after, read_state
+from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.records import encode_entry, encode_record
+from soundfix.store.rest import Rest
+from soundfix.store.sqlite_log import SqliteLog
+from tests.support.cluster.folders import soundfix
+from tests.support.cluster.logs import within_deadline
+from tests.support.cluster.retention import delete
+from tests.support.store.histories import add_days
+from tests.support.store.ledgers import Store, report
+from tests.support.store.segments import fresh
+from tests.support.store.spoiling import spoil_block
+
+SECTOR = 4096
+
+
+def all_reports(path):
+    with fresh(path) as archive:
+        return archive.reports_by_id(0, archive.state().next_report_id).tobytes()
+
+
+def overwrite(path, start, length):
+    with path.open("r+b") as file:
+        file.seek(start)
+        file.write(np.random.default_rng(start).bytes(min(length, path.stat().st_size - start)))
+
+
+@contextlib.asynccontextmanager
+async def started(path):
+    """Yields a node's folder, log and spare, as it has them before it serves."""
+    (folder := NodeFolder(path)).inspect_archive()
+    log = SqliteLog(path / EMBEDDED_LOG_FILE, folder.archived)
+    try:
+        yield folder, log, Spare(folder, log)
+    finally:
+        await log.close()
+
+
+async def catch_up(folder, log):
+    rest, batches = [], log.follow(position := read_state(folder.archive).position)
+    while position + len(rest) < await log.head():
+        rest += await anext(batches)
+    with contextlib.closing(ArchiveWriter(folder.archive)) as writer, fresh(folder.archive) as archive:
+        writer.write(ledger_after(archive, rest).take_changes())
+
+
+async def confirm(folder, log, spare, rounds):
+    """Stores reports and trims the log as far as a node ever would."""
+    for _ in range(rounds):
+        with contextlib.closing(Store(folder.archive, has_peers=False)) as store:
+            first, now_s = store.state.next_report_id, store.state.received_s + 100
+            reports = [report(seq=seq, time=now_s + seq**0.5) for seq in range(first, first + 200)]
+            record = store.record_of(reports, now_s)
+        await log.append(encode_entry([encode_record(record)]))
+        await catch_up(folder, log)
+        await spare.renew_if_due()
+        await log.trim(spare.limit_trim(await log.head()))
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    """The folder of a node whose spare has been renewed, and lacks the last reports."""
+
+    async def serve():
+        async with started(path) as (folder, log, spare):
+            await spare.make_first()
+            first = log.trimmed
+            while not first < log.trimmed < await log.head() - 1:
+                await confirm(folder, log, spare, 1)
+
+    with contextlib.closing(
+        Store((path := tmp_path / "site" / "n1") / ARCHIVE_FILE, has_peers=False)
+    ) as store:
+        add_days(store, range(3), flush_share=1)
+        store.writer.seal_all()
+    asyncio.run(within_deadline(serve()))
+    return path
+
+
+async def restart(path):
+    async with started(path) as (folder, log, spare):
+        assert not folder.damage or await spare.refill(folder.damage)
+        await spare.make_first()
+        await catch_up(folder, log)
+
+
+@pytest.mark.parametrize("length", [4 * SECTOR, 32 * SECTOR, 2**30])
+@pytest.mark.parametrize("name", [ARCHIVE_FILE, SPARE_FILE])
+def test_no_patch_of_damage_loses_a_report(stopped, tmp_path, name, length):
+    sound = all_reports(stopped / ARCHIVE_FILE)
+    for start in range(0, (stopped / name).stat().st_size, length):
+        shutil.rmtree(path := tmp_path / "damaged", ignore_errors=True)
+        overwrite(shutil.copytree(stopped, path) / name, start, length)
+        asyncio.run(restart(path))
+        assert all_reports(path / ARCHIVE_FILE) == sound
+
+
+@pytest.mark.parametrize("length", [SECTOR, 2**30])
+def test_a_backup_of_a_stopped_node_with_a_damaged_archive_is_whole(stopped, tmp_path, length):
+    sound = all_reports(stopped / ARCHIVE_FILE)
+    overwrite(stopped / ARCHIVE_FILE, 0, length)
+    soundfix("backup", tmp_path / "backup", "--dir", stopped.parent)
+    assert all_reports(tmp_path / "backup") == sound
+
+
+def test_damage_that_a_renewal_meets_keeps_the_last_spare_and_is_mended_from_it(stopped):
+    async def test():
+        async with started(stopped) as (folder, log, spare):
+            with fresh(folder.archive) as archive:
+                first = int(archive.blocks.directory("reports").units["first"].min())
+            spoil_block(folder.archive, "reports", first)
+            log.logged_bytes += 2**30
+            await spare.renew_if_due()
+            await spare.until_needed(Rest())
+            assert await spare.refill(folder.damage)
+            await catch_up(folder, log)
+
+    sound = all_reports(stopped / ARCHIVE_FILE)
+    asyncio.run(within_deadline(test()))
+    assert all_reports(stopped / ARCHIVE_FILE) == sound
+
+
+@pytest.mark.parametrize("log_is", ["trimmed past it", "lost"])
+def test_a_spare_is_not_used_without_the_rest_of_the_log(stopped, log_is):
+    async def test():
+        async with started(stopped) as (_, log, _):
+            await log.trim(await log.head() - 1)
+        if log_is == "lost":
+            (stopped / EMBEDDED_LOG_FILE).unlink()
+        overwrite(stopped / ARCHIVE_FILE, 0, SECTOR)
+        async with started(stopped) as (folder, _, spare):
+            assert not await spare.refill(folder.damage)
+
+    asyncio.run(test())
+
+
+def test_what_retention_deletes_leaves_the_spare(stopped):
+    async def test():
+        async with started(stopped) as (folder, log, spare):
+            log.logged_bytes = 0
+            with contextlib.closing(Store(folder.archive, has_peers=False)) as store:
+                delete(store, 1)
+                store.flush()
+            await spare.renew_if_due()
+
+    asyncio.run(test())
+    with fresh(stopped / SPARE_FILE) as spare, fresh(stopped / ARCHIVE_FILE) as archive:
+        assert spare.horizon().report_id == archive.horizon().report_id > 0
+
+
+def test_a_log_is_trimmed_past_damage_to_its_old_records(tmp_path):
+    async def test():
+        log = SqliteLog(path := tmp_path / EMBEDDED_LOG_FILE)
+        await asyncio.gather(*(log.append(b"%500d" % number) for number in range(1, 1001)))
+        await log.close()
+        overwrite(path, 4 * SECTOR, SECTOR)
+        await (log := SqliteLog(path)).trim(998)
+        await log.append(b"next")
+        await log.close()
+        log = SqliteLog(path)
+        assert await anext(log.follow(998)) == [
+            *((number, b"%500d" % number) for number in (999, 1000)),
+            (1001, b"next"),
+        ]
+        assert log.trimmed == 998
+        await log.close()
+
+    asyncio.run(within_deadline(test()))
+
+
+def test_a_single_node_mends_its_archive_by_itself(site):
+    site.up()
+    (node,), path = site.nodes, site.folder / "n1" / ARCHIVE_FILE
+    for spoil in (lambda: overwrite(path, 0, SECTOR), lambda: overwrite(path, SECTOR, 2**30), path.unlink):
+        site.report(node)
+        site.assert_every_report_is_kept_once()
+        site.kill(node)
+        with contextlib.closing(sqlite3.connect(path)) as db:
+            db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        spoil()
+        site.restart(node)
+        site.assert_every_report_is_kept_once()
+    assert len(archives_set_aside(path.parent)) == 2
