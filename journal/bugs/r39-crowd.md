@@ -50,7 +50,7 @@ and so locate fewer. The limit therefore goes by the dead time. The test is `tes
 
 One world each of `camps`, `rifles`, `rain` and `spots` was never marked.
 
-`test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked`, in the same file, is expected to fail. Its 30 arrays lose 3.5% at 5.5 times the peak, and are never marked.
+That limit missed the world of `test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked`, in the same file. Its 30 arrays lose 3.5% at 5.5 times the peak.
 It is the worst of 20 such worlds at five to eight times the peak, of which the other unmarked ones lost 0.2 to 1.8%. Its map is right to 0.9 m. Of its 20 lost sounds, 18 were heard by just three arrays,
 nearly all on the rim, with bearings good to only 2 to 11°. Four of them had a report that came 2 to 4 s late.
 
@@ -68,4 +68,8 @@ The other is the number of lines that end near the bar for publishing. Each row 
 | 5.5, 2 | 99.8% | 42% | 50 | 3; 60 |
 | 7, 3 | 99.8% | 50% | 51 | 10; 67 |
 
-The losing world has the smallest share unlisted, so a limit on that share would mark all seven others first. The learned noise of bearings, times the density, is untried.
+The losing world has the smallest share unlisted, so a limit on that share would mark all seven others first.
+
+The limit now also goes by the learned noise of bearings. We ran that world and 50 new ones of 30 arrays, at two to seven times the peak, on the true map.
+Six lost over 1%, and the dead time's limit marked one of them. In all six, the most sounds in a square times the middling bearing's sigma in degrees was 184 or more,
+so the limit is 166. That marks all six, and 9 of the other 45, all at four times the peak or more. No unmarked world lost over 0.7%.

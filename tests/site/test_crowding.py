@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 
 from soundfix.model.location import RegionState
+from soundfix.model.noise import Noise
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import SCENARIOS
 from soundfix.simulator.stage import draw_stage
 from soundfix.site.health.crowding import Crowding
-from tests.support.open_bugs import open_bug
 from tests.support.simulator.trial import replay_and_score
 
 
@@ -31,7 +31,6 @@ def test_a_region_is_unconfirmed_for_as_long_as_its_sounds_come_eighteen_times_a
     assert 135 < ended["published"] - trial.world.header.start < 160
 
 
-@open_bug("journal/bugs/r39-crowd.md")
 def test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked(tmp_path):
     usual = SCENARIOS["fernmoor"]
     thick = replace(usual, num_arrays=30, duration_s=200, events_per_array_s=5.5 * usual.events_per_array_s)
@@ -46,5 +45,5 @@ def test_a_lesser_crowd_loses_under_one_sound_in_fifty_or_is_marked(tmp_path):
 def test_a_new_leader_keeps_the_last_one_s_verdict_until_it_has_counted_for_itself():
     healthy = RegionState(region="r1", state="healthy", reachable=1, arrays=80, published=0)
     crowding = Crowding([msgspec.structs.replace(healthy, state="unconfirmed", reason="crowded")])
-    reasons = [crowding.mark([healthy], now_s, 0.1)[0].reason for now_s in (100.0, 110.0, 121.0)]
+    reasons = [crowding.mark([healthy], now_s, Noise())[0].reason for now_s in (100.0, 110.0, 121.0)]
     assert reasons == ["crowded", "crowded", None]

@@ -458,7 +458,7 @@ class Site:
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, epoch)
         if self._crowding:
-            states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise.dead_s)
+            states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise)
         if self._leader:
             self._leader.tell_unplaced(self._bursts, self._places, now_s)
             states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)
