@@ -12,6 +12,7 @@ from soundfix.model import earth
 from soundfix.model.calibration import Calibration, State
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
+from soundfix.store.records import CALIBRATOR, district_seat
 from tests.support.districts.cutting_by_places import map_of
 
 OWN, MARGIN_M = 200, 700.0
@@ -74,6 +75,18 @@ def test_districts_that_touch_on_a_starting_sites_map_get_a_thin_margin():
 
 def test_a_small_site_stays_whole():
     assert Site(2 * OWN, ties_at(scattered_m(2 * OWN))).run() == 0
+
+
+@pytest.mark.parametrize("was_cut_by_0_7_0", [False, True])
+def test_each_half_of_a_mapped_site_that_grows_gets_a_seat_that_calibrates(was_cut_by_0_7_0):
+    xy_m = scattered_m(2 * OWN + 2)
+    site = Site(len(xy_m))
+    if was_cut_by_0_7_0:
+        site.plan = Plan(np.arange(len(xy_m)) // (OWN + 1), dict.fromkeys((0, 1), np.zeros(0, np.int64)))
+    site.run(map_of(xy_m))
+    assert_well_cut(site.plan, xy_m)
+    seats = set(map(district_seat, site.plan.districts))
+    assert len(seats) == 2 and CALIBRATOR not in seats
 
 
 def test_a_large_site_of_which_nothing_is_known_has_no_district():

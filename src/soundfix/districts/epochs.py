@@ -71,7 +71,8 @@ class EpochMaker:
         if not self.epoch.number or not self._plan:
             return self._changed_s == math.inf
         answered = {each.district for each in self.versions.values() if each.plan == self._plan}
-        return self.epoch.plan == self._plan and answered == self._districts
+        # Release 0.7.0 could leave a district 0 in a cut plan, which no node runs.
+        return self.epoch.plan == self._plan and answered >= self._districts - {0}
 
     def follow(self, number: int, plan: Plan, now_s: float, heirs: Iterable[int] = ()) -> None:
         """Take the plan in force, with its number and its `heirs_of`."""

@@ -93,9 +93,18 @@ class SitePlanner:
             new, work_s = plan if is_filling else self._as_one_district(plan, site), 0.0
         else:
             new, work_s = self._next_plan(now_s, plan, site)
+        new = self._without_district_zero(new)
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
         self._due_s = now_s + max(delay_s, _LOOK_EVERY_S if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
+
+    def _without_district_zero(self, plan: Plan) -> Plan:
+        """Return a cut plan with a new number in place of 0, whose seat then has the planner's work."""
+        if 0 not in plan.margins or plan.default_home != NO_DISTRICT:
+            return plan
+        number = self._last_number = max(self._last_number, *plan.districts) + 1
+        margins = {district or number: rows for district, rows in plan.margins.items()}
+        return Plan(np.where(plan.home == 0, number, plan.home), margins)
 
     def _as_one_district(self, plan: Plan, site: SiteMap) -> Plan:
         """Return the plan of a site that is small but for names that came to nothing."""
