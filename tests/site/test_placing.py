@@ -151,3 +151,28 @@ def test_small_districts_do_not_all_go_to_the_node_with_the_fewest_parts():
     }
     placing = placed({}, jobs, machines, may_move=False)
     assert max(Counter(placing[seat][0] for seat in jobs if not jobs[seat].is_part).values()) <= 2
+
+
+def test_a_node_with_no_other_part_stands_by_however_small_it_is():
+    site = Site([0.25] * 3, 1, 3)
+    assert len(site.placing["part/0"]) == 2
+
+
+def test_standbys_move_so_that_no_loss_overloads_a_node():
+    machines = {name: Machine(2.0, 14 * GB) for name in "abc"}
+    before = {"part/0": ["a", "b"], "part/1": ["a", "b"], "part/2": ["b", "c"], "part/3": ["c", "a"]}
+    jobs = {
+        seat: Job(
+            is_part=True,
+            is_heavy=True,
+            stays=True,
+            cores=cores,
+            memory_bytes=GB,
+            able=machines,
+            holder=before[seat][0],
+            ready=before[seat][1:],
+        )
+        for seat, cores in zip(before, (0.7, 0.7, 0.5, 0.6), strict=True)
+    }
+    after = placed(before, jobs, machines, may_move=True)
+    assert {after["part/0"][1], after["part/1"][1]} == {"b", "c"}

@@ -1,12 +1,15 @@
 """A standby that builds its tracks from the feed's lines takes over as one that has located them does."""
 
+from collections import Counter
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from soundfix.locate.locator import Locator
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site import site
-from soundfix.site.parts import duty
+from soundfix.site import leader, site
+from soundfix.site.parts import duty, lateness
 from soundfix.site.parts.checkpoint import Checkpoint
 from tests.support.site.parted import assert_as_good, begun, share_held_up, tiles
 
@@ -67,7 +70,38 @@ def test_it_searches_only_the_reports_that_its_holder_has_long_failed_to_pass(wo
 
 def test_a_checkpoint_does_not_take_reports_that_wait_as_done(world, monkeypatch):
     monkeypatch.setattr(site, "_REPORTS_A_STEP", 20)
+    monkeypatch.setattr(lateness, "LONGEST_LAG_S", np.inf)
     run = begun(world)
     run.until(25)
     done_id = Checkpoint.decode(run.history.head().checkpoints[0]).done_report_id
     assert 0 < done_id < np.max([line.report_ids[-1] for line in run.feed if line.report_ids])
+
+
+def test_the_only_part_of_a_site_skips_ahead_too_and_loses_nothing(world, monkeypatch):
+    whole, slow = begun(world), begun(world)
+    whole.until(END_S + 60)
+    slow.until(10)
+    with monkeypatch.context() as starved:
+        starved.setattr(site, "_REPORTS_A_STEP", 40)
+        slow.until(30)
+    assert "overloaded" in {state.reason for state in slow.regions[-1].values()}
+    assert max(line.location.time or 0.0 for line in slow.feed) > slow.now_s - 5
+    slow.until(END_S + 60)
+    assert len(whole.located().keys() - slow.located().keys()) <= 0.002 * len(whole.located())
+
+
+def test_sounds_that_wait_while_frames_join_take_few_refits_a_step_and_none_is_lost(world, monkeypatch):
+    whole, run, refits = begun(world), begun(world), Counter()
+    whole.until(END_S + 60)
+    run.until(20)
+    with monkeypatch.context() as outdated:
+        outdated.setattr(run.history, "news", lambda *_: None)
+        run.until(24)
+    frames = tuple(replace(frame, name="joined") for frame in run.calibration.frames)
+    run.adopt(replace(run.calibration, frames=frames))
+    refit = leader.refit
+    monkeypatch.setattr(leader, "refit", lambda *given: (refits.update([run.now_s]), refit(*given))[1])
+    run.until(25)
+    assert max(refits.values()) == leader._MOST_REFITS_A_STEP
+    run.until(END_S + 60)
+    assert len(whole.located().keys() - run.located().keys()) <= 0.002 * len(whole.located())

@@ -55,6 +55,8 @@ def _print(site: dict[str, Any]) -> None:
             for node in site["nodes"]
         ],
     )
+    if capacity := site.get("capacity"):
+        click.echo("\n" + _capacity(capacity))
     click.echo()
     _print_regions(site["regions"])
     if summary := site.get("needs", {}).get("summary"):
@@ -63,6 +65,13 @@ def _print(site: dict[str, Any]) -> None:
         click.echo("\n".join(["\nPROBLEMS", *titles]))
     if advice := site.get("advice"):
         click.echo("\n".join(["\nTO DO", *map(plain, advice)]))
+
+
+def _capacity(capacity: dict[str, Any]) -> str:
+    now = f"Live work takes {capacity['used_share']:.0%} of the busiest machine."
+    if capacity["survives_loss"]:
+        return f"{now} It would survive losing any one, at {capacity['used_share_after_loss']:.0%}."
+    return f"{now} Losing one would stop or delay it: {'; '.join(capacity['risks'])}."
 
 
 def _seats(seats: list[str]) -> str:

@@ -8,6 +8,9 @@ import subprocess
 import sys
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
+from weakref import WeakKeyDictionary
+
+from soundfix.cluster.vitals import cpu_ns
 
 # Asks Linux for a signal at the parent's death, and then becomes the child. A `preexec_fn` would do the same,
 # but needs a fork, which is not safe once gRPC has threads.
@@ -22,6 +25,8 @@ if os.getppid() == int(sys.argv[1]):
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
+_programs: WeakKeyDictionary[subprocess.Popen[bytes], str] = WeakKeyDictionary()
+
 
 def spawn(
     argv: Sequence[str], orphaned: int = signal.SIGKILL, timer_slack_ns: int = 0, **options: Any
@@ -31,7 +36,27 @@ def spawn(
     Linux may end its sleeps up to `timer_slack_ns` late. With 0 it has the usual slack.
     """
     tie = [sys.executable, "-I", "-S", "-c", _TIE_TO_PARENT, str(os.getpid()), str(int(orphaned))]
-    return subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
+    child = subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
+    _programs[child] = os.path.basename(argv[0])
+    return child
+
+
+def cpu_s(program: str) -> float:
+    """Returns the CPU time that the running children of this name have taken."""
+    pids = [
+        child.pid for child, name in list(_programs.items()) if name == program and child.returncode is None
+    ]
+    total_ns = 0
+    for pid in pids:
+        with contextlib.suppress(OSError):  # It has just ended.
+            total_ns += cpu_ns(pid)
+    return total_ns / 1e9
+
+
+def lower_priority(task: int, niceness: int) -> None:
+    """Gives a thread, or a process's first, at least this niceness."""
+    with contextlib.suppress(ProcessLookupError):
+        os.setpriority(os.PRIO_PROCESS, task, max(niceness, os.getpriority(os.PRIO_PROCESS, task)))
 
 
 async def until_exit(

@@ -57,6 +57,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.ids import is_id, number_of
 from soundfix.model.location import RegionState
 from soundfix.model.report import Report
+from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import Incident
 from soundfix.site.health.reachability import Verdicts
@@ -191,7 +192,7 @@ class Service(SendersDesk):
         planner = PartsPlanner(replica, presence, census, usages, options.parts)
         self._balancing = [planner.work, Placer(replica, presence, usages, planner).work]
         self._leader_work += self._balancing
-        presence.usage = usages.if_due
+        presence.usage, self._usages = usages.if_due, usages
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
         add_gauges(surroundings, self._core, options.relay)
 
@@ -292,6 +293,10 @@ class Service(SendersDesk):
     def health(self) -> list[NodeHealth]:
         """Return every node of the site, and any other that has been heard lately."""
         return self._presence.peers.health(time.monotonic(), self._presence.nodes)
+
+    def capacity(self) -> Capacity:
+        """Return how near the site is to its limit."""
+        return self._usages.capacity(self._presence.peers.beats(time.monotonic()), self._options.num_replicas)
 
     async def checked_health(self) -> list[NodeHealth]:
         """Like `health`, but vouch only for nodes that are heard from now. A beat may be 13 s old."""

@@ -282,8 +282,7 @@ class Site:
         if not self._leader and (self._duty.is_heavy or abs(now_s - self._followed_s) >= _FOLLOW_S):
             self._followed_s = now_s
             self._follow_leader()
-        # The node of a site's only part refuses reports instead.
-        may_skip = len(tracks.waiting) and not (self.ground.is_whole or self._instant)
+        may_skip = len(tracks.waiting) and not self._instant
         most = math.inf if self._instant else _REPORTS_A_STEP
         if may_skip and self._lateness.must_skip(now_s, tracks.reached_s(now_s)):
             tracks.skip(self._heard_s)

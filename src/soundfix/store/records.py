@@ -81,6 +81,10 @@ class Usage(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The recent CPU time of each seat's work there, over the time that passed."""
     idle_cores: float = 1.0
     """How many of its cores have lately run nothing at all."""
+    serving_cores: float = 0.0
+    """What the node's own process, etcd and the kernel's networking take."""
+    all_cores: float = 0.0
+    """All that it may run on. It is 0 if it has not said."""
 
 
 class Applied(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -12,6 +12,7 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.peers import NodeHealth
 from soundfix.districts.overview import Overview
 from soundfix.model.calibration import State
+from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.feed.incidents import ALERT_KINDS
 from soundfix.store.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
@@ -44,6 +45,7 @@ class Status(msgspec.Struct):
     nodes: list[NodeHealth]
     urls: list[str]
     """Those of all the nodes, as the settings give them, if there are several."""
+    capacity: Capacity
 
 
 class Nodes(msgspec.Struct):
@@ -109,6 +111,7 @@ async def get_status(request: web.Request) -> web.Response:
         hearing_range_m=round(float(epoch.noise.half_range_m[alert_kinds].min())),
         nodes=nodes,
         urls=request.app[ORIGINS],
+        capacity=service.capacity(),
     )
     return reply(status)
 

@@ -199,6 +199,13 @@ class Core:
         return is_new and not self._worker.is_still
 
     @property
+    def is_catching_up(self) -> bool:
+        """Whether it has lately begun or taken its part over, and is still behind."""
+        since_s = self._begun_s if self._term is None else self._led_s
+        is_behind = self.is_starting or self.lag_s >= _READY_LAG_S
+        return is_behind and time.monotonic() - since_s < _STARTING_S
+
+    @property
     def lag_s(self) -> float:
         """How long ago it was sent the oldest reports that it has not said it has read."""
         return time.monotonic() - self._unread[0].time_s if self._unread else 0.0

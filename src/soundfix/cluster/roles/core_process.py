@@ -232,5 +232,10 @@ def _run(parent: Parent, host: CoreHost, backfill: BackfillProcess, messages: li
     return messages
 
 
-if __name__ == "__main__":
+def main() -> None:
+    """Run until the node ends it."""
     run_child(_serve)
+
+
+if __name__ == "__main__":
+    main()

@@ -186,10 +186,9 @@ class CoreRole:
         if self._presence.current:
             for seat in [seat for seat in self.cores if seat not in wanted and self._is_relieved(seat)]:
                 self._release(seat).task.cancel()
-            for seat, process in zip(
-                [each for each in wanted if each not in self.cores], self._idle(), strict=False
-            ):
-                self._begin(seat, process)
+            for seat in wanted:
+                if seat not in self.cores and (idle := self._idle()) and self._may_begin(seat):
+                    self._begin(seat, idle[0])
             num_lacking = len(set(wanted).difference(self.cores)) + self._keeps_spare()
             while len(self._free) > num_lacking:
                 self._free.pop().task.cancel()
@@ -201,6 +200,12 @@ class CoreRole:
             process.task = asyncio.create_task(self._keep_process(process))
             self._tasks.add(process.task)
             process.task.add_done_callback(self._note_ending)
+
+    def _may_begin(self, seat: SeatName) -> bool:
+        """A new core first reads seconds of the past. So standbys begin one by one, and after the holders."""
+        if seat in self._presence.holds or self._state.placing.get(seat, [])[:1] == [self._presence.name]:
+            return True
+        return not any(core.is_catching_up for core in self.cores.values())
 
     def _note_ending(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)

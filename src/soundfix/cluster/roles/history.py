@@ -4,7 +4,7 @@ import bisect
 import copy
 import logging
 import math
-import os
+import operator
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
@@ -202,8 +202,9 @@ class BackfillProcess(Executor):
 
     def _run(self, job: Callable[[], _Result]) -> _Result:
         try:
+            self._pool.niceness = _PART_NICENESS if self.is_of_part else _NICENESS
             self._pool.host([job])
-            results: list[_Result] = self._pool.call(_politely, [(self.is_of_part,)])
+            results: list[_Result] = self._pool.call(operator.call, [()])
         except ArchiveDamaged as damage:
             self._damage = damage
             raise
@@ -225,12 +226,6 @@ class Held(Executor):
         if time.monotonic() < self._until_s:
             raise RuntimeError("the backfill is held")
         return self._executor.submit(fn, *args, **kwargs)
-
-
-def _politely(job: Callable[[], _Result], is_of_part: bool) -> _Result:
-    niceness = _PART_NICENESS if is_of_part else _NICENESS
-    os.setpriority(os.PRIO_PROCESS, 0, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
-    return job()
 
 
 def _reopen(

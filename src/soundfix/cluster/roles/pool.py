@@ -8,6 +8,7 @@ from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
 from soundfix.calibrate.workers import InProcess, processes_for
+from soundfix.cluster.children import lower_priority
 from soundfix.cluster.helpers import Helper
 from soundfix.model.report import Roster
 
@@ -25,6 +26,8 @@ class ProcessPool:
 
     def __init__(self, num_processes: int, patience_s: float = 300.0) -> None:
         """`patience_s` bounds one call, which may include compiling on a busy machine."""
+        self.niceness = 0
+        """Its processes have at least this, also while they load their code."""
         self._num_processes = num_processes
         self._patience_s = patience_s
         self._aside: ProcessPool | None = None
@@ -32,6 +35,8 @@ class ProcessPool:
 
     def host(self, objects: Sequence[Any]) -> None:
         self.helpers = self.helpers or [Helper(_serve) for _ in range(self._num_processes)]
+        for helper in self.helpers if self.niceness else ():
+            lower_priority(helper.process.pid or 0, self.niceness)
         self._exchange(None, objects)
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:

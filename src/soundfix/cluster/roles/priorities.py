@@ -11,6 +11,7 @@ import threading
 import time
 from pathlib import Path
 
+from soundfix.cluster.children import lower_priority
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.usage import Usages
@@ -42,8 +43,7 @@ def must_hold_old_debts(presence: Presence, census: Census, usages: Usages) -> b
 def yield_to_node() -> None:
     """Lower every thread of this core's process, since Linux keeps a priority for each."""
     for thread in threading.enumerate():
-        with contextlib.suppress(ProcessLookupError, PermissionError):  # It has ended, or is lower already.
-            os.setpriority(os.PRIO_PROCESS, thread.native_id or 0, _CORE_NICENESS)
+        lower_priority(thread.native_id or 0, _CORE_NICENESS)
 
 
 def use_spare_time() -> None:
@@ -52,7 +52,7 @@ def use_spare_time() -> None:
     The idle policy would stop it for as long as other programs fill its cores, while the clocks drift. So it
     is used only if the process may leave it again, which takes a privilege or a `LimitNICE`.
     """
-    os.setpriority(os.PRIO_PROCESS, 0, max(_DISTRICT_NICENESS, os.nice(0)))
+    lower_priority(0, _DISTRICT_NICENESS)
     threading.Thread(target=_keep_from_starving, daemon=True).start()
 
 

@@ -24,6 +24,7 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.rest import LOOK_S
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
+_SPARE_CORE = "core_process_spare"
 
 _READ_BYTES = 1 << 20
 # A child that has left this much unread is stuck.
@@ -106,18 +107,27 @@ async def start_process(module: str) -> AsyncIterator[Worker]:
 
 @contextlib.asynccontextmanager
 async def head_start() -> AsyncIterator[StartWorker]:
-    """Give a `StartWorker` whose first core is loading its code already, while the node rejoins its peers."""
+    """Give a `StartWorker` whose first core is loading its code already, while the node rejoins its peers.
+
+    A core that starts while another runs loads its code at a low priority.
+    """
     async with contextlib.AsyncExitStack() as stack:
-        early = [await stack.enter_async_context(start_process(CORE))]
+        early, num_cores = [await stack.enter_async_context(start_process(CORE))], 0
 
         @contextlib.asynccontextmanager
         async def start(module: str) -> AsyncIterator[Worker]:
-            if module == CORE and early:
-                async with stack.pop_all():
-                    yield early.pop()
-            else:
-                async with start_process(module) as worker:
-                    yield worker
+            nonlocal num_cores
+            is_core = module == CORE
+            num_cores += is_core
+            try:
+                if is_core and early:
+                    async with stack.pop_all():
+                        yield early.pop()
+                else:
+                    async with start_process(_SPARE_CORE if is_core and num_cores > 1 else module) as worker:
+                        yield worker
+            finally:
+                num_cores -= is_core
 
         yield start
 

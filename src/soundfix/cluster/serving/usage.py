@@ -11,22 +11,23 @@ import statistics
 import time
 import zlib
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
 
+from soundfix.cluster import children
 from soundfix.cluster.serving.replica import Replica
+from soundfix.site.balancing.capacity import Capacity, NodeLoad, capacity_of
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import Beat, Record, SeatName, Usage
+from soundfix.store.records import LEADER, Beat, Record, SeatName, Usage, seat_kind
 
 _EVERY_S = 2.0
 # A rate is the median of the last few looks, and needs some, so a process's start or one epoch moves no work.
 _LOOKS = 5
 _FEWEST_LOOKS = 3
-# What the kernel's networking takes on a busy site, and what a replica's etcd does.
-_KERNEL_CORES = 0.2
-_ETCD_CORES = 0.4
+# What the kernel's networking takes besides, for each core that the node's own process and etcd do.
+_KERNEL_SHARE = 0.25
 _NODE_BYTES = 1.5e9
 _ETCD_BYTES = 1e9
 _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of it.
@@ -79,15 +80,18 @@ class ThisMachine:
         zlib.compress(_PROBE)
         self._probes_s.append(time.thread_time() - began_s or _PROBE_S)
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
-        rates = self._own.look(time.monotonic(), {"node": time.process_time(), "idle": _idle_s()})
-        spare_cores = cores - rates.get("node", 0.0) - _KERNEL_CORES - _ETCD_CORES * self._runs_etcd
+        cpu_s = {"node": time.process_time(), "etcd": children.cpu_s("etcd"), "idle": _idle_s()}
+        rates = self._own.look(time.monotonic(), cpu_s)
+        serving_cores = (1 + _KERNEL_SHARE) * (rates.get("node", 0.0) + rates.get("etcd", 0.0))
         spare_bytes = self._memory_bytes - _NODE_BYTES - _ETCD_BYTES * self._runs_etcd
         return Usage(
-            cores=max(spare_cores, _LEAST_SHARE * cores),
+            cores=max(cores - serving_cores, _LEAST_SHARE * cores),
             # A cold cache only ever makes a probe slower, so the lower quartile is taken.
             speed=_PROBE_S / sorted(self._probes_s)[len(self._probes_s) // 4],
             memory_bytes=max(spare_bytes, _LEAST_SHARE * self._memory_bytes),
             idle_cores=rates.get("idle", cores),
+            serving_cores=serving_cores,
+            all_cores=cores,
         )
 
 
@@ -108,6 +112,10 @@ class Usages:
         """Return a node's, or a usual one if it has yet to say."""
         return self.by_node.get(node, _USUAL)
 
+    def capacity(self, beats: list[Beat], num_replicas: int) -> Capacity:
+        """Return that of the site whose live nodes last said this."""
+        return capacity_of({beat.node: _load_of(beat, self.of(beat.node)) for beat in beats}, num_replicas)
+
     def if_due(self) -> Usage | None:
         """Return this node's, if the next beat should carry it."""
         if self._hardware is None or (now_s := time.monotonic()) < self._told_s + _EVERY_S:
@@ -118,6 +126,20 @@ class Usages:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and record.usage:
             self.by_node[record.node] = record.usage
+
+
+def _load_of(beat: Beat, usage: Usage) -> NodeLoad:
+    def parts(seats: Iterable[SeatName]) -> dict[SeatName, float]:
+        return {seat: usage.busy_cores.get(seat, 0.0) for seat in seats if seat_kind(seat) == LEADER}
+
+    return NodeLoad(
+        cores=usage.all_cores or usage.cores,
+        speed=usage.speed,
+        serving_cores=usage.serving_cores,
+        held=parts(beat.holds),
+        standing_by=parts(beat.ready),
+        is_replica=beat.applied is None or beat.applied.is_replica,
+    )
 
 
 def _idle_s() -> float:

@@ -145,8 +145,14 @@ class _Placer:
         for seat in parts:
             nodes = self.placing[seat]
             is_settled = len(nodes) == 2 and nodes[0] == self._jobs[seat].holder
-            if is_settled and self._strain(nodes[1], self._jobs[seat]) > _SHED_ABOVE:
+            if is_settled and not self._has_room(nodes[1], seat, 0.0, _SHED_ABOVE):
                 self.put(seat, nodes[:1])
+
+    def _has_room(self, node: str, seat: str, more_cores: float, up_to: float) -> bool:
+        """Return whether a node may stand by for a part. With no other part, it could hold up none."""
+        others = (nodes for each, nodes in self.placing.items() if each != seat and self._jobs[each].is_part)
+        is_free = not any(node in nodes[:2] for nodes in others)
+        return is_free or self._strain(node, self._jobs[seat], more_cores) <= up_to
 
     def _moves(self, seat: str) -> Iterator[_Move]:
         job, nodes = self._jobs[seat], self.placing[seat]
@@ -158,6 +164,11 @@ class _Placer:
                 is_uneven = now > _WORTH_A_MOVE * then and (
                     job.is_part or self._has_too_many_districts(nodes[0], node, job)
                 )
+                if rank:
+                    # A standby is there for the loss of its holder's node, which must overload no other.
+                    old, new = (self._strain_without(nodes[0], each, seat) for each in (nodes[1], node))
+                    is_safer = old > max(_STAND_BY_UP_TO, _WORTH_A_MOVE * new)
+                    is_uneven = is_safer or (is_uneven and new <= max(_STAND_BY_UP_TO, old))
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
                     after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
                     yield _Move(is_full, now, -then, seat, after)
@@ -182,7 +193,7 @@ class _Placer:
             inherited = {
                 node: cores
                 for node, cores in inherited.items()
-                if self._strain(node, job, cores) <= _STAND_BY_UP_TO
+                if self._has_room(node, seat, cores, _STAND_BY_UP_TO)
             }
         for other, theirs in self.placing.items() if rank else ():
             is_alike = self._jobs[other].is_part == job.is_part and theirs[:1] == nodes[:1]
@@ -202,6 +213,14 @@ class _Placer:
         """Return a node's strain as a job of this kind feels it."""
         cores = self._part_cores if job.is_part else self._all_cores
         return (cores[node] + more_cores) / self._machines[node].cores
+
+    def _strain_without(self, lost: str, node: str, seat: str) -> float:
+        """Return a node's strain with one of a lost node's parts, and the others that it stands by for."""
+        cores = 0.0
+        for each, nodes in self.placing.items():
+            if (job := self._jobs[each]).is_part and (nodes[:2] == [lost, node] or each == seat):
+                cores += job.cores - _cores(job, 1) * (nodes[1] == node)
+        return self._strain(node, self._jobs[seat], cores)
 
     def _has_memory(self, node: str, more_bytes: float) -> bool:
         return self._memory_bytes[node] + more_bytes <= _FULL_MEMORY * self._machines[node].memory_bytes

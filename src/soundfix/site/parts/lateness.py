@@ -8,7 +8,7 @@ import math
 
 LONGEST_LAG_S = 3.0
 """A core may be this far behind the reports that its node could give it."""
-_CATCHING_UP_S = 8.0  # It may be further behind if, at its present pace, that will end within this.
+_CATCHING_UP_S = 6.0  # It may be further behind if, at its present pace, that will end within this.
 _LOOK_S = 1.0  # Its pace is judged over this long.
 _CAUGHT_UP_S = 0.3  # Reports that are no later than this are fresh.
 _MARKED_S = 30.0  # The backfill makes up for a gap after about this long.
