@@ -288,7 +288,8 @@ class Site:
             tracks.skip(self._heard_s)
             if self._leader:
                 self._leader.skip(self.next_report_id)
-                self._lateness.note_gap(now_s)
+                if len(self._own_arrays()):
+                    self._lateness.note_gap(now_s)
         elif (proposals := self._witnessed(tracks.step(self._heard_s, most))) and self._leader:
             self._proposals += proposals
         if self._leader:

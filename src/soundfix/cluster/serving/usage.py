@@ -28,6 +28,7 @@ _LOOKS = 5
 _FEWEST_LOOKS = 3
 # What the kernel's networking takes besides, for each core that the node's own process and etcd do.
 _KERNEL_SHARE = 0.25
+_NODE_CORES, _ETCD_CORES = 0.2, 0.1  # They are taken to need this until they have been measured.
 _NODE_BYTES = 1.5e9
 _ETCD_BYTES = 1e9
 _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of it.
@@ -82,7 +83,8 @@ class ThisMachine:
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
         cpu_s = {"node": time.process_time(), "etcd": children.cpu_s("etcd"), "idle": _idle_s()}
         rates = self._own.look(time.monotonic(), cpu_s)
-        serving_cores = (1 + _KERNEL_SHARE) * (rates.get("node", 0.0) + rates.get("etcd", 0.0))
+        usual = {"node": _NODE_CORES, "etcd": _ETCD_CORES * self._runs_etcd}
+        serving_cores = (1 + _KERNEL_SHARE) * sum(rates.get(name, usual[name]) for name in usual)
         spare_bytes = self._memory_bytes - _NODE_BYTES - _ETCD_BYTES * self._runs_etcd
         return Usage(
             cores=max(cores - serving_cores, _LEAST_SHARE * cores),
