@@ -4,10 +4,10 @@ import asyncio
 from types import SimpleNamespace
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.serving.lanes import Upload
 from soundfix.store.senders import Sender
 from soundfix.web import admission, ingest
 from soundfix.web.admission import Admission, RefusalPace
-from soundfix.web.calls import Upload
 from tests.support.web.lean_path import BY_AIOHTTP, Link, line, request
 from tests.support.web.scripted import DEADLINE_S, wait_for
 

@@ -27,7 +27,7 @@ MAX_KINDS = 256  # the log holds a kind in one byte
 # Until the year 2242 a float64 holds a microsecond. A time in milliseconds lies far beyond it.
 MAX_TIME_S = 2.0**33
 # Rounding cannot move a unit vector's length this far, so a length outside it is a fault.
-_DOA_LENGTH = (0.5, 2.0)
+DOA_LENGTH = (0.5, 2.0)
 
 _Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 _Time = Annotated[float, Meta(ge=-MAX_TIME_S, le=MAX_TIME_S)]
@@ -61,7 +61,7 @@ class Report(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc=F
         if self.reliability > 0:
             if self.doa is None:
                 raise ValueError("`doa` is missing, and `reliability` is not 0")
-            if not _DOA_LENGTH[0] <= math.hypot(*self.doa) <= _DOA_LENGTH[1]:
+            if not DOA_LENGTH[0] <= math.hypot(*self.doa) <= DOA_LENGTH[1]:
                 raise ValueError("`doa` is not a unit vector")
 
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from soundfix.model.arrays import Table
 from soundfix.model.location import RegionReason, RegionState
+from soundfix.model.name_table import NameTable
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.site.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.site.storage.history import Verdict
@@ -80,6 +81,8 @@ class Ledger:
     def __init__(self, archive: Archive, max_arrays: int = MAX_ARRAYS) -> None:
         self.state = archive.state()
         self.roster = archive.roster()
+        self.array_names = NameTable(self.roster.arrays.names)
+        """Whoever reads it has it catch up first."""
         self.settings = archive.settings()
         self.feed = FeedLedger(archive, self.state)
         self._max_arrays = max_arrays

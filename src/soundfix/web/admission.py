@@ -19,8 +19,8 @@ from aiohttp.typedefs import Handler
 
 from soundfix.cluster.errors import RETRY_AFTER_S
 from soundfix.cluster.serving.intake import Intake
+from soundfix.cluster.serving.lanes import Upload
 from soundfix.cluster.serving.throttle import Size
-from soundfix.web.calls import Upload
 
 # Each queue's largest body, and what its requests are to the intake. A report takes 160 to 250 bytes.
 _QUEUES = ((4 << 10, Size.SMALL), (16 << 10, Size.SMALL), (256 << 10, Size.MIDDLING), (math.inf, Size.LARGE))

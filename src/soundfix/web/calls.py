@@ -29,6 +29,7 @@ from soundfix.cluster.errors import (
     Unavailable,
 )
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.lanes import Upload
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
 from soundfix.store.marks import Mark
@@ -58,21 +59,6 @@ _CUT_SHORT = "the body is cut short or wrongly encoded"
 
 USUAL_HEADERS = {"X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
 """Of every answer. A file's may be cached."""
-
-Respond = Callable[[object, int], None]
-"""Takes a request's answer, once: a value to send as JSON and its status, or the error that refuses it."""
-
-
-class Upload(msgspec.Struct):
-    """A device's request, once all of it has come."""
-
-    sender: Sender
-    body: bytes
-    respond: Respond
-    is_abandoned: Callable[[], bool]
-    """Whether its sender has hung up."""
-    is_backlog: bool = False
-    """Whether its sender has said that it can wait."""
 
 
 Taker = Callable[[Upload], None]

@@ -9,12 +9,13 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry, Counter
 
 from soundfix.cluster.errors import Overloaded
+from soundfix.cluster.serving.lanes import Upload
 from soundfix.formats.text import as_utf8
 from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import OnFault, Rejection, Report, parse_reports
 from soundfix.store.senders import Sender
 from soundfix.web.admission import Admission
-from soundfix.web.calls import SERVICE, TOKEN, Calls, Upload, answer_by, can_wait, read_body, reply, too_large
+from soundfix.web.calls import SERVICE, TOKEN, Calls, Taker, answer_by, can_wait, read_body, reply, too_large
 from soundfix.web.devices import FAULTS
 
 MAX_BODY_BYTES = 8 << 20
@@ -59,14 +60,16 @@ class Bodies:
 
 
 BODIES = web.AppKey("bodies", Bodies)
-ADMISSION = web.AppKey("admission", Admission)
+_TAKER = web.AppKey[Taker]("taker")
 calls = Calls()
 
 
 def add_queues(app: web.Application) -> None:
     """Give an application what its requests of reports share."""
     app[BODIES] = Bodies(app[SERVICE].registry)
-    app[ADMISSION] = Admission(app[SERVICE].intake, _Reader(app).steps)
+    intake = app[SERVICE].intake
+    admission = Admission(intake, _Reader(app).steps)
+    app[_TAKER] = intake.taker(admission.take, lambda count: Receipt(count, []))
 
 
 class _Reader:
@@ -120,13 +123,13 @@ class _Reader:
     "device",
     takes="application/x-ndjson",
     gives=Receipt,
-    taker=lambda app: app[ADMISSION].take,
+    taker=lambda app: app[_TAKER],
 )
 async def post_reports(request: web.Request) -> web.Response:
     """Store reports, one JSON object a line. A bad line is refused alone."""
     with request.app[BODIES].holding() as hold:
         body = await read_body(request, MAX_BODY_BYTES, hold)
-        take, is_backlog = request.app[ADMISSION].take, can_wait(request.headers.get("Priority", ""))
+        take, is_backlog = request.app[_TAKER], can_wait(request.headers.get("Priority", ""))
         return reply(*await answer_by(take, request[TOKEN].sender, body, is_backlog))
 
 

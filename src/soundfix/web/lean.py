@@ -25,10 +25,11 @@ from aiohttp.typedefs import Handler
 
 from soundfix.cluster.connections import FIRST_PROTOCOL
 from soundfix.cluster.errors import Revoked
+from soundfix.cluster.serving.lanes import Upload
 from soundfix.store.senders import Sender
-from soundfix.store.settings import Token, hash_token
+from soundfix.store.settings import hash_token
 from soundfix.web.admission import REFUSAL_PACE
-from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, Upload, can_wait, refusal_of, secret_in
+from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, can_wait, refusal_of, secret_in
 from soundfix.web.devices import FAULTS, note_refusal
 
 MAX_BODY_BYTES = 64 << 10
@@ -155,10 +156,10 @@ class _Connection(asyncio.Protocol):
         tell_busy: Callable[[bool], None],
     ) -> None:
         self._path, self._other_protocol, self._tell_busy = path, other_protocol, tell_busy
-        self._loop = asyncio.get_running_loop()
+        self._service, self._loop = path.service, asyncio.get_running_loop()
         self._unread = b""
         self._head: _Head | None = None
-        self._token: Token | None = None
+        self._checked: object = None
         self._sender = Sender()
         self._body_bytes = 0
         self._is_busy = self._is_blocked = self._is_last = False
@@ -217,10 +218,18 @@ class _Connection(asyncio.Protocol):
             span = self._find_body()
         if span is None or (head := self._head) is None:
             return self._hand_over()
-        token = self._path.service.token_with(head.digest)
-        if token is None or token.role not in (head.call.role, "admin"):
+        if not self._has_token(head):
             return self._hand_over()
-        return self._wait() if len(data) < span[1] else self._serve(head, token, *span)
+        return self._wait() if len(data) < span[1] else self._serve(head, *span)
+
+    def _has_token(self, head: _Head) -> bool:
+        """Return whether the head's token is in force, and may make its call."""
+        if self._checked != (checked := (head.digest, head.call.role, self._service.num_token_changes)):
+            token = self._service.token_with(head.digest)
+            if token is None or token.role not in (head.call.role, "admin"):
+                return False
+            self._checked, self._sender = checked, token.sender
+        return True
 
     def _find_body(self) -> tuple[int, int] | None:
         """Return where the body begins and ends, if it is short, and the head is like the last."""
@@ -238,10 +247,9 @@ class _Connection(asyncio.Protocol):
         start, length = stop + len(head.after_length), int(digits)
         return (start, start + length) if length <= MAX_BODY_BYTES else None
 
-    def _serve(self, head: _Head, token: Token, start: int, stop: int) -> None:
-        self._stop_timer()
-        if token is not self._token:
-            self._token, self._sender = token, token.sender
+    def _serve(self, head: _Head, start: int, stop: int) -> None:
+        if self._timer is not None:
+            self._stop_timer()
         body, self._unread, self._body_bytes = self._unread[start:stop], self._unread[stop:], stop - start
         self._is_busy, self._is_last = True, self._is_last or not head.keeps_alive
         self._tell_busy(True)
@@ -251,15 +259,11 @@ class _Connection(asyncio.Protocol):
             self._respond(error, 0)
 
     def _respond(self, value: object, status: int) -> None:
-        if (
-            not isinstance(value, Exception)
-            and self._head
-            and not self._path.service.token_with(self._head.digest)
-        ):
-            value = Revoked()  # The token was revoked while the request was on its way.
         if not isinstance(value, Exception):
-            self._answer(status, b"", _encode(value))
-            return
+            if self._head is None or self._has_token(self._head):
+                self._answer(status, b"", _encode(value))
+                return
+            value = Revoked()  # The token was revoked while the request was on its way.
         status, headers, failure = self._refusal(value)
         answer = status, _header_lines(headers), _encode(failure)
         if hdrs.RETRY_AFTER in headers and (delay_s := self._path.refusal_pace.delay_s(self._body_bytes)):

@@ -8,11 +8,12 @@ from aiohttp import web
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.settings import RadioServer
+from soundfix.cluster.serving.lanes import Respond, Upload
 from soundfix.connectors.envelopes import MAX_UPLINK_BYTES
 from soundfix.connectors.hold import Held, Hold
 from soundfix.connectors.uplinks import Uplinks
 from soundfix.model.errors import DeviceError
-from soundfix.web.calls import TOKEN, Calls, Respond, Taker, Upload, answer_by, read_body, reply
+from soundfix.web.calls import TOKEN, Calls, Taker, answer_by, read_body, reply
 
 # ChirpStack posts to its list of nodes in turn, so a node that cannot store must not keep it long.
 _PATIENCE_S = 0.5

@@ -222,14 +222,14 @@ class Archiver:
         self._taken_position, self._writing_since_s = changes.state.position, time.monotonic()
         while True:
             try:
-                with self._metrics.archive.time():
-                    await self._checking_if_odd(lambda: self._writer.call(ArchiveWriter.write, changes))
+                await self._checking_if_odd(lambda: self._writer.call(ArchiveWriter.write, changes))
                 break
             except sqlite3.OperationalError as error:
                 if not self._refusal:
                     _logger.error("cannot write the archive, so reports are refused: %s", error)
                 self._refusal = f"cannot write the archive: {error}"
                 await asyncio.sleep(WRITE_EVERY_S)
+        self._metrics.archive.observe(time.monotonic() - self._writing_since_s)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
         self._ledger.reports.forget(self.stored.least_checked_id)
         self._ledger.copies.forget(self.stored.position)

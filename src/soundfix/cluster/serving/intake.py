@@ -12,15 +12,16 @@ import asyncio
 import functools
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.congestion import Congestion
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
-from soundfix.cluster.serving.lanes import RECORD_REPORTS, Lane, Pace, Piece, Request, without
+from soundfix.cluster.serving.lanes import RECORD_REPORTS, Lane, Pace, Piece, Request, Upload, without
 from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.plain_uploads import Group, PlainUploads
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.recording import Recorder
 from soundfix.cluster.serving.replica import Replica
@@ -32,6 +33,7 @@ from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 
 MAX_REQUEST_REPORTS = 10_000
 _FEW_REPORTS = 100
+_FEW_BYTES = 400 * _FEW_REPORTS  # A report with every hint takes 400 bytes.
 _LOOK_UP_MINUTES = 4  # Looking up reports of so few different minutes reads little of the archive.
 # After an entry, the gateways that it has answered get this long to bring what they have gathered meanwhile.
 _LINGER_S = 0.002
@@ -91,6 +93,7 @@ class Intake:
         self._live, self._backlog = Lane("live", LIVE_PACE), Lane("backlog", _BACKLOG_PACE)
         self._look_up = Lane("look_up", _LOOK_UP_PACE)
         self._lanes = (self._live, self._look_up, self._backlog)
+        self._plain = PlainUploads(self._live, self._recorder, self.throttle, metrics, self._plain_room)
         for lane in self._lanes:
             self._add_gauge(lane)
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -111,6 +114,26 @@ class Intake:
             tasks.create_task(self._keep_trying_again())
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
+
+    def taker(
+        self, refer: Callable[[Upload], None], receipt: Callable[[int], object]
+    ) -> Callable[[Upload], None]:
+        """Return what takes uploads of reports. It answers plain ones itself, and refers all others."""
+        self._plain.refer, self._plain.receipt = refer, receipt
+        offer, presence = self._plain.offer, self._presence
+
+        def take(upload: Upload) -> None:
+            is_small = len(body := upload.body) <= _FEW_BYTES and not upload.is_backlog and presence.ready
+            num_lines = body.count(b"\n", 0, -1) + 1 if is_small else math.inf
+            if num_lines > _FEW_REPORTS or not offer(upload, int(num_lines)):
+                refer(upload)
+
+        return take
+
+    def _plain_room(self) -> int:
+        self._measure_lag(time.monotonic())
+        room = min(_READ_AHEAD - self._live.num_waiting, self.throttle.room(Size.SMALL))
+        return 0 if self._is_behind(LIVE_PACE) else int(room)
 
     def has_room(self, size: Size) -> bool:
         """Return whether a request of this size should be read now. If not, it had better wait unread."""
@@ -219,8 +242,7 @@ class Intake:
             _fail([*requests, *(waiting.get_nowait() for _ in range(waiting.qsize()))], _STOPPING)
 
     def _check_room(self, lane: Lane, num_reports: int) -> None:
-        if (now_s := time.monotonic()) > self._lag_s + _LAG_LASTS_S:
-            self._measure_lag(now_s)
+        self._measure_lag(time.monotonic())
         is_full = num_reports > lane.pace.max_waiting and num_reports > _WAITING_S * self.congestion.live_hz
         if is_full or (self._lag > lane.pace.least_core_lag and self._is_behind(lane.pace)):
             is_shown = lane is not self._backlog or self._is_behind(LIVE_PACE)
@@ -231,6 +253,8 @@ class Intake:
             raise self.throttle.counted("core", "locating has fallen behind", is_shown=is_shown)
 
     def _measure_lag(self, now_s: float) -> None:
+        if now_s <= self._lag_s + _LAG_LASTS_S:
+            return
         next_id, kept = (
             self._replica.ledger.state.next_report_id,
             math.exp((self._lag_s - now_s) / _RATE_OVER_S),
@@ -248,12 +272,24 @@ class Intake:
         try:
             while True:
                 await slots.acquire()
-                group = await lane.take(window)
-                sending = tasks.create_task(self._send(lane, group))
-                sending.add_done_callback(functools.partial(self._end_sending, slots, group))
-                await self._until_next_record(lane, sum([len(piece.reports) for piece in group]))
+                room = await lane.until_room(window)
+                plain = self._plain.take(room) if lane is self._live else None
+                group = lane.take(room - len(plain.batch.rows) if plain else room)
+                if plain:
+                    sending = tasks.create_task(self._send_plain(plain))
+                    sending.add_done_callback(functools.partial(self._end_plain, plain))
+                if group:
+                    sending = tasks.create_task(self._send(lane, group))
+                    sending.add_done_callback(functools.partial(self._end_sending, group))
+                if plain or group:
+                    sending.add_done_callback(lambda _: slots.release())
+                    await self._until_next_record(lane, sum([len(piece.reports) for piece in group]))
+                else:
+                    slots.release()
         finally:
             _fail([piece.request for piece in lane.take_now(lane.num_waiting)], _STOPPING)
+            if lane is self._live:
+                self._plain.fail(None, Unavailable(_STOPPING))
 
     def _backlog_window(self) -> int:
         """While beats are late, one record at a time is on its way."""
@@ -269,12 +305,13 @@ class Intake:
         else:
             await asyncio.sleep(lane.pace.gap_s)
 
-    def _end_sending(self, slots: asyncio.Semaphore, group: list[Piece], sending: asyncio.Task[None]) -> None:
-        slots.release()
+    def _end_sending(self, group: list[Piece], sending: asyncio.Task[None]) -> None:
         if sending.cancelled() or sending.exception():
             _fail([piece.request for piece in group], _STOPPING)
-        if not self._live.num_sent:  # No entry may come, if all its reports were repeats.
-            self._next_is_due.set()
+
+    def _end_plain(self, group: Group, sending: asyncio.Task[None]) -> None:
+        if sending.cancelled() or sending.exception():
+            self._plain.fail(group, Unavailable(_STOPPING))
 
     async def _until_next_entry(self) -> None:
         lane, sent_s = self._live, time.monotonic()
@@ -285,21 +322,40 @@ class Intake:
             timer.cancel()
         await asyncio.sleep(max(_LINGER_S, sent_s + lane.pace.gap_s - time.monotonic()))
 
-    async def _send(self, lane: Lane, group: list[Piece]) -> None:
-        self._metrics.batching.observe(time.monotonic() - group[0].queued_s)
-        lane.num_sent += (num_reports := sum([len(piece.reports) for piece in group]))
+    async def _commit(
+        self, lane: Lane, num_reports: int, queued_s: float, storing: Awaitable[None]
+    ) -> Unavailable | None:
+        """Count a record's reports as sent while it is stored. Return why it was not, if so."""
+        self._metrics.batching.observe(time.monotonic() - queued_s)
+        lane.num_sent += num_reports
         try:
-            await self._recorder.store(
-                group, looks_up=lane is not self._live, is_backlog=lane is self._backlog
-            )
+            await storing
         except Unavailable as error:
             self._metrics.refusals.labels("unavailable").inc()
-            _fail([piece.request for piece in group], str(error))
-            return
+            return error
         finally:
             lane.num_sent -= num_reports
+            if not self._live.num_sent:  # No entry may come, if all its reports were repeats.
+                self._next_is_due.set()
         if lane is self._live:
             self.congestion.note_stored(num_reports)
+        return None
+
+    async def _send_plain(self, group: Group) -> None:
+        storing = self._recorder.store_plain(group.batch)
+        if error := await self._commit(self._live, len(group.batch.rows), group.uploads[0][2], storing):
+            self._plain.fail(group, error)
+        else:
+            self._plain.answer(group)
+
+    async def _send(self, lane: Lane, group: list[Piece]) -> None:
+        storing = self._recorder.store(
+            group, looks_up=lane is not self._live, is_backlog=lane is self._backlog
+        )
+        num_reports = sum([len(piece.reports) for piece in group])
+        if error := await self._commit(lane, num_reports, group[0].queued_s, storing):
+            _fail([piece.request for piece in group], str(error))
+            return
         for piece in group:
             request = piece.request
             if piece.unsure:

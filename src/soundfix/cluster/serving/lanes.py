@@ -13,6 +13,21 @@ from soundfix.store.senders import Sender
 RECORD_REPORTS = 1000
 """Drafting this many holds the event loop for about 2 ms, and their record is far below the log's limit."""
 
+Respond = Callable[[object, int], None]
+"""Takes a request's answer, once: a value to send as JSON and its status, or the error that refuses it."""
+
+
+class Upload(msgspec.Struct):
+    """A device's request, once all of it has come."""
+
+    sender: Sender
+    body: bytes
+    respond: Respond
+    is_abandoned: Callable[[], bool]
+    """Whether its sender has hung up."""
+    is_backlog: bool = False
+    """Whether its sender has said that it can wait."""
+
 
 class Request(msgspec.Struct):
     """Reports that are answered for together."""
@@ -69,7 +84,7 @@ class Lane:
         self.pace = pace
         self.num_waiting = self.num_sent = 0
         self._pieces: deque[Piece] = deque()
-        self._filled = asyncio.Event()
+        self.filled = asyncio.Event()
 
     def put(self, request: Request, reports: Sequence[Report], now_s: float) -> None:
         """Add some of a request's reports."""
@@ -77,16 +92,20 @@ class Lane:
             self._pieces.append(Piece(request, reports[start : start + RECORD_REPORTS], now_s))
             request.num_pieces += 1
         self.num_waiting += len(reports)
-        self._filled.set()
+        self.filled.set()
 
-    async def take(self, window: Callable[[], int]) -> list[Piece]:
-        """Return the pieces of the next record, once fewer reports than the window are on their way."""
-        while not self._pieces:
-            self._filled.clear()
-            await self._filled.wait()
+    async def until_room(self, window: Callable[[], int]) -> int:
+        """Return the next record's room, once some reports wait and the window is not full."""
+        while not self.num_waiting:
+            self.filled.clear()
+            await self.filled.wait()
         while (room := window() - self.num_sent) <= 0:
             await asyncio.sleep(self.pace.gap_s)
-        return self.take_now(min(max(room, len(self._pieces[0].reports)), RECORD_REPORTS))
+        return min(room, RECORD_REPORTS)
+
+    def take(self, room: int) -> list[Piece]:
+        """Return the pieces of the next record. The oldest is among them, whatever the room."""
+        return self.take_now(max(room, len(self._pieces[0].reports))) if self._pieces else []
 
     def take_now(self, room: int) -> list[Piece]:
         """Return the oldest pieces, with at most so many reports."""

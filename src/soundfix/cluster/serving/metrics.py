@@ -1,11 +1,13 @@
 """What a node measures of itself. The histograms are the service's parts of a ranger's wait, in order."""
 
+import bisect
+import itertools
 import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
 _BUCKETS_S = (0.001, 0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
@@ -29,6 +31,23 @@ class _Family(Collector):
         yield family
 
 
+class Waits(Collector):
+    """A histogram of seconds for the event loop alone. It has no locks, so it costs a tenth as much."""
+
+    def __init__(self, name: str, meaning: str) -> None:
+        self._name, self._meaning = name, meaning
+        self._counts, self._sum_s = [0] * (len(_BUCKETS_S) + 1), 0.0
+
+    def observe(self, wait_s: float) -> None:
+        """Count one wait."""
+        self._counts[bisect.bisect_left(_BUCKETS_S, wait_s)] += 1
+        self._sum_s += wait_s
+
+    def collect(self) -> Iterator[HistogramMetricFamily]:
+        buckets = zip([*map(str, _BUCKETS_S), "+Inf"], itertools.accumulate(self._counts), strict=True)
+        yield HistogramMetricFamily(self._name, self._meaning, list(buckets), self._sum_s)
+
+
 class Metrics:
     """One node's metrics, in a registry of their own."""
 
@@ -48,6 +67,7 @@ class Metrics:
             registry=self.registry,
         )
         self.reports = self._count("reports", "Reports sent to this node", "outcome")
+        self.referred = self._count("referred_requests", "Small requests that had to be read by themselves")
         self.refusals = self._count("refusals", "Requests that were told to come back later", "cause")
         self.ignored = self._count("ignored_reports", "Reports that live locating passed over", "cause")
         self.lines = self._count("lines", "Lines of the feed", "status")
@@ -74,8 +94,9 @@ class Metrics:
         """Like `gauge`, for series that come and go."""
         self.registry.register(_Family(f"soundfix_{name}", meaning, labels, read))
 
-    def _wait(self, name: str, meaning: str) -> Histogram:
-        return Histogram(f"soundfix_{name}_seconds", meaning, buckets=_BUCKETS_S, registry=self.registry)
+    def _wait(self, name: str, meaning: str) -> Waits:
+        self.registry.register(waits := Waits(f"soundfix_{name}_seconds", meaning))
+        return waits
 
     def _count(self, name: str, meaning: str, *labels: str) -> Counter:
         return Counter(f"soundfix_{name}", meaning, labels, registry=self.registry)

@@ -8,6 +8,7 @@ loop, so that applying its record needs only what is in memory.
 import asyncio
 import itertools
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
@@ -19,7 +20,7 @@ from soundfix.cluster.serving.lanes import Piece, without
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.quotas import SITE_IS_FULL, QuotaKeeper
 from soundfix.cluster.serving.replica import Replica
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.report import Report, Roster
 from soundfix.model.tables import joined, rows_of
 from soundfix.site.feed.withdrawals import is_reserve
@@ -27,13 +28,61 @@ from soundfix.site.storage.repeats import among
 from soundfix.store.archive import Archive
 from soundfix.store.copies import copies_among, not_in_reserve
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PackedCopies, Quotas
+from soundfix.store.records import DeviceHints, PackedCopies, Quotas
 from soundfix.store.reports.drafts import Draft, pack_copies
+from soundfix.store.reports.last_heard import LastHeard
+from soundfix.store.reports.plain import PlainReader
 from soundfix.store.reports.repeats import COPIED, NEW, UNSURE
 from soundfix.store.senders import Sender, over_quota
 
 
-class _Batch(Draft):
+class _Batch(Draft, ABC):
+    """The draft of some requests. It is told of the rows that their record does not simply store."""
+
+    @abstractmethod
+    def note_unsure(self, chosen: Mask) -> None:
+        """These rows must be looked up in the archive."""
+
+    @abstractmethod
+    def note_flooding(self, chosen: Mask) -> None:
+        """These rows' arrays must wait."""
+
+    @abstractmethod
+    def note_refusals(self, outcome: Outcome) -> None:
+        """The ledger has left some rows out."""
+
+    @abstractmethod
+    def hints(self, chosen: Mask, heard: LastHeard, are_old: bool) -> DeviceHints | None:
+        """Return the news among these rows' hints."""
+
+
+class PlainBatch(_Batch):
+    """The rows of some plain bodies."""
+
+    def __init__(self, rows: Table, counts: Ints, roster: Roster) -> None:
+        super().__init__([], [], roster, rows)
+        self.counts = counts
+        """How many each body has."""
+        self._unsettled: Mask | None = None
+
+    def settled(self) -> list[int]:
+        """Return the `counts`, with 0 for each body that needs more than its record has done."""
+        counts = self.counts if self._unsettled is None else _counts_without(self.counts, self._unsettled)
+        return list(counts.tolist())
+
+    def note_unsure(self, chosen: Mask) -> None:
+        self._unsettled = chosen if self._unsettled is None else chosen | self._unsettled
+
+    note_flooding = note_unsure
+
+    def note_refusals(self, outcome: Outcome) -> None:
+        self._unsettled = np.ones(len(self.rows), np.bool_)
+
+    def hints(self, chosen: Mask, heard: LastHeard, are_old: bool) -> None:
+        return None
+
+
+class _ParsedBatch(_Batch):
     """The draft of some pieces, as the roster stands."""
 
     def __init__(self, pieces: Sequence[Piece], roster: Roster) -> None:
@@ -45,14 +94,30 @@ class _Batch(Draft):
             senders += [piece.request.sender.name] * len(piece.reports)
         super().__init__(self.reports, senders, roster)
 
-    def renewed(self, roster: Roster) -> "_Batch":
+    def renewed(self, roster: Roster) -> "_ParsedBatch":
         """Return the draft as the roster stands now."""
-        return self if self.is_current(roster) else _Batch(self.pieces, roster)
+        return self if self.is_current(roster) else _ParsedBatch(self.pieces, roster)
 
     def owners(self, chosen: Mask) -> Iterator[tuple[Piece, Report]]:
         """Yield the piece and the report of each chosen row."""
         every = ((piece, report) for piece in self.pieces for report in piece.reports)
         return itertools.compress(every, chosen.tolist())
+
+    def note_unsure(self, chosen: Mask) -> None:
+        for piece, report in self.owners(chosen):
+            piece.unsure.append(report)
+
+    def note_flooding(self, chosen: Mask) -> None:
+        for piece, report in self.owners(chosen):
+            piece.request.flooding.add(report.array)
+
+    def note_refusals(self, outcome: Outcome) -> None:
+        for piece in self.pieces:
+            _refuse(piece, _refused_by_ledger(outcome, piece))
+
+    def hints(self, chosen: Mask, heard: LastHeard, are_old: bool) -> DeviceHints | None:
+        sent = itertools.compress(zip(self.arrays, self.reports, strict=True), chosen.tolist())
+        return heard.news_in(sent, are_old) or None
 
 
 class Recorder:
@@ -63,16 +128,34 @@ class Recorder:
     ) -> None:
         self._replica, self._ledger, self._clock = replica, replica.ledger, clock
         self._quotas = QuotaKeeper(census, replica.ledger)
+        self._reader = PlainReader(self._ledger.roster, self._ledger.array_names, self._ledger.applier.heard)
         self.gate = FloodGate(replica.ledger.roster.arrays)
         self._turns = {is_backlog: asyncio.Lock() for is_backlog in (False, True)}
         """They keep a lane's records in order, though only some must wait for the archive."""
         self._stored = metrics.reports.labels("stored")
         self._not_stored = metrics.reports.labels("repeated_or_refused")
 
+    def read(self, bodies: Sequence[bytes], senders: Sequence[str]) -> PlainBatch:
+        """Return the draft of the plain bodies, but for any that a quota or a token's limit may bear on."""
+        roster = self._ledger.roster
+        (rows, counts), num_known = self._reader.read(bodies, senders), len(roster.arrays)
+        doubtful = self._quotas.entering(rows, num_known)
+        if unproven := self._ledger.applier.permits.unproven(rows, num_known):
+            doubtful = np.zeros(len(rows), np.bool_) if doubtful is None else doubtful
+            doubtful[unproven] = True
+        if doubtful is not None:
+            kept = _counts_without(counts, doubtful)
+            rows, counts = rows_of(rows, np.flatnonzero(np.repeat(kept, counts))), kept
+        return PlainBatch(rows, counts, roster)
+
+    async def store_plain(self, batch: PlainBatch) -> None:
+        """Return once the reports are durable, but for those of the bodies that are not then `settled`."""
+        await self._commit(batch, None, None, False)
+
     async def store(self, pieces: Sequence[Piece], *, looks_up: bool, is_backlog: bool) -> None:
         """Return once the reports are durable, but for those that it notes in their pieces and requests."""
         roster, looked_up = self._ledger.roster, None
-        batch = _Batch(pieces, roster)
+        batch = _ParsedBatch(pieces, roster)
         if looks_up:
             async with self._turns[is_backlog]:
                 batch = batch.renewed(roster)
@@ -89,7 +172,8 @@ class Recorder:
                 if causes := refused.get(piece.request.sender):
                     _refuse(piece, causes)
                     piece.reports = without(piece.reports, causes)
-            await self._commit(_Batch(pieces, roster) if refused else batch, quotas, looked_up, is_backlog)
+            batch = _ParsedBatch(pieces, roster) if refused else batch
+            await self._commit(batch, quotas, looked_up, is_backlog)
 
     async def _look_up(self, rows: Table, slow: bool) -> tuple[Table, Table] | None:
         """Return the rows that memory cannot settle, and what they repeat of all that is not in memory."""
@@ -113,24 +197,23 @@ class Recorder:
         new, stored, num_settled = verdicts == NEW, None, len(rows)
         if np.count_nonzero(verdicts):
             if np.count_nonzero(verdicts >= UNSURE):
-                stored = self._settle(batch, verdicts, looked_up, new)
-                num_settled -= sum(len(piece.unsure) for piece in batch.pieces)
+                stored, num_unsure = self._settle(batch, verdicts, looked_up, new)
+                num_settled -= num_unsure
             rows = rows_of(rows, np.flatnonzero(new))
         repeats = None if stored is None else rows_of(batch.rows, np.flatnonzero(~new))
         if (
             fit := self.gate.charge(rows, batch.num_known, is_backlog, clock_s, time.monotonic())
         ) is not None:
-            for piece, report in itertools.compress(batch.owners(new), ~fit):
-                piece.request.flooding.add(report.array)
-            new[new.copy()], rows, num_settled = fit, rows[fit], num_settled - int(np.count_nonzero(~fit))
+            charged = new.copy()
+            new[charged], rows, num_settled = fit, rows[fit], num_settled - int(np.count_nonzero(~fit))
+            batch.note_flooding(charged & ~new)
         record = batch.record(rows, clock_s, ledger.state.next_report_id)
         if repeats is not None and stored is not None:
             record.copies = _copies(repeats, stored, record.received_s)
         kept = rows[:0]
         if len(rows) or record.copies:
             are_old = is_backlog and batch.rows["array_time_s"].max() <= clock_s - LIVE_S
-            sent = itertools.compress(zip(batch.arrays, batch.reports, strict=True), new.tolist())
-            record.quotas, record.hints = quotas, ledger.applier.heard.news_in(sent, are_old) or None
+            record.quotas, record.hints = quotas, batch.hints(new, ledger.applier.heard, are_old)
             try:
                 outcome = await self._replica.commit(record)
                 if outcome.reports is None:
@@ -141,18 +224,17 @@ class Recorder:
                     self.gate.charge(rows, batch.num_known, is_backlog, clock_s, time.monotonic(), -1)
                     self.gate.charge(kept, len(ledger.roster.arrays), is_backlog, clock_s, time.monotonic())
             if outcome.barred or outcome.over_quota or outcome.refused_arrays:
-                for piece in batch.pieces:
-                    _refuse(piece, _refused_by_ledger(outcome, piece))
+                batch.note_refusals(outcome)
         self._stored.inc(len(kept))
         if num_settled > len(kept):
             self._not_stored.inc(num_settled - len(kept))
 
     def _settle(
         self, batch: _Batch, verdicts: np.ndarray, looked_up: tuple[Table, Table] | None, new: Mask
-    ) -> Table:
-        """Return the stored reports that the doubtful rows repeat.
+    ) -> tuple[Table, int]:
+        """Return the stored reports that the doubtful rows repeat, and how many rows stay in doubt.
 
-        Those that prove to be new are added to `new`, and those that stay in doubt to their pieces.
+        Those that prove to be new are added to `new`.
         """
         rows, places = batch.rows, np.flatnonzero(verdicts >= UNSURE)
         doubtful = rows_of(rows, places)
@@ -164,10 +246,16 @@ class Recorder:
             # A repeat of a deleted report cannot be told from a new report of a clock that has gone back.
             new |= known & (verdicts == UNSURE) & ~among(rows, stored)
             unsure &= ~known
-        if np.count_nonzero(unsure):
-            for piece, report in batch.owners(unsure):
-                piece.unsure.append(report)
-        return stored
+        if num_unsure := int(np.count_nonzero(unsure)):
+            batch.note_unsure(unsure)
+        return stored, num_unsure
+
+
+def _counts_without(counts: Ints, chosen: Mask) -> Ints:
+    """Return how many rows each body has, or 0 if any of them is chosen."""
+    kept = counts.copy()
+    kept[counts.cumsum().searchsorted(np.flatnonzero(chosen), "right")] = 0
+    return kept
 
 
 def _have_originals(rows: Table, stored: Table) -> Mask:

@@ -65,19 +65,22 @@ class Throttle:
 
     def has_room(self, num_reports: int, size: Size) -> bool:
         """Return whether a request may be taken on now."""
+        is_large, ahead_s = size is Size.LARGE, self._spent_until_s[size] - time.monotonic()
+        room = self.room(size)
+        if not is_large and _LEAST_HZ * ahead_s + num_reports <= _LEAST_BURST:
+            return True
+        # Every node applies what this one stores.
+        return room > 0 and not (is_large and self._presence.is_ahead())
+
+    def room(self, size: Size) -> float:
+        """Return how many more reports of such requests it may have in hand, besides the least rate."""
         now_s = time.monotonic()
         if now_s > self._looked_s + _LOOK_LASTS_S:
             self._looked_s = now_s
             if self._presence.is_behind():
                 self._narrowed_s = now_s
                 self._narrowed_room = max(_LEAST_ROOM, round(_ROOM_S * self._congestion.live_hz))
-        is_large, in_hand = size is Size.LARGE, self.in_hand[size]
-        if not is_large and _LEAST_HZ * (self._spent_until_s[size] - now_s) + num_reports <= _LEAST_BURST:
-            return True
-        # Every node applies what this one stores.
-        if is_large and self._presence.is_ahead():
-            return False
-        return in_hand < self._narrowed_room * (1 + _GROWTH * (now_s - self._narrowed_s))
+        return self._narrowed_room * (1 + _GROWTH * (now_s - self._narrowed_s)) - self.in_hand[size]
 
     def check(self, num_reports: int, size: Size) -> None:
         """Raise `Overloaded` unless there is room for this request."""

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.cluster.serving import flood_gate
+from soundfix.model import name_table
 from soundfix.model.report import REPORT
 from soundfix.site.feed.packed import concerns, outlines
 from soundfix.store import copies
@@ -14,13 +15,14 @@ from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import create_archive
 from soundfix.store.feed import races, recent, stamping
 from soundfix.store.ledger import Ledger
-from soundfix.store.reports import index, last_heard, packing, permits, repeats
+from soundfix.store.reports import index, last_heard, packing, permits, plain, repeats
 
 KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),
     *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._link, recent._follow_links, outlines._read, concerns.rows_concerning),
+    *(plain._read, name_table._index, name_table._hash_lines),
     *(races._add, races._standing, stamping._stamp),  # A new ledger runs these, and those just above.
 )
 
@@ -35,6 +37,8 @@ def warm_up(ledger: Ledger) -> None:
     repeats.split_new(rows, applier.repeats.peek(rows))
     applier.heard.note(rows)
     copies.copies_among(rows, applier.recent.repeated_by(rows))
+    plain.PlainReader(ledger.roster, ledger.array_names, applier.heard).read([], [])
+    name_table.hash_names([])
     flood_gate.FloodGate(ledger.roster.arrays).charge(rows, 0, False, 0.0, 0.0)
 
 

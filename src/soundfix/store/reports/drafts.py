@@ -41,20 +41,26 @@ def size_of(roster: Roster, counts: Sequence[int]) -> RosterSize | None:
 
 
 class Draft:
-    """`senders` has the name of each report's. The roster is only read."""
+    """`senders` has the name of each report's. The roster is only read.
 
-    def __init__(self, reports: Sequence[Report], senders: Sequence[str], roster: Roster) -> None:
-        self.rows = unnumbered_rows(reports)
+    In place of reports it may be given `rows` that are numbered and rounded already.
+    """
+
+    def __init__(
+        self, reports: Sequence[Report], senders: Sequence[str], roster: Roster, rows: Table | None = None
+    ) -> None:
+        self.rows = unnumbered_rows(reports) if rows is None else rows
         """`REPORT` rows, with their measurements as they will be stored."""
-        round_measurements(self.rows)
         size = size_of(roster, [len(names.names) for names in lists_of(roster)])
         assert size is not None
         self._size, self.num_known = size, len(roster.arrays)
         self._new_names: dict[str, list[str]] = {}
-        self.arrays = self._number("array", roster.arrays, [report.array for report in reports])
-        """That column, as a list."""
-        self._number("kind", roster.kinds, [kind_of(report.kind) for report in reports])
-        self._number("sender", roster.senders, senders)
+        if rows is None:
+            round_measurements(self.rows)
+            self.arrays = self._number("array", roster.arrays, [report.array for report in reports])
+            """That column, as a list."""
+            self._number("kind", roster.kinds, [kind_of(report.kind) for report in reports])
+            self._number("sender", roster.senders, senders)
 
     def is_current(self, roster: Roster) -> bool:
         """Return whether the roster has gained no name since."""

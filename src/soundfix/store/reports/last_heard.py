@@ -11,20 +11,23 @@ import numpy as np
 
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
+from soundfix.model.name_table import hash_names
 from soundfix.model.report import Report, Roster
 from soundfix.model.tables import extended, joined, recast
 from soundfix.store.records import DeviceHints
 from soundfix.store.state import LAST_HEARD
 
 # A reading of a battery is noisy, so it is kept only once it is this far from the one that is known.
-_LEAST_CHANGE_PERCENT = 2.0
-_LEAST_CHANGE_V = 0.03
+LEAST_CHANGE_PERCENT = 2.0
+LEAST_CHANGE_V = 0.03
 # After so many blocks of changed hints, all are written again, and the older blocks are deleted.
 _MOST_BLOCKS = 1000
 _SLICE_ARRAYS = 4096  # So many arrays' hints go with each write meanwhile, which takes about 2 ms.
 
 _BATTERIES = ("battery_percent", "battery_v")
-_ROW = extended(LAST_HEARD, *((name, "f4") for name in _BATTERIES), ("is_awaited", "?"))
+_ROW = extended(
+    LAST_HEARD, *((name, "f4") for name in _BATTERIES), ("is_awaited", "?"), ("gateway_hash", "i8")
+)
 
 
 class LastHeard:
@@ -47,6 +50,7 @@ class LastHeard:
         """By array: a `LAST_HEARD`, with `battery_percent` and `battery_v`, which are NaN if unknown.
 
         `is_awaited` is for the ledger to set, on an array whose next report it must hear of.
+        `gateway_hash` is as `hash_names` gives it, or 0 if no gateway is known.
         """
         if len(self._rows) < (count := len(self._roster.arrays.names)):
             self._rows = joined(self._rows, _unheard(count))
@@ -78,8 +82,8 @@ class LastHeard:
         }
         return DeviceHints(
             changed,
-            self._changed(percents, "battery_percent", math.inf if are_old else _LEAST_CHANGE_PERCENT),
-            self._changed(volts, "battery_v", math.inf if are_old else _LEAST_CHANGE_V),
+            self._changed(percents, "battery_percent", math.inf if are_old else LEAST_CHANGE_PERCENT),
+            self._changed(volts, "battery_v", math.inf if are_old else LEAST_CHANGE_V),
         )
 
     def _changed(self, readings: dict[int, tuple[int, float]], column: str, least: float) -> dict[int, float]:
@@ -119,7 +123,9 @@ class LastHeard:
         return hints, num_kept
 
     def _set(self, hints: DeviceHints) -> None:
-        self._roster.gateways.update(hints.gateway)
+        if gateways := hints.gateway:
+            self._roster.gateways.update(gateways)
+            self.rows["gateway_hash"][list(gateways)] = hash_names(list(gateways.values()))
         for name in _BATTERIES:
             if readings := getattr(hints, name):
                 self.rows[name][list(readings)] = list(readings.values())
