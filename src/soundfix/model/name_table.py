@@ -34,6 +34,9 @@ class NameTable:
         """A hash table. A slot has a name's number, and below that its start."""
         self.catch_up()
 
+    def __len__(self) -> int:
+        return self._count
+
     def catch_up(self) -> None:
         """Take the names that the list has gained."""
         first, stop = self._count, len(self._names)

@@ -59,7 +59,7 @@ class FeedTail:
         self._metrics = metrics
         self._presence = presence
         self._feed = replica.ledger.feed
-        self._array_names = replica.ledger.roster.arrays.names
+        self._array_names = replica.ledger.array_names
         self._shared: LRUCache[tuple[int, int], Stretch] = LRUCache(
             _SHARED_LINES, lambda stretch: max(len(stretch), _LEAST_SHARED_LINES)
         )
@@ -154,7 +154,7 @@ class FeedTail:
         if self._presence.ready:
             self._metrics.delivery.observe(self._presence.now_s() - lines.heads["published_s"].item(0))
         for status in set(statuses):
-            self._metrics.lines.labels(STATUSES[status]).inc(statuses.count(status))
+            self._metrics.lines[STATUSES[status]] += statuses.count(status)
         self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:

@@ -1,13 +1,15 @@
 """What a node measures of itself. The histograms are the service's parts of a ranger's wait, in order."""
 
 import bisect
+import collections
 import itertools
 import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
-from prometheus_client.core import GaugeMetricFamily, HistogramMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
 _BUCKETS_S = (0.001, 0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
@@ -23,9 +25,10 @@ class _Family(Collector):
     meaning: str
     labels: tuple[str, ...]
     read: Callable[[], Series]
+    kind: type[GaugeMetricFamily | CounterMetricFamily] = GaugeMetricFamily
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
-        family = GaugeMetricFamily(self.name, self.meaning, labels=self.labels)
+    def collect(self) -> Iterator[GaugeMetricFamily | CounterMetricFamily]:
+        family = self.kind(self.name, self.meaning, labels=self.labels)
         for labels, value in self.read().items():
             family.add_metric(labels, value)
         yield family
@@ -66,13 +69,14 @@ class Metrics:
             buckets=(0.1, 0.5, 1, 2, 5, 10, 30, 60, 300),
             registry=self.registry,
         )
-        self.reports = self._count("reports", "Reports sent to this node", "outcome")
+        self.reports = self._tally("reports", "Reports sent to this node", "outcome")
         self.referred = self._count("referred_requests", "Small requests that had to be read by themselves")
         self.refusals = self._count("refusals", "Requests that were told to come back later", "cause")
         self.ignored = self._count("ignored_reports", "Reports that live locating passed over", "cause")
-        self.lines = self._count("lines", "Lines of the feed", "status")
-        self.records = self._count("log_records", "Records applied", "kind", "outcome")
-        self.relayed = self._count(
+        self.lines = self._tally("lines", "Lines of the feed", "status")
+        self.records = self._tally("log_records", "Records applied", "kind", "outcome", spell=_record_labels)
+        """By a record's type, and whether it was taken."""
+        self.relayed = self._tally(
             "relayed_records", "Records passed to the node that gathers them", "outcome"
         )
         self.terms = self._count("terms", "Times that this node took a seat", "seat")
@@ -98,5 +102,28 @@ class Metrics:
         self.registry.register(waits := Waits(f"soundfix_{name}_seconds", meaning))
         return waits
 
+    def _tally(
+        self,
+        name: str,
+        meaning: str,
+        *labels: str,
+        spell: Callable[[Any], tuple[str, ...]] = lambda key: (key,),
+    ) -> collections.Counter[Any]:
+        """Like `_count`, for what happens in every entry. `spell` gives a key's labels when they are read."""
+        counts = collections.Counter[Any]()
+
+        def read() -> Series:
+            series = collections.Counter[tuple[str, ...]]()
+            for key, count in list(counts.items()):
+                series[spell(key)] += count
+            return series
+
+        self.registry.register(_Family(f"soundfix_{name}", meaning, labels, read, CounterMetricFamily))
+        return counts
+
     def _count(self, name: str, meaning: str, *labels: str) -> Counter:
         return Counter(f"soundfix_{name}", meaning, labels, registry=self.registry)
+
+
+def _record_labels(key: tuple[type, bool]) -> tuple[str, ...]:
+    return key[0].__name__.removeprefix("Guarded").removeprefix("Packed"), "taken" if key[1] else "void"

@@ -132,8 +132,8 @@ class Recorder:
         self.gate = FloodGate(replica.ledger.roster.arrays)
         self._turns = {is_backlog: asyncio.Lock() for is_backlog in (False, True)}
         """They keep a lane's records in order, though only some must wait for the archive."""
-        self._stored = metrics.reports.labels("stored")
-        self._not_stored = metrics.reports.labels("repeated_or_refused")
+        self._counts = metrics.reports
+        self._counts.update(stored=0, repeated_or_refused=0)
 
     def read(self, bodies: Sequence[bytes], senders: Sequence[str]) -> PlainBatch:
         """Return the draft of the plain bodies, but for any that a quota or a token's limit may bear on."""
@@ -225,9 +225,8 @@ class Recorder:
                     self.gate.charge(kept, len(ledger.roster.arrays), is_backlog, clock_s, time.monotonic())
             if outcome.barred or outcome.over_quota or outcome.refused_arrays:
                 batch.note_refusals(outcome)
-        self._stored.inc(len(kept))
-        if num_settled > len(kept):
-            self._not_stored.inc(num_settled - len(kept))
+        self._counts["stored"] += len(kept)
+        self._counts["repeated_or_refused"] += num_settled - len(kept)
 
     def _settle(
         self, batch: _Batch, verdicts: np.ndarray, looked_up: tuple[Table, Table] | None, new: Mask

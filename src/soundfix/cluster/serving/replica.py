@@ -163,7 +163,7 @@ class Replica:
             return await applied
         finally:
             overdue.cancel()
-            self._metrics.relayed.labels(fate).inc()
+            self._metrics.relayed[fate] += 1
 
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node had when the call began."""
@@ -181,8 +181,7 @@ class Replica:
             self.archiver.note(position, len(data))
         for place, record in enumerate(records):
             outcome = self._step(self.ledger.apply, position, record, data, place)
-            kind = type(record).__name__.removeprefix("Guarded").removeprefix("Packed")
-            self._metrics.records.labels(kind, "taken" if outcome.taken else "void").inc()
+            self._metrics.records[type(record), outcome.taken] += 1
             for observe in self.observers:
                 observe(record, outcome)
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None

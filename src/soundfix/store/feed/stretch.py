@@ -8,13 +8,14 @@ import numpy as np
 
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.location import Location
+from soundfix.model.name_table import NameTable
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.outlines import Outlines
 from soundfix.site.feed.packed.packing import decode_location
 from soundfix.store.queries import Line
 
 
-def unpack(lines: PackedLines, array_names: Sequence[str]) -> list[Line]:
+def unpack(lines: PackedLines, array_names: Sequence[str] | NameTable) -> list[Line]:
     """Return each of some lines as an object, without its earlier revisions."""
     shown = lines.viewer_json()
     texts = zip(lines.heads["cursor"].tolist(), lines.json(array_names), shown, strict=True)
@@ -28,7 +29,7 @@ class Stretch:
         self,
         lines: PackedLines,
         with_earlier: Callable[[PackedLines], PackedLines],
-        array_names: Sequence[str],
+        array_names: Sequence[str] | NameTable,
     ) -> None:
         self.lines = lines
         self._with_earlier = with_earlier

@@ -10,6 +10,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
 from soundfix.model.location import Location
+from soundfix.model.name_table import NameTable
 from soundfix.site.feed.packed.concerns import rows_concerning
 from soundfix.site.feed.packed.integers import (
     MOST_VARINT_BYTES,
@@ -22,13 +23,11 @@ from soundfix.site.feed.packed.integers import (
 )
 from soundfix.site.feed.packed.layout import HEAD, LABELS, STATUS_BITS
 from soundfix.site.feed.packed.outlines import Outlines, read_outlines
-from soundfix.site.feed.packed.rendering import read_labels, read_report_ids, render
+from soundfix.site.feed.packed.rendering import read_labels, read_report_ids, render, with_labels
 
-REPORTS_FIELD = b',"reports":'
 LABELS_MARK = bytes([LABELS])
 
 _NUMBERS_A_HEAD = 4  # The log has a body's size and the three ids.
-_encode_json = msgspec.json.Encoder().encode
 _decode_lines = msgspec.json.Decoder(Location).decode_lines
 
 
@@ -101,15 +100,15 @@ class PackedLines:
         """Return each line as published, but for its `reports`."""
         return render(self.heads, self.bodies, False).tobytes().split(b"\n")[:-1]
 
-    def json(self, array_names: Sequence[str]) -> list[bytes]:
+    def json(self, array_names: Sequence[str] | NameTable) -> list[bytes]:
         """Return each line as published, given the names in the site's roster."""
-        text, *rests = render(self.heads, self.bodies, True).tobytes().split(LABELS_MARK)
-        edges, rows = read_labels(self.heads, self.bodies)
-        arrays, boots, seqs = rows.T.tolist()
-        labels, parts = list(zip(map(array_names.__getitem__, arrays), boots, seqs, strict=True)), [text]
-        for (first, stop), rest in zip(itertools.pairwise(dict.fromkeys(edges.tolist())), rests, strict=True):
-            parts += REPORTS_FIELD, _encode_json(labels[first:stop]), rest
-        return b"".join(parts).split(b"\n")[:-1]
+        edges, labels = read_labels(self.heads, self.bodies)
+        if not isinstance(array_names, NameTable):
+            arrays, labels[:, 0] = np.unique(labels[:, 0], return_inverse=True)
+            array_names = NameTable([array_names[array] for array in arrays.tolist()])
+        array_names.catch_up()
+        text, starts = render(self.heads, self.bodies, True), array_names.starts[: len(array_names) + 1]
+        return with_labels(text, edges, labels, array_names.text, starts).tobytes().split(b"\n")[:-1]
 
     def locations(self) -> list[Location]:
         """Return the lines decoded, without their `reports`."""

@@ -36,8 +36,17 @@ from soundfix.site.feed.packed.layout import (
     STATUSES,
     USUAL_MASK,
 )
-from soundfix.site.feed.packed.lines import LABELS_MARK, REPORTS_FIELD, PackedLines
-from soundfix.site.feed.packed.rendering import LETTER_A, LINE_END, MINUS, POINT, ZERO, put_pieces, written_s
+from soundfix.site.feed.packed.lines import LABELS_MARK, PackedLines
+from soundfix.site.feed.packed.rendering import (
+    LETTER_A,
+    LINE_END,
+    MINUS,
+    POINT,
+    REPORTS_FIELD,
+    ZERO,
+    put_pieces,
+    written_s,
+)
 from soundfix.site.storage.history import LABEL_BYTES, Revision
 
 _EXACT_BELOW = 10**15  # A float holds any number of so many digits exactly.

@@ -33,7 +33,10 @@ from soundfix.site.feed.packed.layout import (
     USUAL_MASK,
 )
 
-LINE_END, MINUS, POINT, ZERO, LETTER_A = b"\n-.0a"
+LINE_END, MINUS, POINT, ZERO, LETTER_A, OPEN_LIST, CLOSE_LIST, COMMA = b"\n-.0a[],"
+REPORTS_FIELD = b',"reports":'
+_REPORTS_FIELD = np.frombuffer(REPORTS_FIELD, np.uint8)
+_MOST_LABEL_BYTES = len("[,,],") + 2 * len(str(-(2**63)))  # besides its array's name
 _PUBLISHED_DECIMALS = 7  # These tell any two of this century's times apart that a float can.
 
 
@@ -88,6 +91,15 @@ def _put_digits(text: Bytes, at: int, value: int, base: int, least: int) -> int:
     for step in range((stop - at) // 2):
         text[at + step], text[stop - 1 - step] = text[stop - 1 - step], text[at + step]
     return stop
+
+
+@kernel
+def _put_whole(text: Bytes, at: int, value: int) -> int:
+    """Write any 64-bit number, even the least, which has no opposite."""
+    if value >= 0:
+        return _put_digits(text, at, value, 10, 1)
+    text[at], tens = MINUS, -((value + 9) // 10)
+    return _put_digits(text, _put_digits(text, at + 1, tens, 10, 0), -(value + 10 * tens), 10, 1)
 
 
 @kernel
@@ -213,3 +225,29 @@ def read_labels(heads: Table, bodies: Bytes) -> tuple[Ints, Ints]:
                 at = get_column(bodies, at, labels[first:stop, column])
         edges[row + 1] = stop
     return edges, labels[: edges[-1]]
+
+
+@brief
+def with_labels(text: Bytes, edges: Ints, labels: Ints, names: Bytes, starts: Ints) -> Bytes:
+    """Return rendered lines with what `read_labels` gives in its places. The rest is a `NameTable`'s."""
+    size = len(text) + len(edges) * (len(_REPORTS_FIELD) + 1)
+    for label in range(len(labels)):
+        size += starts[labels[label, 0] + 1] - starts[labels[label, 0]] + _MOST_LABEL_BYTES
+    whole, at, done = np.empty(size, np.uint8), 0, 0
+    for line in range(len(edges) - 1):
+        if edges[line] == edges[line + 1]:
+            continue
+        mark = done
+        while text[mark] != layout.LABELS:
+            mark += 1
+        at, done = put_bytes(whole, at, text, done, mark), mark + 1
+        at = put_bytes(whole, at, _REPORTS_FIELD, 0, len(_REPORTS_FIELD))
+        for label in range(edges[line], edges[line + 1]):
+            whole[at], whole[at + 1] = COMMA if label > edges[line] else OPEN_LIST, OPEN_LIST
+            at = put_bytes(whole, at + 2, names, starts[labels[label, 0]], starts[labels[label, 0] + 1] - 1)
+            for column in (1, 2):
+                whole[at] = COMMA
+                at = _put_whole(whole, at + 1, labels[label, column])
+            whole[at], at = CLOSE_LIST, at + 1
+        whole[at], at = CLOSE_LIST, at + 1
+    return whole[: put_bytes(whole, at, text, done, len(text))]
