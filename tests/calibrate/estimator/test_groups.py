@@ -58,11 +58,12 @@ def test_a_crew_that_hangs_each_array_on_the_next_tree_is_followed_by_its_reboot
     fire_in_the_west(woods.wait(HOUR_S))
     assert len(placed(woods)) >= 32 and max(map(woods.error_m, placed(woods))) < 40
     assert not woods.last.rejected_ties
-    # It may have hung them all to one side. Without that doubt the line must be as sharp, and hold.
-    lines = woods.fire(-350 - 80j)[-1:]
-    lines[:, 1] = np.sqrt(lines[:, 1] ** 2 - (SIGMAS_95 * SHARED_MOVE_SIGMA_M) ** 2)
-    assert_located(lines, 30)
+    # It may have hung them all to one side, until sounds that the others hear too rule that out.
+    assert_located(woods.fire(-350 - 80j)[-1:], np.hypot(30, SIGMAS_95 * SHARED_MOVE_SIGMA_M))
     assert woods.last.frames[0].unconfirmed
+    woods.volley(10)
+    assert_located(woods.fire(-350 - 80j)[-1:], 25)
+    assert not woods.last.frames[0].unconfirmed
 
 
 class SlowEast(Woods):

@@ -234,5 +234,6 @@ def stand_at(placements: Table, ties: Table) -> None:
 def stand_free(placement: Table, belief: Belief) -> None:
     """Give one placement a spot of its own, with hardly any prior, where its state has it."""
     placement["tie"], placement["prior_sigma_m"] = NO_ROW, belief.options.priors.untied_sigma_m
+    placement["tied_s"] = placement["hung_s"] = -np.inf
     placement["prior_m"], placement["compass_rad"] = (*placement["state"][0, :2], np.nan), np.nan
     placement["spot"] = new_label(belief.placements, "spot", int(placement["array"][0]))

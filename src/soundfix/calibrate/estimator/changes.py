@@ -241,6 +241,9 @@ class Trial:
             belief.placements[self._last] = placement[0]
         else:
             placement["from_s"], placement["until_s"] = self._start_s(move.start, reboots_s), np.inf
+            has_rebooted = (np.abs(reboots_s - placement["from_s"][0]) < 2).any()
+            if (is_turned and has_rebooted) or move.tie not in (None, NO_ROW):
+                placement["hung_s"] = placement["from_s"]
             if self._is_placed:
                 belief.placements["until_s"][self._last] = placement["from_s"][0]
             belief.add(placement)

@@ -1,87 +1,168 @@
-"""What a map may have wrong although no sound has shown it: unheard turns, and shifts of the whole map."""
+"""Shifts of a whole map that no sound can settle: surveys that disagree or have slipped, and a crew's round.
+
+Ellipses cover them, and the frame is `unconfirmed` until the operator or a new tie says where the map lies.
+The rule for surveys is that of the map from sounds, in `georeference/eras.py`.
+"""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator.belief import Belief
-from soundfix.calibrate.tied import stations
-from soundfix.calibrate.tied.crews import doubt_rehanging
-from soundfix.calibrate.tied.evidence import Evidence
+from soundfix.calibrate.estimator.crews import nearest
+from soundfix.calibrate.estimator.gaussians import positive_part
+from soundfix.calibrate.estimator.places import are_rehung
+from soundfix.calibrate.estimator.strain import strain_shifts_m
+from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
+from soundfix.calibrate.georeference.eras import LATER_TIES
+from soundfix.calibrate.georeference.georeference import project, sigmas_m
 from soundfix.calibrate.tied.layout import Stay
-from soundfix.calibrate.tied.tie_doubts import TieDoubts, doubt_ties
-from soundfix.model.arrays import Floats, Table
+from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.noise import Noise
+from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
 
-_NEIGHBOURS = 15
-_COVERED_SIGMAS = 1.5  # A rival layout's fix lies this far out, which leaves room for a fix's own error.
-_HOLDING_SHARE = 0.15
-_FIRST_NEIGHBOURS = 3.0  # So many neighbours that have not changed are added to each share.
+_NEIGHBOURS = 12  # A new tie has shifted with its survey if most of so many new ones round it moved alike.
+_ALIKE_SIGMAS, _SHIFTED_SIGMAS = 3.0, 4.0
+_EARSHOT_M = 700.0  # Fixes within this distance of a shifted array may rest on it.
+_COVERED_SIGMAS = 1.5  # A rival's place lies this far out, which leaves room for a fix's own error.
+_ACROSS_SHARE = 0.1  # Where both surveys are in use they bend the map, by this share of the shift.
+_TESTING_SIGHTINGS = 3
+_FEWEST_OFF, _OFF_SHARE = 5, 0.2  # Of a right survey's tested ties, about one in twenty is set aside.
+_ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
+_NEXT_SPOTS = 9
+_SPACING_RANK = 4  # Counting a tie itself, the next of its line is about this one in order of distance.
+_ALIKE_SHARE = 0.4  # The arrays at the ends of the survey's lines have slipped another way.
+_LINE_TIES, _LINE_SLIP_ROWS = 9, 2
+_SETTLED_SHARE = 0.25  # of the variance of a crew's shift; with less left, something has shown it
 
 
-def turn_chances(belief: Belief, reboots: Table) -> Floats:
-    """Return the chance that each lasting placement has been rehung since its newest direct report.
+class Doubts(NamedTuple):
+    covariance_m2: Floats
+    """(placements, 2, 2), to add to their shared errors."""
+    unconfirmed: bool
 
-    A crew rehangs many arrays at once. So that is the share of its neighbours which have changed since, or
-    which have rebooted as it has and have not been heard since either.
-    """
-    chances, rows = np.zeros(len(belief.placements)), np.flatnonzero(belief.placements["until_s"] == np.inf)
-    own = belief.placements[rows]
-    if not (is_sighted := own["num_aimed"] > 0).any():
-        return chances
-    sighted_s = np.where(is_sighted, own["sighted_array_time_s"] - own["sighted_offset_s"], np.inf)
-    rebooted_s = np.full(int(max(own["array"].max(), reboots["array"].max(initial=0))) + 1, -np.inf)
-    rebooted_s[reboots["array"]] = reboots["on_s"]
-    rebooted_s = rebooted_s[own["array"]]
-    near = KDTree(own["state"][:, :2]).query(own["state"][:, :2], range(1, min(_NEIGHBOURS, len(own)) + 1))[1]
-    has_changed = own["from_s"][near] > sighted_s[:, None]
-    since_s = np.where(has_changed, own["from_s"][near], np.inf).min(axis=1, keepdims=True)
-    has_rebooted = rebooted_s > sighted_s
-    since_s = np.where(has_rebooted[:, None], np.minimum(since_s, rebooted_s[:, None]), since_s)
-    has_stayed = ~has_changed & is_sighted[near] & (sighted_s[near] > since_s)
-    first = (
-        belief.options.faults.rehung_share
-        * has_rebooted
-        * has_rebooted[near].sum(axis=1)
-        / is_sighted[near].sum(axis=1).clip(1)
+
+def doubts_of(
+    belief: Belief, stays: Sequence[Stay], origin: tuple[float, float], visited: Mask, now_s: float
+) -> Doubts:
+    """`visited` has the placements that a crew has rebooted, and that no sound has tested since."""
+    placements, rows = belief.placements, np.flatnonzero(belief.standing(now_s))
+    slips_m, adrift_m = _slips_m(belief)
+    # These may all be measures of one shift, so the longest is taken.
+    rivals_m = np.array(
+        [
+            _survey_shifts_m(belief, stays, origin, now_s) + slips_m,
+            strain_shifts_m(belief, rows),
+            _line_slips_m(belief),
+        ]
     )
-    changed = has_changed.sum(axis=1)
-    chances[rows] = (changed + _FIRST_NEIGHBOURS * first) / (
-        changed + has_stayed.sum(axis=1) + _FIRST_NEIGHBOURS
-    )
-    return chances
-
-
-def tie_doubts(
-    belief: Belief, stays: Sequence[Stay], origin: tuple[float, float], chances: Floats, now_s: float
-) -> TieDoubts:
-    """Return each placement's doubts from its ties and from rival layouts, given its `turn_chances`."""
-    placements, listed = belief.placements, stations.listed(stays, origin)
-    # A placement that stands at no tie is set against its array's newest.
-    own = np.full(int(max(placements["array"].max(), belief.ties["array"].max())) + 2, NO_ROW)
-    own[belief.ties["array"]] = np.arange(len(belief.ties))
-    tie = np.where(placements["tie"] != NO_ROW, placements["tie"], own[placements["array"]])
-    rows = listed[tie]
-    rows["fix_m"][tie == NO_ROW], rows["retied_m"][tie == NO_ROW] = np.nan, 0.0
-    for name in ("array", "from_s", "until_s", "num_direct"):
-        rows[name] = placements[name]
-    rows["position_m"], rows["anchored"] = placements["state"][:, :3], placements["tie"] != NO_ROW
-    rows["position_sigma_m"] = np.sqrt(placements["own_variance"][:, :2].mean(axis=1))
-    has_changed = rows["from_s"] > rows["tied_from_s"]
-    if has_changed.any():
-        # Tied arrays that have been heard unchanged since most of the changes still hold the map in place.
-        sighted_s = placements["sighted_array_time_s"] - placements["sighted_offset_s"]
-        holds = rows["anchored"] & ~has_changed & (rows["until_s"] == np.inf) & (placements["num_aimed"] > 1)
-        holds &= (sighted_s > np.median(rows["from_s"][has_changed])) & (
-            chances < belief.options.faults.withheld_chance
+    shifts_m = rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(placements))]
+    round_m2 = (adrift_m**2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)) / _COVERED_SIGMAS**2
+    unconfirmed = bool(round_m2.any() or belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
+    if len(rows) and (visited | are_rehung(belief)).any():
+        hearers = rows[nearest(placements[rows], _NEIGHBOURS)]
+        is_untested, is_rehung = (
+            each[hearers].mean(axis=1) > 1 / 2 for each in (visited, are_rehung(belief))
         )
-        if holds.sum() >= _HOLDING_SHARE * (rows["until_s"] == np.inf).sum():
-            rows["tied_from_s"] = rows["from_s"]
-    evidence = Evidence(Noise(), stations=rows)
-    rehanging = doubt_rehanging(evidence, np.full(len(rows), np.nan), chances, now_s)
-    found, disputed_m = doubt_ties(evidence, rehanging, now_s), placements["disputed_m"] / _COVERED_SIGMAS
-    is_strained = bool(belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
-    covariance_m2 = found.covariance_m2 + disputed_m[:, :, None] * disputed_m[:, None]
-    return TieDoubts(covariance_m2, found.unconfirmed or is_strained)
+        round_m2[rows] += is_untested * SHARED_MOVE_SIGMA_M**2
+        left_m2 = np.linalg.eigvalsh(placements["shared_m2"][rows])[:, 0]
+        is_open = is_rehung & (left_m2 > _SETTLED_SHARE * belief.options.priors.crew_shift_sigma_m**2)
+        unconfirmed |= bool((is_untested | is_open).any())
+    # The fit's own error may cover part of such a shift.
+    covariance_m2 = positive_part(_covering_m2(shifts_m) - placements["shared_m2"]) + np.multiply.outer(
+        round_m2, np.eye(2)
+    )
+    return Doubts(covariance_m2, unconfirmed)
+
+
+def disputes_m2(placements: Table) -> Floats:
+    """Return what covers the layouts that the next bursts will prove or refute."""
+    disputed_m = placements["disputed_m"]
+    across_m2 = (_ACROSS_SHARE / _COVERED_SIGMAS) ** 2 * np.vecdot(disputed_m, disputed_m)
+    return np.asarray(_covering_m2(disputed_m) + np.multiply.outer(across_m2, np.eye(2)))
+
+
+def _covering_m2(shifts_m: Floats) -> Floats:
+    return np.asarray(shifts_m[:, :, None] * shifts_m[:, None] / _COVERED_SIGMAS**2)
+
+
+def _survey_shifts_m(
+    belief: Belief, stays: Sequence[Stay], origin: tuple[float, float], now_s: float
+) -> Floats:
+    """Return (n, 2): the shift that the new ties round each placement share, if no one has explained it."""
+    shifts_m = np.zeros((len(belief.placements), 2))
+    # A replay is given all its ties at the start.
+    retied = [(stay.earlier, stay.tie) for stay in stays if stay.earlier and (stay.tie.time or 0.0) <= now_s]
+    if len(retied) < LATER_TIES:
+        return shifts_m
+    old, new = zip(*retied, strict=True)
+    old_m, places_m = (np.column_stack([(at := project(origin, ties)).real, at.imag]) for ties in (old, new))
+    near = KDTree(places_m).query(places_m, count := min(_NEIGHBOURS, len(retied)))[1]
+    moves_m, scatters_m = (places_m - old_m)[near], np.hypot(sigmas_m(old), sigmas_m(new))[near]
+    common_m, sigma_m = np.median(moves_m, axis=1), np.median(scatters_m, axis=1)
+    alike = (np.linalg.norm(moves_m - common_m[:, None], axis=2) < _ALIKE_SIGMAS * scatters_m).sum(axis=1)
+    # A median has π/2 times the variance of a mean, and each survey has the bias of its own day.
+    chance_m2 = np.pi / 2 * sigma_m**2 / count + 2 * bias_sigma_m(SIGMAS_68 * sigma_m) ** 2
+    shifted = alike >= max(LATER_TIES, count / 2)
+    shifted &= np.vecdot(common_m, common_m) > _SHIFTED_SIGMAS**2 * chance_m2
+    if shifted.any():
+        both_m = np.vstack([places_m[shifted], (places_m - common_m)[shifted]])
+        apart_m, closest = KDTree(both_m).query(belief.placements["state"][:, :2])
+        shifts_m = common_m[shifted][closest % shifted.sum()] * (apart_m < _EARSHOT_M)[:, None]
+    return shifts_m
+
+
+def _slips_m(belief: Belief) -> tuple[Floats, Floats]:
+    """Return (n, 2): a shift that would put the arrays which sounds have drawn off their ties on others.
+
+    If every name has slipped, the map may fit the few ties that happen to lie one spot along, and set the
+    rest aside. Its shape is then right, and matches the ties far better at another place.
+    Once most are set aside it may turn too, so second comes how far each may be out in any direction.
+    """
+    placements = belief.placements
+    tested = placements[(placements["num_direct"] >= _TESTING_SIGHTINGS) & (placements["until_s"] == np.inf)]
+    tested = tested[np.isin(tested["array"], belief.ties["array"])]
+    off_m, none_m = (
+        tested["state"][tested["tie"] == NO_ROW, :2],
+        (np.zeros((len(placements), 2)), np.zeros(len(placements))),
+    )
+    if len(off_m) < (fewest := max(_FEWEST_OFF, _OFF_SHARE * len(tested))):
+        return none_m
+    ties = KDTree(np.unique(belief.ties["prior_m"][:, :2], axis=0))
+    if len(off_m := off_m[ties.query(off_m)[0] > _ON_TIE_M]) < fewest:
+        return none_m
+    near = ties.query(off_m, range(1, min(_NEXT_SPOTS, ties.n) + 1))[1]
+    shifts = KDTree(np.vstack(list(ties.data[near] - off_m[:, None])))
+    alike = np.array(max(shifts.query_ball_point(shifts.data, _ON_TIE_M), key=len))
+    is_near = KDTree(off_m).query(placements["state"][:, :2])[0] < _EARSHOT_M
+    if len(alike) >= max(_FEWEST_OFF, _ALIKE_SHARE * len(off_m)):
+        return np.outer(is_near, shifts.data[alike].mean(axis=0)), none_m[1]
+    spacing_m = np.median(ties.query(ties.data, [min(_SPACING_RANK, ties.n)])[0])
+    return none_m[0], is_near * spacing_m * (2 * len(off_m) > len(tested))
+
+
+def _line_slips_m(belief: Belief) -> Floats:
+    """Return (n, 2): how far each may lie along a line of ties in which sounds have refuted two neighbours.
+
+    A slipped stretch of a line fits its own sounds, so only its ends show, and not which side has slipped.
+    A test sound shows that for the arrays round it.
+    """
+    placements, slips_m = belief.placements, np.zeros((len(belief.placements), 2))
+    own = belief.ties[(belief.ties["until_s"] == np.inf) & (belief.ties["array"] != NO_ROW)]
+    refuted = np.append(placements["tie"], NO_ROW)[belief.rows_at(own["array"], np.inf)] != own["tie"]
+    if refuted.sum() < 2 or len(own) < _LINE_TIES:
+        return slips_m
+    ties = KDTree(own["prior_m"][:, :2])
+    near = ties.query(ties.data, _LINE_TIES)[1]
+    arms_m = ties.data[near] - ties.data[near].mean(axis=1, keepdims=True)
+    variances_m2, axes = np.linalg.eigh(arms_m.mT @ arms_m / _LINE_TIES)
+    in_line = variances_m2[:, 0] < belief.options.groups.least_width_m**2
+    if (in_line & (refuted[near].sum(axis=1) >= 2)).any():
+        spacings_m = np.sqrt(12 * variances_m2[:, 1] / (_LINE_TIES**2 - 1))
+        tests_m = np.reshape([each.state[:2] for each in belief.sounds if each.noted_m is not None], (-1, 2))
+        doubted = in_line & (KDTree(tests_m).query(ties.data)[0] > _EARSHOT_M)
+        along_m = axes[:, :, 1] * (_LINE_SLIP_ROWS * spacings_m * doubted)[:, None]
+        slips_m = along_m[ties.query(placements["state"][:, :2])[1]]
+    return slips_m

@@ -7,7 +7,8 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.epochs.straying import Straying
-from soundfix.calibrate.estimator import doubts, stored, tables
+from soundfix.calibrate.estimator import crews, doubts, stored, tables
+from soundfix.calibrate.estimator.absences import Absences
 from soundfix.calibrate.estimator.belief import Belief
 from soundfix.calibrate.estimator.detectors import Detectors
 from soundfix.calibrate.estimator.estimator import Estimator
@@ -76,7 +77,7 @@ class EstimatedMap:
         stored.resume(self.belief, previous)
         self._estimator, self._habits = Estimator(self.belief, self._receipts), Habits(options)
         self._detectors, self._straying = Detectors(previous, self._habits), Straying(previous)
-        self._shared_names = SharedNames()
+        self._shared_names, self._absences = SharedNames(), Absences(previous)
         self._test_sounds: Sequence[KnownSound] = ()
         self._read_s = float(previous.regions["air_time_s"].max(initial=-math.inf)) - _UNREAD_S
         """The reports of before this time were examined before a restart."""
@@ -110,6 +111,8 @@ class EstimatedMap:
             self._shared_names.observe(reports)
             self._habits.observe(reports)
             self._estimator.detections.observe(self._hand.read_reports(reports))
+            if not self._receipts.true_clocks:
+                self._absences.observe(self._hand.read_reports(reports))
             self._has_reports = True
 
     def update(self, now_s: float, effort: Effort) -> Calibration | None:
@@ -121,6 +124,8 @@ class EstimatedMap:
             self._refresh(now_s, effort)
         if not self._survey.frames:
             return None
+        if self._absences.is_any_back:
+            self._review_absences(now_s, effort)
         self._has_learned |= estimator.examine(now_s, effort)
         if estimator.is_mirrored:
             self._survey.set_ties(self._hand.reflect_ties())
@@ -169,6 +174,8 @@ class EstimatedMap:
         is_new_frame = self._survey.lay_out(belief, receipts.heard)
         if len(belief.placements):
             self._habits.note_sensing(belief.placements)
+            if len(reboots := reboots_of(receipts.runs)):
+                crews.follow_crews(belief, reboots)
         if is_new_frame:
             belief.learned = Belief.first(belief.options, belief.true_clocks).learned
             estimator.detections.examine_again(-math.inf, math.inf)
@@ -181,19 +188,36 @@ class EstimatedMap:
                 known_sounds.noted(() if self._hand.is_mirrored else self._test_sounds, origin)
             )
 
+    def _review_absences(self, now_s: float, effort: Effort) -> None:
+        """Keep the estimator from the arrays that may have been carried off, until sounds bear them out."""
+        absences, estimator, own = self._absences, self._estimator, self.belief.placements
+        absences.confirm(own["array"], crews.sighted_s(own))
+        if not absences.has_reports:
+            return
+        settled_s = now_s - self.belief.options.schedule.settled_s
+        if cleared := absences.review(self._calibration(now_s, effort), settled_s, effort):
+            estimator.held = np.setdiff1d(estimator.held, list(cleared))
+            estimator.detections.examine_again(min(cleared.values()), math.inf)
+            self._has_learned = True
+
     def _add_doubts(self, placements: Table, now_s: float) -> tuple[Frame, Floats]:
         """Add what no sound has tested to `PLACEMENT` rows. Return the frame, and the added covariances."""
         belief, (frame,) = self.belief, self._survey.frames
         if not len(placements) or not frame.origin_lat_lon:
             return frame, np.zeros((len(placements), 2, 2))
-        chances = doubts.turn_chances(belief, reboots_of(self._receipts.runs))
-        shifts = doubts.tie_doubts(belief, self._survey.stays, frame.origin_lat_lon, chances, now_s)
-        placements["shared_covariance_m2"] += shifts.covariance_m2
+        reboots = reboots_of(self._receipts.runs)
+        visited = crews.are_visited(belief, reboots)
+        shifts = doubts.doubts_of(belief, self._survey.stays, frame.origin_lat_lon, visited, now_s)
+        disputes_m2 = doubts.disputes_m2(belief.placements)
+        placements["shared_covariance_m2"] += shifts.covariance_m2 + disputes_m2
+        placements["bending_covariance_m2"] += disputes_m2
+        self._absences.mark(placements)
+        self._estimator.held = placements["array"][is_held := placements["unproven"]]
         # An array that may face another way may also hang on another spot, so its tie is untested again.
-        is_doubted = chances > belief.options.faults.withheld_chance
+        is_doubted = (crews.turn_chances(belief, reboots) > belief.options.faults.withheld_chance) & ~is_held
         placements["heading_sigma_rad"][is_doubted] = UNKNOWN_HEADING_RAD
         placements["provisional"][is_doubted], placements["num_observations"][is_doubted] = True, 0
-        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2
+        return replace(frame, unconfirmed=shifts.unconfirmed), shifts.covariance_m2 + disputes_m2
 
     def _calibration(self, now_s: float, effort: Effort) -> Calibration:
         belief, receipts, survey = self.belief, self._receipts, self._survey

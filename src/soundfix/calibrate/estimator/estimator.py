@@ -8,7 +8,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.estimator import faults, volleys
 from soundfix.calibrate.estimator.belief import Belief, Sound
-from soundfix.calibrate.estimator.bursts import find_burst
+from soundfix.calibrate.estimator.bursts import Burst, find_burst
 from soundfix.calibrate.estimator.detections import Detections, Window
 from soundfix.calibrate.estimator.fit import Fit, learn_laws, solve
 from soundfix.calibrate.estimator.grid import Air
@@ -40,6 +40,8 @@ class Estimator:
         self.told_speed_mps = 340.0
         self.is_mirrored = False
         """The directions have shown the ties to be the site's mirror image."""
+        self.held = np.zeros(0, np.int64)
+        """The arrays that may have been carried off. Their reports begin no search."""
         self._tests, self._search = np.zeros(0, NOTED), Search(receipts)
         self._budget_s, self._examined_s = 0.0, -math.inf
         self._groups = GroupFaults(belief, receipts)
@@ -91,6 +93,8 @@ class Estimator:
     def _neighbourhoods(self, seeds: Table) -> Iterator[tuple[Floats, tuple[float, float]]]:
         """Yield the middle of each crowd of reporting arrays that holds a seed, and its seeds' times."""
         belief, options = self.belief, self.belief.options
+        if not len(seeds := seeds[~np.isin(seeds["array"], self.held)]):
+            return
         first_s, last_s = seeds["time_s"][[0, -1]].tolist()
         around = self.detections.between(first_s - options.search.latest_s, last_s + options.search.latest_s)
         if len(arrays := np.unique(around["array"])) < options.association.fewest_hearers:
@@ -127,23 +131,26 @@ class Estimator:
         window = self.detections.window(
             patch.arrays, span_s[0] - search.earliest_s, span_s[1] + search.latest_s, sum(span_s) / 2, now_s
         )
+        burst = find_burst(window, centre_m, options.groups)
+        air = Air(expected_speed_mps(self.belief, self.told_speed_mps), self.belief.learned.half_range_m)
+        if burst and self._examine_again(self._groups.reread_steps(burst, air, effort)):
+            return True
         for _ in range(_MOST_AT_ONCE):
-            if not (sound := self._propose(patch, window, span_s, effort)):
-                break
-            if not (believed := self._weigh(patch, sound, now_s, effort)):
+            if not (believed := self._seek(patch, window, burst, span_s, effort)):
                 break
             self._settle(believed[0], [believed[1]], effort)
             patch, has_learned = self._patch(centre_m), True
         self.belief.learned.thunder_s = patch.belief.learned.thunder_s
-        burst, speed_mps = (
-            find_burst(window, centre_m, options.groups),
-            expected_speed_mps(self.belief, self.told_speed_mps),
-        )
-        if burst and (since_s := self._groups.mend(burst, patch.arrays, speed_mps, effort)) < math.inf:
-            self.detections.date(self.receipts)
-            self.detections.examine_again(since_s, math.inf)
+        if burst and self._examine_again(self._groups.mend(burst, patch.arrays, air, effort)):
             return True
         return has_learned or (burst is not None and bool(self.belief.placements["disputed_m"].any()))
+
+    def _examine_again(self, since_s: float) -> bool:
+        """Do so from a time on, and return whether that is finite."""
+        if since_s < math.inf:
+            self.detections.date(self.receipts)
+            self.detections.examine_again(since_s, math.inf)
+        return since_s < math.inf
 
     def _propose(
         self, patch: Patch, window: Window, span_s: tuple[float, float], effort: Effort
@@ -165,18 +172,34 @@ class Estimator:
                 return None if (is_rival or sound.kind == CHAINSAW_KIND) and sound.noted_m is None else sound
         return None
 
-    def _weigh(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> tuple[Patch, Sound] | None:
-        """Return a proposed sound and the patch that it was fitted in, if it is believed."""
-        proposed = sound.copy()
-        is_believed = self._try(patch, sound, now_s, effort)
-        if faults.doubts_compasses(self.belief, proposed):
-            # A survey's compasses are often all wrong alike, so the sound is weighed without them too.
-            other = self._patch(patch.centre_m)
+    def _seek(
+        self, patch: Patch, window: Window, burst: Burst | None, span_s: tuple[float, float], effort: Effort
+    ) -> tuple[Patch, Sound] | None:
+        """Return the window's likeliest new sound and the patch that it was fitted in, if it is believed.
+
+        Compasses are often all wrong alike, and a crew turns many arrays. So where most of the hearers point
+        elsewhere, the sound is also weighed without their headings.
+        """
+        now_s, reboots = window.now_s, reboots_of(self.receipts.runs)
+        if sound := self._propose(patch, window, span_s, effort):
+            proposed = sound.copy()
+        found = (patch, sound) if sound and self._try(patch, sound, now_s, effort) else None
+        if sound and faults.doubts_compasses(self.belief, proposed):
+            other, log_prior = self._patch(patch.centre_m), self.belief.options.faults.compasses_log_odds
             faults.drop_untested_compasses(other.belief)
-            least = max(sound.log_odds, 0.0) - self.belief.options.faults.compasses_log_odds
-            if self._try(other, proposed, now_s, effort) and proposed.log_odds > least:
-                return other, proposed
-        return (patch, sound) if is_believed else None
+        elif burst and faults.doubts_headings(patch.belief if found else self.belief, burst):
+            faults.forget_headings((blind := self._patch(patch.centre_m)).belief, reboots)
+            if not (timed := self._propose(blind, window, span_s, effort)):
+                return found
+            other, proposed = self._patch(patch.centre_m), timed
+            log_prior = faults.turn_hearers(other.belief, proposed, reboots)
+        else:
+            return found
+        least = (found[1].log_odds if found else 0.0) - log_prior
+        is_better = (
+            least < math.inf and self._try(other, proposed, now_s, effort) and proposed.log_odds > least
+        )
+        return (other, proposed) if is_better else found
 
     def _try(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> bool:
         """Fit a proposed sound with the patch, and return whether it is believed."""

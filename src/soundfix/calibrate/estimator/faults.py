@@ -10,7 +10,9 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from soundfix.calibrate.estimator.belief import HEADING, Belief, Sound, stand_at
+from soundfix.calibrate.estimator.bursts import Burst
 from soundfix.calibrate.estimator.changes import Trial
+from soundfix.calibrate.estimator.crews import hang_afresh, sighted_s, untested_reboots
 from soundfix.calibrate.estimator.laws import bearing_ratio, wrapped
 from soundfix.calibrate.estimator.silences import set_absent_aside
 from soundfix.calibrate.state.effort import Effort
@@ -71,15 +73,69 @@ def change_shares(belief: Belief, rows: Ints, misfits: Floats, now_s: float) -> 
     return np.asarray((shares - belief.options.faults.usual_misfit_share).clip(0))
 
 
-def doubts_compasses(belief: Belief, sound: Sound) -> bool:
-    """Return whether most untested compasses point away from a sound that was proposed by its times."""
+def pointing_away(belief: Belief, sound: Sound) -> tuple[Ints, Mask]:
+    """Return the placements that gave a proposed sound a time and a direction, and which point elsewhere."""
     own = sound.direct[~np.isnan(sound.direct["azimuth_rad"])]
     rows = belief.rows_at(own["array"], sound.time_s)
-    is_untested, states = _have_untested_compasses(belief)[rows], belief.placements["state"][rows]
+    states = belief.placements["state"][rows]
     paths_m = sound.state[:2] - states[:, :2]
     turns_rad = wrapped(np.arctan2(paths_m[:, 1], paths_m[:, 0]) - states[:, HEADING] - own["azimuth_rad"])
-    is_wrong = np.abs(turns_rad[is_untested]) > 2 * belief.options.faults.same_heading_rad
-    return len(is_wrong) >= belief.options.association.fewest_hearers and bool(is_wrong.mean() > 1 / 2)
+    return rows, np.abs(turns_rad) > 2 * belief.options.faults.same_heading_rad
+
+
+def doubts_compasses(belief: Belief, sound: Sound) -> bool:
+    """Return whether most untested compasses point away from a sound that was proposed by its times."""
+    rows, is_wrong = pointing_away(belief, sound)
+    return _are_most(is_wrong[_have_untested_compasses(belief)[rows]], belief)
+
+
+def doubts_headings(belief: Belief, burst: Burst) -> bool:
+    """Return whether most of a burst's hearers that have taught headings point at none of its sounds."""
+    onsets = burst.onsets[~np.isnan(burst.onsets["azimuth_rad"])]
+    is_taught = (
+        np.append(belief.placements["num_aimed"], 0)[belief.rows_at(onsets["array"], burst.time_s)] > 0
+    )
+    aimed = [
+        each.candidates["array"][each.candidates["aimed"] > _POINTS]
+        for each in burst.sounds_among(belief.sounds)
+    ]
+    return _are_most(~np.isin(onsets["array"][is_taught], np.concatenate([[], *aimed])), belief)
+
+
+def forget_headings(belief: Belief, reboots: Table) -> None:
+    """Have a search go by times alone, and allow for arrays that may have been hung on other trees."""
+    has_rebooted = ~np.isnan(untested_reboots(belief, reboots)["on_s"])
+    belief.placements["own_variance"][has_rebooted, :2] += belief.options.priors.rehung_sigma_m**2
+    belief.placements["num_aimed"] = 0
+
+
+def _are_most(is_wrong: Mask, belief: Belief) -> bool:
+    return bool(is_wrong.sum() >= belief.options.association.fewest_hearers and is_wrong.mean() > 1 / 2)
+
+
+def turn_hearers(belief: Belief, sound: Sound, reboots: Table) -> float:
+    """Hang afresh the hearers that point away from a proposed sound. Return the prior log odds of that.
+
+    If they have rebooted, a crew has been round, so the same goes for all that no sound has tested since.
+    """
+    options, (rows, is_wrong), own = belief.options.faults, pointing_away(belief, sound), belief.placements
+    is_open = (
+        (own["num_aimed"][rows] > 0)
+        & (sighted_s(own[rows]) < sound.time_s)
+        & (own["until_s"][rows] == np.inf)
+    )
+    if not _are_most(is_wrong[is_open], belief):
+        return -np.inf
+    rows = rows[is_wrong & is_open]
+    from_s = untested_reboots(belief, reboots[reboots["on_s"] < sound.time_s])["on_s"] - 1
+    has_rebooted = ~np.isnan(from_s)
+    if is_round := 2 * has_rebooted[rows].sum() > len(rows):
+        rows = np.union1d(rows, np.flatnonzero(has_rebooted))
+    from_s[~has_rebooted] = np.fmax(sound.time_s - options.ahead_s, (sighted_s(own) + sound.time_s) / 2)[
+        ~has_rebooted
+    ]
+    hang_afresh(belief, rows, from_s[rows], has_rebooted[rows])
+    return options.rehung_log_odds if is_round else options.turned_log_odds
 
 
 def drop_untested_compasses(belief: Belief) -> None:

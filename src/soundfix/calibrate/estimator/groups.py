@@ -4,16 +4,19 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.estimator.belief import Belief
+from soundfix.calibrate.estimator.belief import LAG, Belief
 from soundfix.calibrate.estimator.bursts import Burst
+from soundfix.calibrate.estimator.grid import Air
 from soundfix.calibrate.estimator.layouts import Layouts
-from soundfix.calibrate.estimator.links import likeliest_change
+from soundfix.calibrate.estimator.links import misread_step
 from soundfix.calibrate.estimator.reboots import reboots_of
 from soundfix.calibrate.estimator.rivals import rival_log_odds
-from soundfix.calibrate.estimator.runs import likeliest_run, set_unexplained_aside, take_run
+from soundfix.calibrate.estimator.runs import forget, likeliest_run, set_unexplained_aside, take_run
+from soundfix.calibrate.estimator.slow_links import sorted_links_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Ints
+from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import GUNSHOT_KIND
 
 
@@ -23,48 +26,65 @@ class GroupFaults:
     def __init__(self, belief: Belief, receipts: Receipts) -> None:
         self._belief, self._receipts, self._bursts = belief, receipts, list[Burst]()
 
-    def mend(self, burst: Burst, arrays: Ints, speed_mps: float, effort: Effort) -> float:
+    def reread_steps(self, burst: Burst, air: Air, effort: Effort) -> float:
+        """Give it a burst before its sounds are sought. Return from when reports must be examined again."""
+        belief, receipts = self._belief, self._receipts
+        if not receipts.runs["step_s"].any() or burst.sounds_among(belief.sounds):
+            return math.inf
+        if not (found := misread_step(belief, receipts, burst, air, effort)):
+            return math.inf
+        receipts.set_links(found.runs, found.links_s)
+        since_s = min(found.since_s, burst.time_s - belief.options.groups.burst_gap_s)
+        forget(belief, receipts.runs["array"][found.runs], np.full(len(found.runs), since_s))
+        return since_s
+
+    def mend(self, burst: Burst, arrays: Ints, air: Air, effort: Effort) -> float:
         """Take any proposal that holds in a patch. Return from when reports must be examined again."""
         belief, options = self._belief, self._belief.options.groups
-        if rival_log_odds(GUNSHOT_KIND, burst.time_s, burst.onsets, belief) > 0 or not (
-            bursts := self._keep(burst)
-        ):
+        if rival_log_odds(GUNSHOT_KIND, burst.time_s, burst.onsets, belief) > 0:
             return math.inf
-        sounds = burst.sounds_among(belief.sounds)
+        if not (bursts := self._keep(burst)):
+            return math.inf
+        sounds, reboots = burst.sounds_among(belief.sounds), reboots_of(self._receipts.runs)
         is_explained = bool(sounds) and burst.share_of(sounds[0]) >= options.explained_share
-        has_links = bool(self._receipts.runs["link_s"].any())
-        if sounds and not belief.true_clocks and (has_links or not is_explained):
-            # A burst that links have split is found as two sounds, and either may be the right one.
-            changes = (likeliest_change(belief, self._receipts, burst, each, effort) for each in sounds[:2])
-            change = max(filter(None, changes), key=lambda each: each.log_odds, default=None)
-            if change and change.log_odds > 0:
-                self._receipts.set_links(
-                    change.runs, self._receipts.runs["link_s"][change.runs] + change.longer_s
-                )
-                belief.sounds = [sound for sound in belief.sounds if sound not in sounds]
-                return float(burst.onsets["time_s"].min()) - options.burst_gap_s
         # On an even grid, arrays that each stand one place along explain their first sounds too.
-        hearers = belief.placements[np.isin(belief.placements["array"], burst.onsets["array"])]
+        hearers = belief.placements[np.setdiff1d(belief.rows_at(burst.onsets["array"], burst.time_s), NO_ROW)]
         is_young = 2 * (hearers["num_aimed"] < options.testing_sounds).sum() > len(hearers)
-        if is_explained and not is_young and not hearers["disputed_m"].any():
-            return math.inf
-        reboots = reboots_of(self._receipts.runs)
-        run = likeliest_run(belief, Layouts(belief, bursts, arrays, reboots, speed_mps), reboots, effort)
-        belief.placements["disputed_m"][np.isin(belief.placements["array"], arrays)] = 0.0
-        if run and run.log_odds > 0:
-            return take_run(belief, run)
-        if run and run.log_likelihood > options.disputing_log_odds:
-            is_disputed = np.isin(
-                belief.placements["array"], np.append(run.order.arrays[run.rows], hearers["array"])
+        is_doubted = is_young or not is_explained or hearers["disputed_m"].any()
+        tied = np.intersect1d(burst.onsets["array"], belief.ties["array"])
+        if is_doubted or not np.isin(tied, belief.placements["array"]).all():
+            is_lost = not sounds or burst.share_of(sounds[0]) < options.whole_share
+            run = likeliest_run(
+                belief, Layouts(belief, bursts, arrays, reboots, air.speed_mps), reboots, is_lost, effort
             )
-            belief.placements["disputed_m"][is_disputed] = run.shift_m
-        if is_explained:
-            return math.inf
-        return (
-            bursts[0].time_s - options.burst_gap_s
-            if set_unexplained_aside(belief, bursts, reboots)
-            else math.inf
-        )
+            belief.placements["disputed_m"][np.isin(belief.placements["array"], arrays)] = 0.0
+            if run and run.log_odds > 0:
+                return take_run(belief, run)
+            if run and run.log_likelihood > options.disputing_log_odds:
+                disputed = np.append(run.order.arrays[run.rows], hearers["array"])
+                belief.placements["disputed_m"][np.isin(belief.placements["array"], disputed)] = run.shift_m
+        first_s, has_links = bursts[0].time_s - options.burst_gap_s, self._receipts.runs["link_s"].any()
+        if (
+            not belief.true_clocks
+            and (is_doubted or has_links)
+            and self._sort_links(bursts, arrays, air, effort)
+        ):
+            return first_s
+        return first_s if not is_explained and set_unexplained_aside(belief, bursts, reboots) else math.inf
+
+    def _sort_links(self, bursts: list[Burst], arrays: Ints, air: Air, effort: Effort) -> bool:
+        """Put each array behind the link that the bursts show. Return whether any has changed."""
+        belief, runs = self._belief, self._receipts.runs
+        links_s = sorted_links_s(belief, self._receipts, bursts, arrays, air, effort)
+        if not len(rows := np.flatnonzero(links_s != runs["link_s"])):
+            return False
+        self._receipts.set_links(rows, links_s[rows])
+        forget(belief, runs["array"][rows], runs["first_s"][rows] - runs["offset_s"][rows] - 1)
+        # Their lags may have taken up part of the delay, so they are learned again.
+        is_changed = np.isin(belief.placements["array"], runs["array"][rows])
+        belief.placements["state"][is_changed, LAG], belief.placements["is_stale"][is_changed] = 0.0, True
+        belief.learned.shares.pop("lag", None)
+        return True
 
     def _keep(self, burst: Burst) -> list[Burst]:
         """Return the bursts of its ground, if it is a new one. A fuller view of the last takes its place."""

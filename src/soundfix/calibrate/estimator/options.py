@@ -57,6 +57,13 @@ class PriorOptions:
     strain_field: tuple[float, float] = (40.0, 500.0)
     strain_share: float = 2e-4
     """In so few surveys, whole groups of ties are out alike, as when one crew used another datum."""
+    rehung_sigma_m: float = 15.0
+    crew_shift_sigma_m: float = 16.0
+    """A rehung array is first taken to be so far from where it was, and all of one round to be so far one
+    way. With the margins of ellipses, the second comes to `SHARED_MOVE_SIGMA_M`."""
+    round_s: float = 14 * 86_400.0
+    visit_s: float = 2 * 3600.0
+    """A tie that was taken at a crew's visit may be so much older than the array's next report."""
     altitude_per_horizontal: float = 2.0
     untied_sigma_m: float = 150.0
     compass_sigma_rad: float = 0.12
@@ -230,6 +237,8 @@ class RivalOptions:
     sign_log_odds: float = 3.0
     """These signs each favour a rival by this: a place outside the arrays, a reach of each of so many usual
     half ranges, and direct reports from less than that share of the arrays that broke a silence."""
+    plain_share: float = 0.75
+    """Its reach is no such sign if this share of those arrays give it a direct report, and call it a shot."""
     retrigger_shares: tuple[float, float] = (0.15, 0.8)
     """The share of reports that closely follow another: of a new sound, and of retriggers."""
 
@@ -275,6 +284,9 @@ class FaultOptions:
     """An array that sounds put so near to its own tie takes that tie back."""
     compasses_log_odds: float = -5.0
     """That a survey's compasses are of no use."""
+    turned_log_odds: float = -9.0
+    rehung_log_odds: float = -3.0
+    """That most of a sound's hearers have been turned at once, without and with a reboot."""
     mirror_log_odds: float = 10.0
 
 
@@ -292,6 +304,8 @@ class GroupOptions:
     most_bursts: int = 10
     explained_share: float = 0.7
     """A burst with fewer direct reports of a believed sound calls for a trial."""
+    whole_share: float = 0.85
+    """With fewer, arrays that have rebooted are tried at each other's spots in any order."""
     cell_m: float = 60.0
     tried_cells: int = 400
     time_sigma_s: float = 0.08
@@ -319,15 +333,14 @@ class GroupOptions:
     """That a run takes in one more row of a file, or one more array of a crew's round."""
     crew_gap_s: float = 3 * 86_400.0
     """Reboots that are farther apart are not of one round."""
+    shuffled_m: float = 300.0
+    """Arrays that change spots in no order go about so far."""
     search_gain_s: float = 3.0
     """A report that misfits costs a search about the logarithm of this over its sigma."""
-    least_link_s: float = 0.3
-    same_link_s: float = 0.1
-    """Links differ by at least the first of these, and the arrays behind one agree within the second."""
-    new_link_log_odds: float = -14.0
-    known_link_log_odds: float = -1.0
-    member_log_odds: float = -1.5
-    """Of a link with a new delay, of one whose delay is known, and of each array's being behind it."""
+    reach_m: float = 400.0
+    """A burst is sought so far from its hearers."""
+    misread_log_odds: float = -2.5
+    """That a step of some leads has been put down to the wrong cause."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.tables import recast
 
 REBOOT = np.dtype([("array", "i8"), ("off_s", "f8"), ("on_s", "f8")])
@@ -18,3 +18,12 @@ def reboots_of(runs: Table) -> Table:
     reboots["on_s"] = after["first_s"] - after["offset_s"]
     reboots["off_s"] = np.minimum(before["last_s"] - before["offset_s"], reboots["on_s"])
     return np.sort(reboots[np.isfinite(reboots["on_s"])], order="on_s")
+
+
+def newest_of(reboots: Table, arrays: Ints) -> Table:
+    """Return each array's newest `REBOOT` row, whose times are NaN if it has none."""
+    newest = np.full(
+        int(np.append(arrays, reboots["array"]).max(initial=0)) + 1, np.array((0, np.nan, np.nan), REBOOT)
+    )
+    newest[reboots["array"]] = reboots
+    return np.asarray(newest[arrays])

@@ -37,6 +37,16 @@ def is_no_bang(sound: Sound, window: Window, belief: Belief) -> bool:
     loudness = sum(
         sound.half_range_m > each * belief.learned.half_range_m for each in options.loud_half_ranges
     )
+    # Guns differ. One among the arrays is heard level, on time and as a shot by nearly all, unlike thunder.
+    heard = burst.onsets if burst else rows[:0]
+    is_plain = min(share, np.sum(heard["kind"] == GUNSHOT_KIND) / max(len(heard), 1)) >= options.plain_share
+    if (
+        burst
+        and is_plain
+        and not is_outside
+        and (heard["elevation_rad"] > options.elevation_sigma_rad).mean() < 1 / 4
+    ):
+        loudness *= abs(sound.time_s - belief.learned.thunder_s) < options.storm_s
     signs = int(is_outside) + loudness + int(share < options.least_share)
     # The direct reports were chosen partly for their labels, so the other hearers' count too.
     others = burst.onsets[~np.isin(burst.onsets["array"], sound.direct["array"])] if burst else rows[:0]

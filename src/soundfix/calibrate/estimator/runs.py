@@ -9,10 +9,15 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy.optimize import linear_sum_assignment
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial.distance import cdist
+from scipy.special import log_softmax, softmax
 
 from soundfix.calibrate.estimator.belief import HEADING, HEIGHT, LAG, TILT_X, Belief, new_label
 from soundfix.calibrate.estimator.bursts import Burst
 from soundfix.calibrate.estimator.layouts import Layouts
+from soundfix.calibrate.estimator.reboots import newest_of
 from soundfix.calibrate.state.effort import Effort
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
@@ -42,8 +47,13 @@ class Run(NamedTuple):
     """How far it moves the newest burst."""
 
 
-def likeliest_run(belief: Belief, layouts: Layouts, reboots: Table, effort: Effort) -> Run | None:
-    """Return the run that the bursts favour most, with its odds against the present layout."""
+def likeliest_run(
+    belief: Belief, layouts: Layouts, reboots: Table, is_lost: bool, effort: Effort
+) -> Run | None:
+    """Return the run that the bursts favour most, with its odds against the present layout.
+
+    Arrays are tried in no order too if the newest burst `is_lost`.
+    """
     places_m = layouts.present_m[~np.isnan(layouts.present_m[:, -1, 0]), -1]
     if (
         len(places_m) > 2
@@ -51,7 +61,10 @@ def likeliest_run(belief: Belief, layouts: Layouts, reboots: Table, effort: Effo
     ):
         return None
     present, runs = layouts.locate(layouts.present_m, effort), list[Run]()
-    for order in (*_file_orders(belief, layouts), *_crew_orders(belief, layouts, reboots)):
+    crew = _round(belief, layouts, reboots)
+    if crew and is_lost:
+        runs += _shuffled(belief, layouts, crew, present, effort)
+    for order in (*_file_orders(belief, layouts), *(_crew_orders(belief, crew) if crew else ())):
         trial = _Trial(belief, layouts, order, present)
         # Where most arrays are in the run, only the whole order's layout puts the bursts near the truth.
         for fixes in (present, layouts.locate(trial.moved_m, effort)) if trial.is_change.any() else ():
@@ -72,6 +85,7 @@ def take_run(belief: Belief, run: Run) -> float:
         earlier = np.flatnonzero(own & (placements["from_s"] < from_s))
         placements["until_s"][earlier] = np.minimum(placements["until_s"][earlier], from_s)
         placement["array"], placement["from_s"], placement["until_s"] = array, from_s, np.inf
+        placement["hung_s"] = from_s
         placement["link"] = (
             placements["link"][earlier[-1]] if len(earlier) else new_label(placements, "link", array)
         )
@@ -93,7 +107,7 @@ def take_run(belief: Belief, run: Run) -> float:
         np.lexsort((belief.placements["from_s"], belief.placements["array"]))
     ]
     belief.placements["is_stale"] |= np.isin(belief.placements["array"], arrays)
-    _forget(belief, arrays, since_s)
+    forget(belief, arrays, since_s)
     return float(since_s.min())
 
 
@@ -106,7 +120,10 @@ def set_unexplained_aside(belief: Belief, bursts: list[Burst], reboots: Table) -
     rows = np.flatnonzero(placements["until_s"] == np.inf)
     arrays, misfits, fits = placements["array"][rows], np.zeros(len(rows)), np.zeros(len(rows))
     on_s = np.array([reboots["on_s"][reboots["array"] == array].max(initial=-np.inf) for array in arrays])
-    on_s[on_s - 2 <= placements["from_s"][rows]] = np.inf
+    # One that sounds have placed since its reboot has been found again.
+    on_s[
+        (on_s - 2 <= placements["from_s"][rows]) & (placements["spot"][rows] != placements["spot"][rows - 1])
+    ] = np.inf
     for burst in bursts:
         is_explained = any(
             burst.share_of(each) >= options.explained_share for each in burst.sounds_among(belief.sounds)
@@ -116,11 +133,11 @@ def set_unexplained_aside(belief: Belief, bursts: list[Burst], reboots: Table) -
     if (is_moved := (misfits >= options.misfits_to_move) & (fits == 0)).sum() < options.smallest_group:
         return False
     placements["until_s"][rows[is_moved]], placements["is_stale"][rows[is_moved]] = on_s[is_moved] - 1, True
-    _forget(belief, arrays[is_moved], on_s[is_moved])
+    forget(belief, arrays[is_moved], on_s[is_moved])
     return True
 
 
-def _forget(belief: Belief, arrays: Ints, since_s: Floats) -> None:
+def forget(belief: Belief, arrays: Ints, since_s: Floats) -> None:
     """Drop the sounds that rest on some arrays after their times."""
     sounds = belief.sounds
     belief.sounds = [
@@ -144,6 +161,11 @@ class _Trial:
         is_moved = self.is_change[:, None] & (layouts.times_s > order.since_s[:, None])
         self.moved_m = layouts.present_m.copy()
         self.moved_m[rows] = np.where(is_moved[..., None], targets_m[:, None], layouts.present_m[rows])
+        # A small outpost that was set aside would have no sounds by which to return.
+        group = connected_components(cdist(now_m, now_m) < belief.learned.half_range_m)[1]
+        is_heard = np.bincount(group, layouts.has_heard[rows]) > 0
+        self._can_return = (is_heard | (np.bincount(group) >= self._options.burst_hearers))[group]
+        self._can_return |= np.isnan(now_m[:, 0])
         self._present_m = present[-1, :2]
         self._present = layouts.log_likelihoods(layouts.present_m, present, self._since_s).sum()
 
@@ -185,6 +207,7 @@ class _Trial:
             self._order.targets.copy(),
             np.flatnonzero((chances > self._options.doubted_chance) & self.is_change),
         )
+        rows = rows[self._can_return[rows]]
         targets["state"][chances < self._options.sure_chance] = np.nan
         return [
             Run(
@@ -225,16 +248,83 @@ def _file_orders(belief: Belief, layouts: Layouts) -> Iterator[Order]:
         )
 
 
-def _crew_orders(belief: Belief, layouts: Layouts, reboots: Table) -> Iterator[Order]:
-    """The newest round is the last reboot of each array, back to the last long pause among them."""
+def _round(belief: Belief, layouts: Layouts, reboots: Table) -> Order | None:
+    """Return the last reboot of each array, back to the last long pause among them, and where each was."""
     options = belief.options.groups
     reboots = reboots[np.isin(reboots["array"], layouts.arrays) & (reboots["on_s"] < layouts.times_s[-1])]
-    reboots = np.sort(reboots[::-1][np.unique(reboots["array"][::-1], return_index=True)[1]], order="on_s")
+    reboots = np.sort(newest_of(reboots, np.unique(reboots["array"])), order="on_s")
     pauses = np.flatnonzero(np.diff(reboots["on_s"], prepend=-np.inf) > options.crew_gap_s)
     if len(reboots := reboots[pauses.max(initial=0) :]) < options.shortest_run:
-        return
+        return None
     rows = np.concatenate([belief.rows_at(each["array"][None], each["off_s"] - 2) for each in reboots])
     former = belief.placements[rows]
     former["state"][rows == NO_ROW] = np.nan
-    for step in (1, -1):
-        yield Order(reboots["array"], _shifted(former, step), reboots["on_s"] - 1, options.crew_log_odds)
+    return Order(reboots["array"], former, reboots["on_s"] - 1, options.crew_log_odds)
+
+
+def _crew_orders(belief: Belief, crew: Order) -> Iterator[Order]:
+    """A crew goes in the order of the reboots. If those came together, it may have gone in the file's."""
+    in_turn, by_file = np.arange(len(crew.arrays)), np.argsort(crew.targets["tie"], kind="stable")
+    for rows in (in_turn, by_file)[: 1 + (in_turn != by_file).any()]:
+        for step in (1, -1):
+            yield Order(
+                crew.arrays[rows], _shifted(crew.targets[rows], step), crew.since_s[rows], crew.log_odds_each
+            )
+
+
+def _shuffled(belief: Belief, layouts: Layouts, crew: Order, present: Floats, effort: Effort) -> list[Run]:
+    """Give each array of a round any of its spots. The bursts' places and the spots are chosen in turn."""
+    options, spots = belief.options.groups, crew.targets[~np.isnan(crew.targets["state"][:, 0])]
+    rows, spots_m = layouts.arrays.searchsorted(crew.arrays), spots["state"][:, :2]
+    since_s = np.full(len(layouts.arrays), -np.inf)
+    since_s[rows] = crew.since_s
+    is_later = layouts.times_s > since_s[rows, None]
+    if len(spots) < options.smallest_group or is_later.any(axis=0).sum() < options.misfits_to_move:
+        return []
+
+    def laid_out(places_m: Floats) -> Floats:
+        layout_m = layouts.present_m.copy()
+        layout_m[rows] = np.where(is_later[..., None], places_m[..., None, :], layout_m[rows])
+        return layout_m
+
+    former_m, now_m = crew.targets["state"][:, :2], layouts.present_m[rows, -1]
+    apart_m = np.nan_to_num(cdist(former_m, spots_m), nan=options.shuffled_m)
+    log_priors = log_softmax(-apart_m / options.shuffled_m, axis=1)
+    stayed = layouts.log_likelihoods(layouts.present_m, present, since_s).sum()
+    spacing_m, runs = np.median(np.sort(cdist(spots_m, spots_m))[:, 2]), list[Run]()
+    # The first fixes are by the other arrays alone, or with the whole round one spot to some side.
+    for shift_m in spacing_m * np.array([(np.nan, np.nan), (1, 0), (-1, 0), (0, 1), (0, -1)]):
+        fixes = layouts.locate(laid_out(former_m + shift_m), effort)
+        for _ in range(_REFINEMENTS):
+            logs = log_priors + np.transpose(
+                [layouts.log_likelihoods(laid_out(each), fixes, since_s)[rows] for each in spots_m]
+            )
+            own, spot = linear_sum_assignment(logs, maximize=True)
+            targets = crew.targets.copy()
+            targets["state"], targets[own] = np.nan, spots[spot]
+            targets["state"][own[softmax(logs, axis=1)[own, spot] < 1 / 2]] = np.nan
+            fixes = layouts.locate(layout_m := laid_out(targets["state"][:, :2]), effort)
+        if layouts.timed_share(layout_m, fixes) < options.explained_share:
+            continue
+        evidence = float(layouts.log_likelihoods(layout_m, fixes, since_s).sum() - stayed)
+        is_sure = softmax(logs, axis=1)[own, spot] > options.sure_chance
+        targets["state"][own[~is_sure]] = np.nan
+        is_there = (
+            np.linalg.norm(targets["state"][:, :2] - now_m, axis=1) < belief.options.faults.same_place_m
+        )
+        changed = np.flatnonzero(~is_there & ~(np.isnan(now_m[:, 0]) & np.isnan(targets["state"][:, 0])))
+        goes_on = np.isnan(now_m[:, 0]).sum() >= options.shortest_run
+        log_prior = log_priors[own, spot][is_sure & np.isin(own, changed)].sum() + (
+            options.longer_run_log_odds if goes_on else options.run_log_odds
+        )
+        if np.isfinite(targets["state"][changed, 0]).any():
+            runs.append(
+                Run(
+                    crew._replace(targets=targets),
+                    changed,
+                    evidence + log_prior,
+                    evidence + log_prior,
+                    fixes[-1, :2] - present[-1, :2],
+                )
+            )
+    return runs

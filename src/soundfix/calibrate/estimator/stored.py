@@ -23,6 +23,7 @@ from soundfix.calibrate.estimator.belief import (
     Sound,
     new_label,
 )
+from soundfix.calibrate.estimator.crews import recall_crews
 from soundfix.calibrate.estimator.detections import angles_of_directions
 from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of, predict
@@ -119,6 +120,7 @@ def resume(belief: Belief, previous: Calibration) -> None:
         _FIRST_CHANCE * fits[:, TIME],
     )
     _label(belief)
+    recall_crews(belief, previous)
     for number, kept in enumerate(previous.kept_sounds):
         kind, own = int(kept["kind"]), candidates[starts[number] : starts[number + 1]].copy()
         sound = Sound(

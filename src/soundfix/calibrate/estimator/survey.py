@@ -18,6 +18,7 @@ from soundfix.calibrate.estimator.belief import (
 )
 from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of
+from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
@@ -151,6 +152,7 @@ def _placements_at(stays: Sequence[Stay], origin: tuple[float, float]) -> tuple[
     )
     rows["state"][:, :3] = rows["prior_m"] = given["position_m"]
     rows["prior_m"][~has_altitude, HEIGHT] = np.nan
+    rows["tied_s"], rows["hung_s"] = taken_s([stay.tie for stay in stays]), -np.inf
     rows["prior_sigma_m"] = own_sigma_m([stay.tie.accuracy_m for stay in stays])
     rows["state"][:, HEADING] = angles_of(given["frame_from_array"])[:, 2]
     rows["compass_rad"] = np.where(has_heading(given), rows["state"][:, HEADING], np.nan)

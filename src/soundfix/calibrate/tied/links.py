@@ -88,14 +88,14 @@ def misread_steps(
     """Return the `present` runs whose steps a burst shows to be misread, and their right `link_s`."""
     rows = present[present != NO_ROW]
     rows = rows[runs["step_s"][rows] != 0]
-    since_s = burst.time_s - _stepped_s(runs[rows])
+    since_s = burst.time_s - stepped_s(runs[rows])
     rows = rows[((since_s > 0) & (since_s < _OPEN_S)) | (runs["from_array_time_s"][rows] == -np.inf)]
     for _ in range(_MOST_TRIALS):
         stepped = runs[rows]
         if not len(hearers := stepped[np.isin(stepped["array"], burst.reports["array"])]):
             break
-        typical = max(hearers, key=lambda run: _are_read_alike(hearers, run).sum())
-        group = stepped[together := _are_read_alike(stepped, typical)]
+        typical = max(hearers, key=lambda run: are_read_alike(hearers, run).sum())
+        group = stepped[together := are_read_alike(stepped, typical)]
         by_clock = typical["link_s"] == typical["former_link_s"]
         links_s = group["former_link_s"] - by_clock * np.median(group["step_s"])
         clocks, own = calibration.clocks.copy(), calibration.arrays["clock"][group["array"]]
@@ -119,7 +119,7 @@ def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: 
     return _Sound(len(inside), int(min(inside.sum(), (~inside).sum())), log_odds)
 
 
-def _stepped_s(runs: Table) -> Floats:
+def stepped_s(runs: Table) -> Floats:
     """Return when runs stepped. One that has its step from an earlier boot gives its row's time."""
     starts_s = runs["from_array_time_s"]
     return np.asarray(
@@ -128,10 +128,10 @@ def _stepped_s(runs: Table) -> Floats:
 
 
 def _are_alike(runs: Table, run: Table) -> Mask:
-    near = np.abs(_stepped_s(runs) - _stepped_s(run)) < _TOGETHER_S
+    near = np.abs(stepped_s(runs) - stepped_s(run)) < _TOGETHER_S
     return np.asarray(near & (np.abs(runs["step_s"] - run["step_s"]) < _ALIKE_S))
 
 
-def _are_read_alike(runs: Table, run: Table) -> Mask:
+def are_read_alike(runs: Table, run: Table) -> Mask:
     by_clock = runs["link_s"] == runs["former_link_s"]
     return np.asarray(_are_alike(runs, run) & (by_clock == (run["link_s"] == run["former_link_s"])))
