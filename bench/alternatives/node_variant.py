@@ -34,7 +34,7 @@ from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.cores import CoreRole
-from soundfix.cluster.serving import bundler, historian, intake, lanes, presence, seats
+from soundfix.cluster.serving import archive_work, bundler, intake, lanes, presence, seats
 from soundfix.cluster.serving.manners import MANNERS
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.records import LEADER, Feed
@@ -91,7 +91,7 @@ def choose(variant):
         case ["elect", timeout_ms]:
             LogSettings.election_timeout_ms = int(timeout_ms)
         case ["threaded"]:
-            historian._WORTH_S = math.inf
+            archive_work._HISTORIAN = archive_work._HISTORIAN._replace(worth_s=math.inf)
         case ["turn", turn_us]:
             shorten = service.shorten_pauses
             service.shorten_pauses = lambda: (shorten(), sys.setswitchinterval(float(turn_us) / 1e6))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -22,6 +23,7 @@ ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, int(sys.argv[2]))
 if os.getppid() == int(sys.argv[1]):
     os.execvp(sys.argv[4], sys.argv[4:])
 """
+_PR_SET_PDEATHSIG = 1
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
@@ -39,6 +41,11 @@ def spawn(
     child = subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
     _programs[child] = os.path.basename(argv[0])
     return child
+
+
+def die_with_parent() -> None:
+    """Has this process killed when the thread that started it ends, even if it is paused then."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
 
 
 def cpu_s(program: str) -> float:

@@ -12,7 +12,7 @@ from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.last_requests import LastRequests, last_requests_files, read_last_requests
 from soundfix.cluster.files.origin import ARCHIVE_FILE, set_aside
 from soundfix.cluster.service import Service
-from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
+from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.model.report import MAX_ARRAYS
 from soundfix.store.blocks import ArchiveDamaged

@@ -27,7 +27,10 @@ _Item = TypeVar("_Item")
 class Helper:
     """Runs `serve(pipe, *arguments)`, which must be importable by name."""
 
-    def __init__(self, serve: Callable[..., None], *arguments: object) -> None:
+    def __init__(
+        self, serve: Callable[..., None], *arguments: object, look_every_s: float = LOOK_EVERY_S
+    ) -> None:
+        self._look_every_s = look_every_s
         context = multiprocessing.get_context("spawn")
         self.pipe, theirs = context.Pipe()
         self.process = context.Process(target=_live, args=(serve, theirs, *arguments), daemon=True)
@@ -53,8 +56,8 @@ class Helper:
         def watch() -> None:
             assert self.process.pid is not None
             vitals, left_s = Vitals(self.process.pid), patience_s
-            while not done.wait(min(LOOK_EVERY_S, left_s)):
-                if (left_s := left_s - LOOK_EVERY_S) <= 0 or vitals.has_stalled():
+            while not done.wait(min(self._look_every_s, left_s)):
+                if (left_s := left_s - self._look_every_s) <= 0 or vitals.has_stalled():
                     self.process.kill()
                     return
 

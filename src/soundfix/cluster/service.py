@@ -27,6 +27,7 @@ from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.cluster.roles.placer import Placer
 from soundfix.cluster.roles.priorities import must_hold_old_debts
 from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
+from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
@@ -35,7 +36,6 @@ from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
-from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.housekeeping import Housekeeping
 from soundfix.cluster.serving.intake import Intake, Room
 from soundfix.cluster.serving.metrics import Metrics

@@ -144,6 +144,10 @@ class ArchiveWriter:
         """Close the file."""
         self._files.close()
 
+    def position(self) -> int:
+        """Return that of the last entry which the file has, whoever wrote it."""
+        return self._archive.state().position
+
     def write(self, changes: Changes) -> None:
         """Store the changes.
 
@@ -164,7 +168,7 @@ class ArchiveWriter:
                 yield self._blocks
         self._is_upgraded = True
 
-    def sort_by(self, cells: Cells) -> None:
+    def sort_by(self, cells: Cells | None) -> None:
         """From the next segment on, sort each write of many reports by these cells."""
         self._cells = cells
 

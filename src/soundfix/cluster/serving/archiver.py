@@ -16,8 +16,10 @@ from pathlib import Path
 from typing import Any, Generic, NoReturn, TypeVar
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S, Historian, in_snapshot
+from soundfix.cluster.serving import archive_work
+from soundfix.cluster.serving.archive_work import in_snapshot
 from soundfix.cluster.serving.metrics import Metrics
+from soundfix.cluster.serving.offloading import Offloaded
 from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
 from soundfix.store.archive_checks import check_archive
@@ -27,6 +29,7 @@ from soundfix.store.database import may_pass
 from soundfix.store.ledger import Ledger
 from soundfix.store.rest import Rest
 from soundfix.store.segments.files import SegmentAwaited, SegmentMissing
+from soundfix.store.segments.ground import Cells
 from soundfix.store.state import Changes
 
 WRITE_EVERY_S = 0.5
@@ -44,7 +47,7 @@ _MAX_WAITING_READS = 256
 # A read or write that fails oddly leads to a check of the file, this often at the most.
 _CHECK_EVERY_S = 60.0
 
-_Resource = TypeVar("_Resource", Archive, ArchiveWriter, Historian)
+_Resource = TypeVar("_Resource", Archive, ArchiveWriter)
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
 
@@ -52,20 +55,20 @@ _logger = logging.getLogger(__name__)
 class _Thread(Generic[_Resource]):
     """A connection, and the one thread that uses it."""
 
-    def __init__(self, resource: _Resource) -> None:
-        self.resource: _Resource = resource
+    def __init__(self, connection: Offloaded[_Resource]) -> None:
+        self.connection: Offloaded[_Resource] = connection
         self._executor = ThreadPoolExecutor(1, "archive")
 
-    async def call(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
-        loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, work, self.resource, *arguments)
+    async def call(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
+        run = self.connection.anywhere if may_move else self.connection.here
+        return await asyncio.get_running_loop().run_in_executor(self._executor, run, work, *arguments)
 
     def stop(self) -> None:
         self._executor.shutdown(cancel_futures=True)
 
     def close(self) -> None:
         self.stop()
-        self.resource.close()
+        self.connection.close()
 
 
 class Archiver:
@@ -79,20 +82,22 @@ class Archiver:
         self.on_stored: list[Callable[[], None]] = []
         self.dispute: Callable[[], str | None] = lambda: None
         """How what it stores differs from what the other nodes do, if it does."""
+        self.cells: Cells | None = None
+        """As for `ArchiveWriter.sort_by`."""
         self._ledger = ledger
         self._metrics = metrics
         self.synced_position = self._taken_position = self.stored.position
         with contextlib.ExitStack() as files:
 
-            def opened(resource: _Resource) -> _Thread[_Resource]:
-                return files.enter_context(contextlib.closing(_Thread(resource)))
+            def opened(connection: Offloaded[_Resource]) -> _Thread[_Resource]:
+                return files.enter_context(contextlib.closing(_Thread(connection)))
 
-            self._writer = opened(ArchiveWriter(path, has_peers=has_peers))
-            self._writer.resource.sync()
+            self._writer = opened(archive_work.open_writer(path, has_peers))
+            self._writer.connection.resource.sync()
             # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
-            self._historian = opened(Historian(path))
-            self._readers = {slow: opened(Archive(path, CLIENT_PATIENCE_S)) for slow in (False, True)}
-            self._chores = opened(Archive(path, CLIENT_PATIENCE_S))
+            self._historian = opened(archive_work.open_reader(path))
+            self._readers = {slow: opened(archive_work.open_reader(path)) for slow in (False, True)}
+            self._chores = opened(archive_work.open_sealer(path))
             self._files = files.pop_all()
         self._refusal: str | None = None
         self._writing_since_s = math.inf
@@ -111,7 +116,7 @@ class Archiver:
         return self._refusal or self.dispute() or (_TOO_SLOW if stuck else None)
 
     def close(self) -> None:
-        """Release the file."""
+        """End its processes, and release the file."""
         self._files.close()
 
     async def run(self) -> None:
@@ -127,7 +132,7 @@ class Archiver:
             contextlib.closing(Archive(self.path)) as archive,
         ):
             if archive.state().position == self._taken_position:
-                self._writer.resource.write(self._ledger.take_changes())
+                self._writer.connection.resource.write(self._ledger.take_changes())
 
     def note(self, position: int, size: int) -> None:
         """Take note of an applied record that readers may ask about."""
@@ -161,11 +166,11 @@ class Archiver:
 
     async def search(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
         """Like `read`, for work that may be long. Its arguments and result may have to be pickled."""
-        return await self._read(lambda: self._historian.call(Historian.answer, work, arguments))
+        return await self._read(lambda: self._historian.call(in_snapshot, work, arguments, may_move=True))
 
-    async def chore(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
-        """Return `work(archive, *arguments)`, run on a thread that no client waits for."""
-        return await self._chores.call(work, *arguments)
+    async def chore(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
+        """Return `work(archive, *arguments)`, run where no client waits. If it `may_move`, as `search`."""
+        return await self._chores.call(work, *arguments, may_move=may_move)
 
     async def change(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
         """Return `work(writer, *arguments)`, run between two writes. It must change no answer."""
@@ -222,7 +227,7 @@ class Archiver:
         self._taken_position, self._writing_since_s = changes.state.position, time.monotonic()
         while True:
             try:
-                await self._checking_if_odd(lambda: self._writer.call(ArchiveWriter.write, changes))
+                await self._checking_if_odd(lambda: self._try_writing(changes))
                 break
             except sqlite3.OperationalError as error:
                 if not self._refusal:
@@ -236,9 +241,16 @@ class Archiver:
         for tell in self.on_stored:
             tell()
 
+    async def _try_writing(self, changes: Changes) -> None:
+        # Only the position can show whether a lost process has done a write.
+        if changes.state.position > self.stored.position:
+            await self._writer.call(archive_work.write_once, changes, self.cells, may_move=True)
+        else:
+            await self._writer.call(ArchiveWriter.write, changes)
+
     async def _keep_syncing(self) -> NoReturn:
         while True:
             await self.rest.sleep(_SYNC_EVERY_S)
             if (position := self.stored.position) > self.synced_position:
-                await asyncio.to_thread(self._writer.resource.sync)
+                await asyncio.to_thread(self._writer.connection.resource.sync)
                 self.synced_position = position

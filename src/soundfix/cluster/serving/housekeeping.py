@@ -12,10 +12,11 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
+from soundfix.cluster.serving.archive_work import seal_next
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.tasks import running
 from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter, write_segment_file
+from soundfix.store.archive_writer import ArchiveWriter
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import holding_lock
 from soundfix.store.ledger import Ledger
@@ -79,9 +80,12 @@ class Housekeeping:
 
     async def _seal(self) -> None:
         archiver = self._archiver
-        while await archiver.chore(_may_grow) and (
-            sealed := await archiver.chore(write_segment_file, self._damaged)
-        ):
+        while await archiver.chore(_may_grow):
+            sealed, self._damaged = await archiver.chore(seal_next, self._damaged, may_move=True)
+            if isinstance(sealed, ArchiveDamaged):
+                raise sealed
+            if sealed is None:
+                return
             await archiver.change(ArchiveWriter.list_sealed, sealed)
 
     async def _convert(self) -> None:
@@ -95,7 +99,7 @@ class Housekeeping:
 
     async def _find_cells(self) -> None:
         if self._archiver.stored.districts.plan:
-            await self._archiver.change(ArchiveWriter.sort_by, await self._archiver.chore(_newest_cells))
+            self._archiver.cells = await self._archiver.chore(_newest_cells)
 
     async def _delete(self) -> None:
         if self._ledger.setting(HORIZON_KEY).value:

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from soundfix.cluster import children
+from soundfix.cluster.serving import offloading
 from soundfix.cluster.serving.replica import Replica
 from soundfix.site.balancing.capacity import Capacity, NodeLoad, capacity_of
 from soundfix.store.ledger import Outcome
@@ -81,7 +82,8 @@ class ThisMachine:
         zlib.compress(_PROBE)
         self._probes_s.append(time.thread_time() - began_s or _PROBE_S)
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
-        cpu_s = {"node": time.process_time(), "etcd": children.cpu_s("etcd"), "idle": _idle_s()}
+        own_s = time.process_time() + offloading.helpers_cpu_s()
+        cpu_s = {"node": own_s, "etcd": children.cpu_s("etcd"), "idle": _idle_s()}
         rates = self._own.look(time.monotonic(), cpu_s)
         usual = {"node": _NODE_CORES, "etcd": _ETCD_CORES * self._runs_etcd}
         serving_cores = (1 + _KERNEL_SHARE) * sum(rates.get(name, usual[name]) for name in usual)

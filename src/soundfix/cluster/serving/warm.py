@@ -9,7 +9,7 @@ import numpy as np
 from soundfix.cluster.serving import flood_gate
 from soundfix.model import name_table
 from soundfix.model.report import REPORT
-from soundfix.site.feed.packed import concerns, outlines
+from soundfix.site.feed.packed import concerns, outlines, rendering
 from soundfix.store import copies
 from soundfix.store.archive import Archive
 from soundfix.store.archive_writer import create_archive
@@ -22,7 +22,7 @@ KERNELS = (
     *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._link, recent._follow_links, outlines._read, concerns.rows_concerning),
-    *(plain._read, name_table._index, name_table._hash_lines),
+    *(plain._read, name_table._index, name_table._hash_lines, rendering.with_labels),
     *(races._add, races._standing, stamping._stamp),  # A new ledger runs these, and those just above.
 )
 

@@ -1,0 +1,66 @@
+"""A node's three heavy jobs on its archive, each of which gets a process once it is worth one.
+
+The *historian* searches, the *archivist* writes, and the *sealer* makes the files of complete segments. See
+`offloading.py`. Whatever a process had in hand when it was lost is done again, and that must be harmless.
+"""
+
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from soundfix.cluster.serving.offloading import Offloaded, Terms
+from soundfix.site.feed.packed.lines import warm_up_reading
+from soundfix.store.archive import Archive
+from soundfix.store.archive_writer import ArchiveWriter, write_segment_file
+from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.segments.ground import Cells
+from soundfix.store.segments.sealing import Sealed
+from soundfix.store.state import Changes
+
+CLIENT_PATIENCE_S = 3.0
+"""How long a client's read waits for one segment to be fetched. It then gets 503."""
+
+# These two come after live reports, and before the backfill.
+_HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)
+_SEALER = Terms(worth_s=2.0, free_cores=0.04, niceness=5)
+# Writing takes 0.04 of a core at about 20,000 reports a second. A node stops serving if one write takes 5 s.
+_ARCHIVIST = Terms(worth_s=1.0, free_cores=0.04, niceness=0, look_every_s=0.2)
+
+_Result = TypeVar("_Result")
+
+
+def open_reader(path: Path, terms: Terms | None = None) -> Offloaded[Archive]:
+    """Return a connection that reads. With no terms it is the historian's."""
+    return Offloaded(functools.partial(Archive, path, CLIENT_PATIENCE_S), terms or _HISTORIAN)
+
+
+def open_sealer(path: Path) -> Offloaded[Archive]:
+    """Return the connection for chores."""
+    return open_reader(path, _SEALER)
+
+
+def open_writer(path: Path, has_peers: bool) -> Offloaded[ArchiveWriter]:
+    """Return the archive's one writer."""
+    return Offloaded(functools.partial(ArchiveWriter, path, has_peers=has_peers), _ARCHIVIST, warm_up_reading)
+
+
+def in_snapshot(archive: Archive, work: Callable[..., _Result], arguments: tuple[Any, ...]) -> _Result:
+    """Return `work(archive, *arguments)`, on one moment of the archive."""
+    with archive.snapshot():
+        return work(archive, *arguments)
+
+
+def write_once(writer: ArchiveWriter, changes: Changes, cells: Cells | None) -> None:
+    """Store changes that move the position on, unless an archivist that was then lost has stored them."""
+    if writer.position() < changes.state.position:
+        writer.sort_by(cells)
+        writer.write(changes)
+
+
+def seal_next(archive: Archive, damaged: set[int]) -> tuple[Sealed | ArchiveDamaged | None, set[int]]:
+    """Do `write_segment_file`. Return its result or the damage that it met, and the set as it leaves it."""
+    try:
+        return write_segment_file(archive, damaged), damaged
+    except ArchiveDamaged as damage:
+        return damage, damaged
