@@ -40,7 +40,17 @@ No fence can stop a majority behind a broken link, since it sees what it would s
 A node that is still one of the site's sets the replaced history aside, as before. It now also gives the site each report of it that the site lacks, as after a [split](digests-of-verdicts.md).
 A machine that was replaced has no service on the new log. It sends its reports and settings to a node that has, and exits only then. Only segments that the two archives do not share are read.
 
-The site takes such a report as a late one. If its token has been revoked since, it is stored as withdrawn, since the cut-off side never heard of the revocation. Of the settings, it takes only what admins took away.
+The site takes such a report as a late one. If its token has been revoked since, it is stored as withdrawn, since the cut-off side never heard of the revocation. 
+What people changed there is [merged](../src/soundfix/cluster/replaced_changes.py) after the reports.
+
+| Option | Verdict |
+|---|---|
+| Send the old log's records again | No. The log holds a minute, and each record names versions that the site has since passed. |
+| Copy every setting whose version is higher | No. Both sides count on from the fork, so versions say nothing. A set of ties is one setting, so one side's ties would replace the other's. And an incident's id is a cursor, which the site never gave. |
+| **Judge each change once, by what it changed** | **Yes.** Tokens, sets and marks keep their own history, so no copy of the state at the fork is needed. Ties merge by array. A mark goes to the incident that has most of the same reports. |
+
+The outcome of each change is a setting. Without that, the second replica to come would make again what an admin had undone after the first.
+A token that was issued and revoked there is written as revoked, since a replica that lagged would bring it back in force.
 
 A restore is a step back that the operator chose, so a history that it replaces on the site's own machines is given back only if that went on serving afterwards.
 
@@ -51,10 +61,24 @@ Suppose that n1 and n2 vote, n1 dies, and n2 begins a new log with n3. Of the tw
 They served the replaced history without two acknowledged reports. When n3 came, it exited before they had seen it, and told the operator to move the only copy of those reports away.
 
 A disk that is known to be a copy now proves nothing, so the two wait for n3. A snapshot of a whole disk cannot be known: the two disks are then exactly those of a power cut beside a dead n3,
-which must resume. That case is an expected failure in `test_silent_votes.py`. But n3 now stays up, so the two stop as soon as they reach it. It names the recovery from its archive, after which they give their own reports back.
+which must resume. These two histories give n1 and n2 the same input:
+
+| | A power cut | A snapshot |
+|---|---|---|
+| Until a moment T | n1 and n2 vote, and n3 is silent. | The same. |
+| At T | Both lose power. | n1 dies, and n2's disk is snapshotted. |
+| Next | Nothing. | n2 and n3 begin a new log, confirm records, and stop. n2's disk is put back. |
+| n1 and n2 start with | Their disks of T, any clock, and no answer from n3. | The same bytes, the same clock, and no answer from n3. |
+
+The new log cannot leave a mark where the two would see it: n1 was dead throughout, and all that n2 wrote is undone. So any rule does the same in both.
+If it waits for n3, every power cut beside a dead replica stops the site until an operator comes, which [taking a silent vote](taking-a-silent-vote.md) was built to end, and which is far likelier.
+So they resume, and their reads lack the new log's records until they reach n3. `test_one_command.py` asks for what can be had: n3 stays up, the two stop as soon as they reach it,
+and it names the recovery from its archive. After that, the site has all that either history confirmed.
 They also mark their own folders as old. Without that they resumed again in three runs of ten, whenever they started before n3 after that recovery.
 
 ## Left
 
-- Marks, ties and new tokens that only the cut-off side confirmed stay on its disks, and so do uplinks that it still held. Its lines are not kept: the site locates the reports again.
+- The cut-off side's lines are not kept: the site locates the reports again.
+- A token does not say who issued it. So if the site has revoked an admin's token that is in force there, all new tokens are listed, and none is taken.
+- A retention limit has no history. If the site has changed it more often since the fork, the other side's change is not noticed.
 - A replaced machine must reach a node at an address in its own settings. If every address has changed, it never learns of the recovery.

@@ -5,6 +5,7 @@ import json
 import shutil
 import sys
 import threading
+import time
 
 import pytest
 import uvloop
@@ -15,8 +16,11 @@ from bench.promises import distant
 from soundfix.cluster.files.origin import ETCD_FOLDER
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
 from soundfix.cluster.quorum.copied_folder import note_current
+from soundfix.formats.frames import encode_frames
+from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.cluster.folders import invoke, soundfix
 from tests.support.cluster.sites import eventually, group_is_gone
+from tests.support.store.ledgers import report
 
 
 def without(site, name, *options):
@@ -40,6 +44,17 @@ def until_all_kept(site, nodes):
             lambda node=node: len(site.call(node, "/v1/reports", "admin").splitlines()) >= len(site.sent)
         )
     site.assert_every_report_is_kept_once()
+
+
+def make_changes(site, node):
+    """Returns what says whether another node has them."""
+    tie = b"array,lat,lon\na1,-2.33311,34.83321\n"
+    eventually(lambda: site.call(node, "/v1/ties", "admin", tie, method="PUT"))
+    issued = json.loads(eventually(lambda: site.call(node, "/v1/tokens", "admin", b'{"role": "admin"}')))
+    return lambda other: all(
+        wanted in site.call(other, path, "admin")
+        for path, wanted in (("/v1/ties", b"34.83321"), ("/v1/tokens", issued["id"].encode()))
+    )
 
 
 def test_one_of_two_voters_dies_before_the_third_replica_is_back(site):
@@ -84,7 +99,8 @@ def test_a_report_that_only_a_dead_replica_had_is_given_up_only_knowingly_and_co
     until_all_kept(site, [n1, n2, n3])
 
 
-def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_no_report_is_lost(site):
+def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_and_nothing_is_lost(site):
+    """The two must resume, since all that they can see is what a power cut beside a dead n3 leaves."""
     site.up("--nodes", "3")
     n1, n2, n3 = site.nodes
     site.report(n3)
@@ -104,6 +120,7 @@ def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_an
     note_current(snapshot.rename(folder) / ETCD_FOLDER)  # A snapshot of a whole disk is not known as a copy.
     site.restart(n1, n2)
     site.report(n1)
+    has_changes = make_changes(site, n1)
     start(site, n3)
     until_advised(site, [n3], "--from-archive n3")
     for node in (n1, n2):
@@ -116,6 +133,7 @@ def test_replicas_that_went_back_to_a_replaced_history_stop_for_the_later_one_an
         eventually(lambda node=node: "and n3 may hold the newest" in site.why_not_ready(node))
     site.restart(n3)
     until_all_kept(site, [n1, n2, n3])
+    eventually(lambda: has_changes(n3))
 
 
 def on_other_machines(site, folder):
@@ -163,9 +181,14 @@ def test_replicas_that_ran_on_behind_a_broken_link_give_the_recovered_site_their
         lambda: site.call(cut_off[0], f"/v1/tokens/{issued['id']}", "admin", method="DELETE") is not None
     )
     assert issued["id"].encode() in site.call(recovered[0], "/v1/tokens", "admin")
+    has_changes = make_changes(site, cut_off[1])
     if at_contact == "starting":
         for node in cut_off:
             site.kill(node)
+        (frame,) = encode_frames([report(seq=len(site.sent), time=time.time())])
+        with contextlib.closing(UplinkFile(site.folder / "n3" / HOLD_FILE)) as held:
+            held.change((), {Uplink("mqtt/radio", "a1", frame): time.time()}, {})
+        site.sent.add(len(site.sent))
     with link_mended(monkeypatch, site.folder, folder):
         if at_contact == "starting":
             start(site, *cut_off)
@@ -173,3 +196,4 @@ def test_replicas_that_ran_on_behind_a_broken_link_give_the_recovered_site_their
     site.nodes = recovered
     site.assert_every_report_is_kept_once()
     assert issued["id"].encode() not in site.call(recovered[0], "/v1/tokens", "admin")
+    assert has_changes(recovered[0])

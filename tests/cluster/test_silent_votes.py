@@ -11,17 +11,15 @@ import pytest
 from aetcd import rpc
 
 from soundfix.cluster.files.keys import any_identity
-from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, Untried, declare_origin
+from soundfix.cluster.files.origin import Origin, Untried, declare_origin
 from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import voter
-from soundfix.cluster.quorum.copied_folder import note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.tasks import running
 from tests.support.cluster.logs import append_all, assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without
 from tests.support.cluster.members import member_urls
-from tests.support.open_bugs import open_case
 
 SOON = {"take_vote_after_s": 1.0}
 
@@ -275,10 +273,9 @@ def test_replicas_that_have_forgotten_who_votes_wait_for_the_one_that_knows(chec
     check(test, **SOON)
 
 
-@pytest.mark.parametrize(
-    "disk", ["copy", open_case("snapshot", reason="It cannot be told from a power cut beside a dead replica")]
-)
-def test_two_voters_do_not_resume_a_log_that_one_of_them_has_replaced_with_the_third_replica(check, disk):
+def test_two_voters_do_not_resume_a_log_that_one_of_them_has_replaced_with_the_third_replica(check):
+    """That needs the disk to be known as a copy. `test_one_command.py` has the case in which it is not."""
+
     async def test(cluster):
         await cluster.kill("n3")
         await until_members(cluster, "n1", "n2")
@@ -292,8 +289,6 @@ def test_two_voters_do_not_resume_a_log_that_one_of_them_has_replaced_with_the_t
         await write(cluster, "n3", b"on the new log")
         await cut_power(cluster)
         put_back()
-        if disk == "snapshot":
-            note_current(cluster.folder("n2") / ETCD_FOLDER)
         await cluster.start("n1", "n2")
         for backing in cluster.backings.values():
             while backing.vote_fault() and "and n3 may hold" not in backing.waiting_for:

@@ -32,7 +32,9 @@ async def give_back(service: Service, lacking: Sequence[StoredReport], *, is_dou
     by_sender, now_s = defaultdict(list), service.now_s()
     for report in lacking:
         # Its age keeps the late receipt from being taken for a sign of its array's clock.
-        age_s = (report.age_s or 0.0) + max(now_s - (report.received or now_s), 0.0)
+        age_s = report.age_s
+        if report.received:
+            age_s = (age_s or 0.0) + max(now_s - report.received, 0.0)
         by_sender[report.token or ""].append(replace(report, age_s=age_s))
     for name, reports in by_sender.items():
         # The token allowed them when they were acknowledged, but may have been revoked or limited since.

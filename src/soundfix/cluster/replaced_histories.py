@@ -1,8 +1,9 @@
-"""The reports of a history that a recovery has replaced, which the site may lack.
+"""What was confirmed in a history that a recovery has replaced, and the site may lack.
 
 Replicas that were only cut off go on confirming reports after the site was recovered without them. A node
 that is still one of the site's sets such a history aside, and gives the reports back itself. A machine that
-was replaced sends them to a node of the later history before it exits, with what admins took away there.
+was replaced sends them to a node of the later history before it exits, with the uplinks that it holds.
+Either way, `replaced_changes` then makes what people changed there.
 """
 
 import asyncio
@@ -10,12 +11,13 @@ import contextlib
 import functools
 import logging
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
+from soundfix.cluster.backup.held_uplinks import held_reports
 from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
@@ -25,6 +27,7 @@ from soundfix.cluster.files.origin import Origin, load_origin, replaced_archives
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.giving_back import give_lacking
 from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.replaced_changes import TheirChanges, read_changes, take_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.store.archive import Archive
@@ -33,7 +36,6 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.export import StoredReport, as_reports
 from soundfix.store.lacking import stored_reports, unshared_ids
 from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.state import Setting
 
 DONE_FILE = "given-back"
 """Beside an archive that has nothing more to give."""
@@ -51,28 +53,28 @@ _logger = logging.getLogger(__name__)
 class _Given(msgspec.Struct):
     """One request of a machine that was replaced."""
 
-    site: int
     reports: list[StoredReport] = []
-    settings: list[Setting] = []
-    """Of these, the site takes over what admins took away."""
+    changes: TheirChanges | None = None
+    """They come last, since they may revoke the reports' tokens."""
 
 
-def owed_archives(node_dir: Path, site: int) -> list[Path]:
+def owed_archives(node_dir: Path, site: int) -> dict[Path, float]:
     """Return those that the folder has set aside for a later log, and has yet to give back. It blocks.
 
+    Each comes with its `TheirChanges.since_s`.
     A restore is a step back that the operator chose, so it is owed only what went on serving after it.
     """
-    paths, owed = replaced_archives(node_dir), []
+    paths, owed = replaced_archives(node_dir), {}
     origins = [*(load_origin(path.parent) for path in paths), load_origin(node_dir)]
     for index, path in enumerate(paths, 1):
         histories = [] if path.with_name(DONE_FILE).exists() else read_survivors([path.parent])
         for history in histories:
             if _is_real(history, site) and all(_is_owed(history, later) for later in origins[index:]):
-                owed.append(path)
+                owed[path] = max(map(_restored_s, origins[index:]))
     return owed
 
 
-def batches_of(path: Path, other_path: Path) -> list[Batch]:
+def batches_of(path: Path, other_path: Path, held: Sequence[StoredReport] = ()) -> list[Batch]:
     """Return all that an archive and the end of its log may have beyond another. It blocks."""
     last: list[StoredReport] = []
     withdrawals: list[Withdrawal] = []
@@ -83,6 +85,7 @@ def batches_of(path: Path, other_path: Path) -> list[Batch]:
         )
     for each in last_requests_files(path.parent):
         last += read_last_requests(each).reports
+    last += held
 
     def counting(read: Batch) -> list[StoredReport]:
         return [
@@ -105,10 +108,10 @@ async def take_reports(service: Service, archive: Path, sent: bytes) -> bool:
     """Implement `TakeReports`."""
     with contextlib.suppress(Unavailable, Overloaded, *UNREADABLE):
         given = msgspec.json.decode(sent, type=_Given)
-        if count := await service.take_away_as(given.site, given.settings):
-            _logger.warning("keeping %d later settings from a replaced machine", count)
         if count := await give_lacking(service, given.reports, archive, is_doubtful=True):
             _logger.warning("took %d reports that only a replaced machine had", count)
+        if given.changes:
+            await take_changes(service, archive, given.changes)
         return True
     return False
 
@@ -123,12 +126,13 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
     if not histories or not _is_real(history := histories[0], site := histories[0].state.cursor_base):
         return
     # Started again out of the site's reach, it may confirm more.
-    done, reached = node.dir / DONE_FILE, folder.origin.encode() + b"%d" % history.state.position
+    held, done = await asyncio.to_thread(held_reports, node.dir), node.dir / DONE_FILE
+    reached = folder.origin.encode() + b"%d %d" % (history.state.position, len(held))
     if done.exists() and done.read_bytes() == reached:
         return
     _logger.warning("this machine was replaced, and exits once it has given the site its reports")
-    taken_away = [each for key, each in history.settings.items() if not history.has_withheld(key)]
-    batches: list[Batch] | None = None
+    batches: list[Batch] = []
+    changes: TheirChanges | None = None
     async with contextlib.aclosing(Peers(identity_of(settings.keys, node.name))) as peers:
         while True:
             answers = (await peers.progress(others)).items()
@@ -140,25 +144,23 @@ async def hand_in(settings: Settings, node: NodeSettings) -> None:
                 return
             for taker in map(settings.node, takers):
                 try:
-                    if batches is None:
-                        batches = await _batches_for(peers, taker, folder)
+                    if changes is None:
+                        with folder.scratch_file() as copy:
+                            await peers.fetch_archive(taker, copy)
+                            batches = await asyncio.to_thread(batches_of, folder.archive, copy, held)
+                            since_s = _restored_s(ready[taker.name].origin)
+                            changes = await asyncio.to_thread(read_changes, history, copy, since_s)
                     while batches:
-                        given = _Given(site, await asyncio.to_thread(_read_past_damage, batches[0]))
+                        given = _Given(await asyncio.to_thread(_read_past_damage, batches[0]))
                         await peers.give_reports(taker, msgspec.json.encode(given))
                         del batches[0]
-                    await peers.give_reports(taker, msgspec.json.encode(_Given(site, settings=taken_away)))
+                    await peers.give_reports(taker, msgspec.json.encode(_Given(changes=changes)))
                     write_durably(done, reached)
                     _logger.warning("the site has this machine's reports")
                     return
                 except (aiohttp.ClientError, *UNREADABLE) as error:
                     _logger.warning("could not yet give %s this machine's reports: %r", taker.name, error)
             await asyncio.sleep(_RETRY_S)
-
-
-async def _batches_for(peers: Peers, taker: NodeSettings, folder: NodeFolder) -> list[Batch]:
-    with folder.scratch_file() as copy:
-        await peers.fetch_archive(taker, copy)
-        return await asyncio.to_thread(batches_of, folder.archive, copy)
 
 
 def _read_past_damage(batch: Batch) -> list[StoredReport]:
@@ -177,7 +179,12 @@ def _is_real(history: History, site: int) -> bool:
 
 
 def _is_owed(history: History, later: Origin) -> bool:
-    return later.base > RESTORED_POSITION or history.state.active_s > later.begun_s
+    return not _restored_s(later) or history.state.active_s > _restored_s(later)
+
+
+def _restored_s(origin: Origin) -> float:
+    """Return when a restore began this log, or 0 if a recovery did."""
+    return 0.0 if origin.base > RESTORED_POSITION else origin.begun_s
 
 
 def _reports_in_log(history: History) -> list[StoredReport]:

@@ -2,17 +2,20 @@
 
 It takes a copy of theirs, and sets its own archive aside. That may have the only copy of reports which it
 acknowledged, so it then gives the site every report that the site lacks. Until that is done it shows a fault.
-It does the same with a history that a recovery has replaced.
+It does the same with a history that a recovery has replaced, and also gives back what people changed there.
 """
 
 import asyncio
+import functools
 import logging
 from pathlib import Path
 
+from soundfix.cluster.backup.stopped import read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import differing_archives, replaced_archives, write_durably
 from soundfix.cluster.giving_back import give_lacking
+from soundfix.cluster.replaced_changes import PendingChanges, read_changes, take_changes
 from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, batches_of, owed_archives
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.day_sums import ROUND_VALUE
@@ -32,11 +35,17 @@ class Splits:
     def __init__(self, folder: NodeFolder) -> None:
         self._folder = folder
         self._wait_s = 0.0
-        self.fault: str | None = None
+        self._owing: str | None = None
+        self._pending = PendingChanges(folder.archive)
+
+    @property
+    def fault(self) -> str | None:
+        return self._owing or self._pending.fault()
 
     async def run(self, service: Service) -> None:
         """Work beside one service, until it is outvoted."""
-        async with running(keep_running(lambda: self._give_all_back(service))):
+        chores = (functools.partial(each, service) for each in (self._give_all_back, self._pending.run))
+        async with running(*map(keep_running, chores)):
             while not service.agreement.outvoted_by:
                 await service.rest.sleep(_LOOK_EVERY_S, _RETRY_S)
         # If each copy soon differed too, the archives that are set aside would otherwise fill the disk.
@@ -49,29 +58,29 @@ class Splits:
         differing = [
             path for path in differing_archives(folder.path) if not path.with_name(DONE_FILE).exists()
         ]
-        owed = dict.fromkeys(differing, "differed")
+        owed, replaced = dict.fromkeys(differing, "differed"), {}
         if any(not path.with_name(DONE_FILE).exists() for path in replaced_archives(folder.path)):
             while not (service.ready and folder.site):
                 await asyncio.sleep(_LOOK_EVERY_S)
-            owed |= dict.fromkeys(
-                await asyncio.to_thread(owed_archives, folder.path, folder.site), "was replaced"
-            )
+            replaced = await asyncio.to_thread(owed_archives, folder.path, folder.site)
+            owed |= dict.fromkeys(replaced, "was replaced")
         while owed:
             for path, cause in list(owed.items()):
-                self.fault = f"its history {cause}, and it has yet to give back the reports in {path}"
+                self._owing = f"its history {cause}, and it has yet to give back the reports in {path}"
                 try:
-                    count = await self._give_back(service, path, is_split=path in differing)
+                    count = await self._give_back(service, path, replaced.get(path))
                     await asyncio.to_thread(write_durably, path.with_name(DONE_FILE), b"")
                     _logger.log(logging.WARNING if count else logging.INFO, _GIVEN, count, path)
                     del owed[path]
                 except UNREADABLE as error:
-                    self.fault += f": {error}"
+                    self._owing += f": {error}"
             await asyncio.sleep(_RETRY_S * bool(owed))
             owed = {path: cause for path, cause in owed.items() if path.exists()}
-        self.fault = None
+        self._owing = None
 
-    async def _give_back(self, service: Service, path: Path, *, is_split: bool) -> int:
-        """Damage is raised only once all that can be read has been given."""
+    async def _give_back(self, service: Service, path: Path, since_s: float | None) -> int:
+        """Only a replaced history has a `since_s`. Damage is raised once all that can be read is given."""
+        is_split = since_s is None
         batches, count = await asyncio.to_thread(batches_of, path, self._folder.archive), 0
         damage: ArchiveDamaged | None = None
         while True:
@@ -86,6 +95,8 @@ class Splits:
                         service, reports, self._folder.archive, is_doubtful=not is_split
                     )
                     del batches[0]
+                if since_s is not None:
+                    await self._give_changes(service, path, since_s)
                 if damage:
                     raise damage
                 await service.barrier()
@@ -94,3 +105,8 @@ class Splits:
                 return count
             except (Unavailable, Overloaded):
                 await asyncio.sleep(RETRY_AFTER_S)
+
+    async def _give_changes(self, service: Service, path: Path, since_s: float) -> None:
+        for history in await asyncio.to_thread(read_survivors, [path.parent]):
+            changes = await asyncio.to_thread(read_changes, history, self._folder.archive, since_s)
+            await take_changes(service, self._folder.archive, changes)

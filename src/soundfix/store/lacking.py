@@ -1,6 +1,7 @@
 """Compares archives that have numbered their reports differently. Every call blocks."""
 
 import contextlib
+import math
 from pathlib import Path
 
 import msgspec
@@ -76,6 +77,6 @@ def lacking_among(reports: list[StoredReport], path: Path, patience_s: float) ->
         report
         for report, held in zip(reports, is_held, strict=True)
         if not held
-        and (received_s := report.received or 0.0) >= kept_s
+        and (received_s := report.received or math.inf) >= kept_s
         and not any(each.covers(report.token, report.array, received_s) for each in withdrawals)
     ]

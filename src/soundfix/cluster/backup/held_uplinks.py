@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+from msgspec.structs import asdict, replace
+
 from soundfix.cluster.backup.stopped import History, readable_folder
 from soundfix.cluster.files.carried import Carried
 from soundfix.formats.frames import decode_frame
@@ -16,6 +18,7 @@ from soundfix.model.errors import InputError
 from soundfix.model.report import Report
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.export import StoredReport
 from soundfix.store.lacking import stored_reports
 from soundfix.store.records import encode_entry, encode_record
 from soundfix.store.reports.drafts import Draft
@@ -42,6 +45,18 @@ def held_in(folders: Iterable[Path], spare: Path) -> list[Uplink]:
             # The history matters more, so the backup goes on.
             _logger.warning("the backup may lack uplinks of %s: %s", folder / HOLD_FILE, error)
     return list(found)
+
+
+def held_reports(folder: Path) -> list[StoredReport]:
+    """Return those of a stopped node's uplinks, each as received when it was heard, if that is known."""
+    uplinks, heard_s = held_in([folder], folder.parent), dict[Uplink, float]()
+    with contextlib.suppress(*_FAULTS), contextlib.closing(UplinkFile(folder / HOLD_FILE)) as file:
+        heard_s = file.read_times(uplinks)[0] if uplinks else {}
+    return [
+        StoredReport(**asdict(replace(report, received=heard_s.get(each))), token=each.sender)
+        for each in uplinks
+        for report in _reports_of(each)
+    ]
 
 
 def find_doubted(

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -28,6 +28,7 @@ from soundfix.store.settings import (
     new_secret,
     new_token,
 )
+from soundfix.store.state import Setting
 
 MAX_VALUE_BYTES = 64 * 1024
 MAX_TEXT_CHARACTERS = 2000
@@ -48,6 +49,20 @@ class SettingsDesk:
 
     _replica: Replica
     _presence: Presence
+
+    @property
+    def site(self) -> int:
+        """The number from which the cursors count, which no two sites share."""
+        return self._replica.ledger.state.cursor_base
+
+    @property
+    def settings(self) -> Mapping[str, Setting]:
+        """All but the pages. It follows the log as this node applies it."""
+        return self._replica.ledger.settings
+
+    async def change(self, decide: Callable[[], Change | str]) -> None:
+        """Do a `write` on the service's own behalf."""
+        await write(self._replica, SERVICE_ITSELF, decide)
 
     async def authenticate(self, secret: str) -> Token | None:
         """Return the token as this node knows it, or None if it is unknown or revoked.

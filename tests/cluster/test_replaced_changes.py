@@ -1,0 +1,168 @@
+"""What people changed in a history that a recovery replaced comes back, once, or is shown as a fault."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from soundfix.cluster.files.folder import NodeFolder
+from soundfix.cluster.files.origin import Origin, adopt_origin, replaced_archives
+from soundfix.cluster.replaced_histories import DONE_FILE
+from soundfix.cluster.serving.writes import SERVICE_ITSELF
+from soundfix.cluster.splits import Splits
+from soundfix.model.known_sound import KnownSound
+from soundfix.model.tie import Tie
+from soundfix.store.archive_files import (
+    export_archive,
+    export_state,
+    import_archive,
+    read_state,
+    restore_archive,
+)
+from soundfix.store.marks import Mark, verdict_of
+from soundfix.store.queries import Query
+from soundfix.store.settings import hash_token, token_id_of
+from tests.support.cluster.retention import ask
+from tests.support.cluster.simulation import Cluster
+from tests.support.cluster.withdrawals import HONEST, send
+from tests.support.store.ledgers import START_S
+from tests.support.web.locating import calibration, heartbeats, shot, spot
+
+OAK, ELM, ASH = (
+    Tie(name, -2.3, 34.8 + number / 100, 5.0) for number, name in enumerate(("oak", "elm", "ash"))
+)
+ADMIN = token_id_of(hash_token("admin"))
+
+
+@pytest.fixture
+def cluster(monkeypatch, tmp_path):
+    """It has one incident and two ties. The site is recovered from an archive of that moment."""
+    with Cluster(monkeypatch, tmp_path, calibration(), START_S) as cluster:
+        cluster.first_tokens = {hash_token(secret): "admin" for secret in ("admin", "other")}
+        cluster.start()
+        send(cluster, heartbeats(), HONEST)
+        cluster.until(lambda: cluster.nodes[0].service.epoch)
+        fire(cluster, 0)
+        set_ties(cluster, OAK, ELM)
+        ask(cluster, lambda service: service.retention.limit(30, SERVICE_ITSELF))
+        cluster.run(5)
+        export_archive(cluster.nodes[0].archive, tmp_path / "fork")
+        yield cluster
+
+
+def incidents(cluster):
+    found = ask(cluster, lambda service: service.incidents(Query())).items
+    return sorted(found, key=lambda each: each.first_time)
+
+
+def fire(cluster, east_m):
+    count = len(incidents(cluster))
+    send(cluster, shot(*spot(east_m), cluster.wall_s - 2), HONEST)
+    cluster.run(5)
+    assert len(incidents(cluster)) == count + 1
+
+
+def set_ties(cluster, *ties):
+    ask(cluster, lambda service: service.ties.replace(ties, "Ada"))
+
+
+def ties(cluster):
+    return set(ask(cluster, lambda service: service.ties.in_force()).rows)
+
+
+def tokens(cluster):
+    return {each.id for each in ask(cluster, lambda service: service.tokens())}
+
+
+def mark(cluster, incident, verdict, by, note=""):
+    made = Mark(incident.incident, verdict, note, by, round(cluster.wall_s, 3), incident.cursor)
+    ask(cluster, lambda service: service.marks.add(made))
+
+
+def verdicts(cluster):
+    found = incidents(cluster)
+    marks = ask(cluster, lambda service: service.marks.of(found))
+    return [(verdict_of(own, each), len(own)) for own, each in zip(marks, found, strict=True)]
+
+
+def recover(cluster):
+    """Every node sets its history aside, and has yet to give it back."""
+    cluster.run(1)
+    for node in cluster.nodes:
+        node.stop()
+    cluster.run(1)
+    base, first = read_state(fork := cluster.folder / "fork").position, cluster.nodes[0]
+    for node in cluster.nodes:
+        adopt_origin(node.archive.parent, Origin(1, base))
+    restore_archive(fork, first.archive, cluster.wall_s, position=base)
+    for node in cluster.nodes[1:]:
+        export_state(first.archive, copy := cluster.folder / "copy")
+        import_archive(copy, node.archive)
+    cluster.base, cluster.records = base, []
+    cluster.start()
+
+
+def give_back(cluster, *numbers):
+    """Returns the `Splits` of the first of these nodes."""
+    found = []
+    for node in (cluster.nodes[number] for number in numbers):
+        found.append(Splits(NodeFolder(node.archive.parent, cluster.base)))
+        node.loop.create_task(found[-1].run(node.service))
+    folders = [cluster.nodes[number].archive.parent for number in numbers]
+    cluster.until(lambda: all(replaced_archives(each)[0].with_name(DONE_FILE).exists() for each in folders))
+    cluster.run(5)
+    return found[0]
+
+
+def test_every_kind_of_change_comes_back_once_beside_the_site_s_own(cluster):
+    mark(cluster, incidents(cluster)[0], "confirmed", "Ada", "a snare")
+    cluster.run(70)
+    fire(cluster, 600)
+    mark(cluster, incidents(cluster)[1], "false", "Bo")
+    set_ties(cluster, OAK, ELM, ASH)
+    set_ties(cluster, ELM, ASH)
+    sound = KnownSound(-2.3, 34.8, 5.0, START_S)
+    ask(cluster, lambda service: service.test_sounds.replace([sound], "Ada"))
+    ask(cluster, lambda service: service.retention.limit(90, SERVICE_ITSELF))
+    (new, secret), (gone, _) = (ask(cluster, lambda service: service.issue_token("admin", "")) for _ in "12")
+    for name in (gone.id, ADMIN, token_id_of(hash_token("other"))):
+        ask(cluster, lambda service, name=name: service.revoke_token(name))
+    recover(cluster)
+    set_ties(cluster, OAK, ELM, own := Tie("yew", -2.31, 34.8, 5.0))
+    splits = give_back(cluster, 0, 1)
+    cluster.until(lambda: not splits.fault, 120)
+    assert verdicts(cluster) == [("confirmed", 1), ("false", 1)]
+    assert ties(cluster) == {ELM, ASH, own} and tokens(cluster) == {new.id}
+    assert ask(cluster, lambda service: service.authenticate(secret)) == new
+    assert ask(cluster, lambda service: service.test_sounds.in_force()).rows == [sound]
+    assert cluster.nodes[0].service.retention.days == 90
+
+    set_ties(cluster, OAK, ELM)
+    assert not give_back(cluster, 2).fault
+    assert ties(cluster) == {OAK, ELM} and verdicts(cluster) == [("confirmed", 1), ("false", 1)]
+
+
+def test_where_both_sides_changed_one_thing_the_site_s_change_stands_and_the_other_is_shown(cluster):
+    mark(cluster, incidents(cluster)[0], "false", "Bo")
+    set_ties(cluster, Tie("oak", -2.4, 34.8, 5.0), ELM, ASH)
+    token, _ = ask(cluster, lambda service: service.issue_token("viewer", ""))
+    recover(cluster)
+    mark(cluster, incidents(cluster)[0], "confirmed", "Ada")
+    set_ties(cluster, own := Tie("oak", -2.5, 34.8, 5.0), ELM)
+    ask(cluster, lambda service: service.revoke_token(ADMIN))
+    splits = give_back(cluster, 0)
+    for words in (token.id, "conflicts for oak", "Bo's false", "Ada's confirmed"):
+        assert words in splits.fault
+    assert ties(cluster) == {own, ELM, ASH} and verdicts(cluster) == [("confirmed", 1)]
+    assert token.id not in tokens(cluster)
+    Path(re.search(r"remove (\S+)", splits.fault)[1]).unlink()
+    assert not splits.fault
+
+
+def test_a_shorter_limit_and_a_mark_with_no_sound_are_shown_and_not_made(cluster):
+    ask(cluster, lambda service: service.retention.limit(7, SERVICE_ITSELF))
+    ask(cluster, lambda service: service.marks.add(Mark("izzzzzz", "confirmed", "", "Bo", cluster.wall_s)))
+    recover(cluster)
+    fault = give_back(cluster, 0).fault
+    assert "kept for 7 days" in fault and "Bo's confirmed" in fault
+    assert cluster.nodes[0].service.retention.days == 30
