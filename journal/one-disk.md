@@ -22,7 +22,7 @@ have saved, so a segment is now checked as it is read.
 
 Keeping the log longer had two costs of its own. A trim now deletes many records, so it goes 256 at a time and lets appends
 in between. And the log is a larger target: SQLite cannot delete rows from a damaged page, so such a log would have grown
-for ever. A trim that meets damage now moves the later records to a new file.
+for ever. A trim or an append that meets damage now moves the later records to a new file.
 
 One copy is still all there is of what only the log has: the last 0.5 s of reports, or 120 s of a resting site's heartbeats.
 A running node has those in memory too, so losing them takes a crash as well as damage to the log's end.

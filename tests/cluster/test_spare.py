@@ -181,6 +181,21 @@ def test_a_log_is_trimmed_past_damage_to_its_old_records(tmp_path):
     asyncio.run(within_deadline(test()))
 
 
+def test_a_log_takes_records_though_the_room_that_a_trim_freed_is_damaged(tmp_path):
+    async def test():
+        log = SqliteLog(path := tmp_path / EMBEDDED_LOG_FILE)
+        await asyncio.gather(*(log.append(bytes(500)) for _ in range(1000)))
+        await log.trim(999)
+        await log.close()
+        first_free_page = int.from_bytes(path.read_bytes()[32:36], "big")
+        overwrite(path, (first_free_page - 1) * 1024, 1024)
+        await (log := SqliteLog(path)).append(bytes(5000))
+        assert await anext(log.follow(999)) == [(1000, bytes(500)), (1001, bytes(5000))]
+        await log.close()
+
+    asyncio.run(within_deadline(test()))
+
+
 def test_a_single_node_mends_its_archive_by_itself(site):
     site.up()
     (node,), path = site.nodes, site.folder / "n1" / ARCHIVE_FILE

@@ -6,6 +6,7 @@ Followers see a record only after that fsync, from memory when they keep up.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import sqlite3
 import zlib
@@ -81,7 +82,8 @@ class SqliteLog:
         self._newest, through = [], min(through, self._head)
         try:
             while self.trimmed < through:
-                await self._in_thread(self._trim_toward, through)
+                step = functools.partial(self._delete, min(through, self.trimmed + _TRIMMED_AT_ONCE))
+                await self._in_thread(self._past_damage, step, through)
             if through > 0:
                 await self._in_thread(self._resize_pages)
         except (sqlite3.Error, OSError) as error:
@@ -103,8 +105,10 @@ class SqliteLog:
             group, self._waiting = self._waiting, []
             entries = list(enumerate((record for record, _ in group), self._head + 1))
             try:
-                await self._in_thread(self._insert, entries)
-            except sqlite3.Error as error:
+                await self._in_thread(
+                    self._past_damage, functools.partial(self._insert, entries), self.trimmed
+                )
+            except (sqlite3.Error, OSError) as error:
                 for _, answer in group:
                     if not answer.done():
                         answer.set_exception(Unavailable(f"cannot write the log: {error}"))
@@ -159,19 +163,18 @@ class SqliteLog:
             )
         self.trimmed = max(self.trimmed, through)
 
-    def _trim_toward(self, through: int) -> None:
+    def _past_damage(self, write: Callable[[], None], needs_after: int) -> None:
         try:
-            self._delete(min(through, self.trimmed + _TRIMMED_AT_ONCE))
+            write()
         except sqlite3.DatabaseError as error:
             if error_code(error) != sqlite3.SQLITE_CORRUPT:
                 raise
-            self._rewrite_after(through)
-            _logger.error(
-                "%s was damaged, in records that it no longer needs: the disk may be failing", self._path
-            )
+            self._rewrite_after(needs_after)
+            _logger.error("%s was damaged, and has been written anew: the disk may be failing", self._path)
+            write()
 
     def _rewrite_after(self, through: int) -> None:
-        """SQLite cannot delete rows from a damaged page, so the later ones move to a new file."""
+        """SQLite can neither free nor reuse a damaged page, so the later records move to a new file."""
         (draft := self._path.with_name(f"{self._path.name}.part")).unlink(missing_ok=True)
         with contextlib.closing(sqlite3.connect(draft)) as new:
             new.executescript(f"PRAGMA page_size = {_PAGE_BYTES}; {_SCHEMA} PRAGMA user_version = {_FORMAT}")

@@ -10,6 +10,7 @@ import contextlib
 import logging
 import shutil
 import sqlite3
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,7 +28,7 @@ from soundfix.store.sqlite_log import SqliteLog
 _QUICK_BYTES = 128 * 2**20  # A larger file is first copied while the node serves, and not before.
 _SPACE_NEEDED = 2  # With less free space than so many copies take, reports have the better claim to it.
 _LOOK_S, _RESTING_LOOK_S = 1.0, 60.0
-_CHECK_AGAIN_S = 3600.0
+_RETRY_S = 600.0  # A copy that fails has cost as much as one that works.
 _FAULTS = (OSError, sqlite3.Error, ArchiveDamaged)
 
 _logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ class Spare:
         self._copying = asyncio.Lock()
         self._reach: _Reach | None = None
         self._logged_bytes = 0
-        self._trouble: str | None = None
+        self._retry_s = 0.0
         with contextlib.suppress(*_FAULTS):
             reach = _reach_of(self._path)
             self._reach = reach if log.trimmed <= reach.position else None
@@ -66,14 +67,13 @@ class Spare:
         """Note any damage that the copying meets. The last spare stays until the next has been checked."""
         async with self._copying:
             try:
-                await asyncio.to_thread(self._renew_if_due)
-                self._trouble = None
+                if time.monotonic() >= self._retry_s:
+                    await asyncio.to_thread(self._renew_if_due)
             except _FAULTS as error:
                 if isinstance(error, ArchiveDamaged):
                     self._folder.damage = str(error)
-                if str(error) != self._trouble:
-                    _logger.warning("cannot renew the spare copy of the archive: %s", error)
-                self._trouble = str(error)
+                _logger.warning("cannot renew the spare copy of the archive: %s", error)
+                self._retry_s = time.monotonic() + _RETRY_S
 
     async def until_needed(self, rest: Rest) -> None:
         """Return once the archive is known to be damaged where the spare can mend it."""
@@ -83,7 +83,7 @@ class Spare:
             with contextlib.suppress(*_FAULTS):
                 if await self._is_needed() and await asyncio.to_thread(is_sqlite_file_sound, self._path):
                     return
-            await asyncio.sleep(_CHECK_AGAIN_S)
+            await asyncio.sleep(_RETRY_S)
 
     async def refill(self, cause: str) -> bool:
         """Implement `Backing.refill`."""
