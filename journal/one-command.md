@@ -49,6 +49,9 @@ What people changed there is [merged](../src/soundfix/cluster/replaced_changes.p
 | Copy every setting whose version is higher | No. Both sides count on from the fork, so versions say nothing. A set of ties is one setting, so one side's ties would replace the other's. And an incident's id is a cursor, which the site never gave. |
 | **Judge each change once, by what it changed** | **Yes.** Tokens, sets and marks keep their own history, so no copy of the state at the fork is needed. Ties merge by array. A mark goes to the incident that has most of the same reports. |
 
+The first version passed over any set of ties that the site's history listed. But a recovery copies the other replicas' sets into that list without putting them in force, so the
+snapshot's test lost its ties. A set now counts as shared only if the site has the record of its making.
+
 The outcome of each change is a setting. Without that, the second replica to come would make again what an admin had undone after the first.
 A token that was issued and revoked there is written as revoked, since a replica that lagged would bring it back in force.
 

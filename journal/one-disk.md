@@ -20,6 +20,9 @@ segment in memory and never write, so a full or read-only disk can still be back
 file. The first design had a backup copy each segment and check it afterwards. That refused a backup which parity could
 have saved, so a segment is now checked as it is read.
 
+With 1,500 writes of 300 reports and 15 lines each, in three runs beside the table of spares, a write took 3.6 to 3.9 ms of CPU against 3.8 to 4.0 ms,
+and the SQLite file had 6.2 MB against 12.5 MB. One checked copy of it took 0.03 s.
+
 Keeping the log longer had two costs of its own. A trim now deletes many records, so it goes 256 at a time and lets appends
 in between. And the log is a larger target: SQLite cannot delete rows from a damaged page, so such a log would have grown
 for ever. A trim or an append that meets damage now moves the later records to a new file.

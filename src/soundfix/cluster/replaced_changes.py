@@ -201,10 +201,12 @@ class _Merge:
                 yield await self._once((key, bool(token)), functools.partial(decide, key, token))
 
     async def _sets(self, register: Register[Row], fixes: Fixes[Row]) -> AsyncIterator[str]:
-        theirs, ours = await asyncio.to_thread(register.history, self._theirs.settings), await fixes.history()
-        shared = [(each.time, each.by, each.pieces) for each in ours]
-        for new, old in reversed(list(zip(theirs, [*theirs[1:], None], strict=True))):
-            if (new.time, new.by, new.pieces) not in shared and (new.time or 0.0) > self._theirs.since_s:
+        """Only a set that was made in a history has its author's setting there. A recovery copies others."""
+        theirs = self._theirs.settings
+        sets = await asyncio.to_thread(register.history, theirs)
+        for new, old in reversed(list(zip(sets, [*sets[1:], None], strict=True))):
+            key, is_late = f"{register.author_prefix}{new.version}", (new.time or 0.0) > self._theirs.since_s
+            if key in theirs and theirs[key] != self._ours.get(key) and is_late:
                 yield await self._edit(register, fixes, old, new)
 
     async def _edit(
