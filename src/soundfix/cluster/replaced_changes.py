@@ -23,9 +23,9 @@ from soundfix.cluster.backup.stopped import History
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.origin import write_durably
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.field_notes import Choice
 from soundfix.cluster.serving.fixes import Fixes
-from soundfix.cluster.serving.historian import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.writes import Change
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
