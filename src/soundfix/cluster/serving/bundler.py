@@ -37,7 +37,7 @@ _APPENDS_TIMED = 15
 # this far apart, which is little beside its other waits. A slower log's are nearer in proportion.
 _BUSY_SPACING_S = 0.025
 _BUSY_BYTES_PER_S = 250_000  # About 6,000 arrays at their peak.
-_RATE_MEMORY_S = 2.0
+RATE_MEMORY_S = 2.0
 # An entry leaves early rather than grow past this, since each etcd member keeps its last 6,000 in memory.
 _ENTRY_BYTES = 100_000
 # Whenever the log stalls, all nodes give up relaying, and append for themselves. Every node must then apply
@@ -48,6 +48,11 @@ _FEW_NODES = 5
 _VERSIONS_BYTES_PER_S = 6e6
 
 OnFailure = Callable[[Unavailable], None]
+
+
+def spacing_s(bytes_per_s: float) -> float:
+    """Return how far apart the entries of a log are, at least, that grows so fast."""
+    return _BUSY_SPACING_S * min(bytes_per_s / _BUSY_BYTES_PER_S, 1.0)
 
 
 class Bundler:
@@ -74,7 +79,7 @@ class Bundler:
         self._waiting.append((record, on_failure))
         self._size += len(record)
         share = _SHARES.get(kind_of(record), 0.0) if self._gap_s else 0.0
-        self._bytes_per_s += bool(share) * len(record) / _RATE_MEMORY_S
+        self._bytes_per_s += bool(share) * len(record) / RATE_MEMORY_S
         detour_s = is_detour * _DETOUR_SPACING_S * (self._num_nodes - _FEW_NODES)
         due_s = self._sent_s + (share and max(share * self._gap_s, self._spacing_s, detour_s))
         if (wait_s := due_s - time.monotonic()) <= 0:
@@ -105,8 +110,8 @@ class Bundler:
         append = asyncio.create_task(self._append(self._waiting))
         self._appends.add(append)
         append.add_done_callback(self._appends.discard)
-        self._bytes_per_s *= math.exp((self._sent_s - time.monotonic()) / _RATE_MEMORY_S)
-        self._spacing_s = _BUSY_SPACING_S * min(self._bytes_per_s / _BUSY_BYTES_PER_S, 1.0)
+        self._bytes_per_s *= math.exp((self._sent_s - time.monotonic()) / RATE_MEMORY_S)
+        self._spacing_s = spacing_s(self._bytes_per_s)
         self._waiting, self._size, self._sent_s = [], 0, time.monotonic()
 
     async def _append(self, records: list[tuple[bytes, OnFailure | None]]) -> None:

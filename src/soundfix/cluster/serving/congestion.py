@@ -9,6 +9,7 @@ import math
 import time
 from collections import deque
 
+from soundfix.cluster.serving.bundler import RATE_MEMORY_S, spacing_s
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
@@ -22,6 +23,9 @@ _SLOW_LOG_WINDOW = 1000
 _USUAL_OVER_S = 30.0  # The usual rate is a mean over about this long, so it outlasts a stall.
 _PRESENT_OVER_S = 1.0  # The present rate is one over this long, so a node that starts soon has its window.
 _TIMED_BEATS = 240  # The quickest round trip is that of so many beats, which is up to a minute.
+# Each record is made so much later than the last, or sooner if that missed its entry. One in 21 then does.
+_LATER_S, _SOONER_S = 0.0001, 0.002
+_MOST_SLACK = 0.8  # Of the entries' spacing. The largest site's are closer than that, since they fill up.
 _TIMED_ENTRIES = 512  # These span several seconds, and any longer lag has the same effect.
 # A backlog slows down once a holder is so far behind the log, besides two round trips, or its core so far.
 _TOLERATED_LAG_S = 0.15
@@ -59,8 +63,11 @@ class Congestion:
     """One node's view, which it takes from the beats in the log."""
 
     def __init__(self, replica: Replica, presence: Presence) -> None:
+        self.slack_s = 0.0
+        """How long after an entry has been applied a record can be made, and still be in the next."""
         self._replica, self._presence = replica, presence
         self._usual, self._present = Rate(_USUAL_OVER_S), Rate(_PRESENT_OVER_S)
+        self._log_bytes = Rate(RATE_MEMORY_S)
         self._round_trips_s = deque[float](maxlen=_TIMED_BEATS)
         self._quickest_s = 0.0
         self._applied = deque[tuple[int, float]](maxlen=_TIMED_ENTRIES)
@@ -89,6 +96,13 @@ class Congestion:
             max(_FIRST_WINDOW, least, 0.0 if self._presence.is_ahead() else _WINDOW_S * self.live_hz)
         )
 
+    def note_commit(self, took_s: float) -> None:
+        """Take the time that a record of live reports took to come back, and move `slack_s` by it."""
+        apart_s = spacing_s(self._log_bytes.hz)
+        has_missed = self.slack_s + took_s > 1.5 * apart_s  # It came back with the second entry, or later.
+        slack_s = self.slack_s + (-_SOONER_S if has_missed else _LATER_S)
+        self.slack_s = min(max(slack_s, 0.0), _MOST_SLACK * apart_s)
+
     def backlog_gap_s(self, num_reports: int, live_strain: float) -> float:
         """Return how long to wait after sending so many reports of a backlog.
 
@@ -105,6 +119,7 @@ class Congestion:
         return num_reports / self._backlog_hz
 
     def _note_entry(self) -> None:
+        self._log_bytes.add(self._replica.entry_bytes)
         self._applied.append((self._replica.ledger.state.position, time.monotonic()))
 
     def _observe(self, beat: Record, _: Outcome) -> None:

@@ -2,7 +2,8 @@
 
 A request that finds its lane idle goes at once. Those that come meanwhile share the next record, which is
 made once the log has had another entry. So a quiet site waits for nothing, and a busy node makes one record
-for each entry. A request itself costs a few checks and a place in a queue, and has no task of its own.
+for each entry. A large site's entries are far apart, so there it is made as late as the next entry allows.
+A request itself costs a few checks and a place in a queue, and has no task of its own.
 
 Live reports never wait for a backlog, which gets the time that they leave. Every live report of a clock that
 was set back must be looked up in the archive, so those have a lane of their own.
@@ -320,13 +321,14 @@ class Intake:
             timer = asyncio.get_running_loop().call_later(_LONGEST_GAP_S, self._next_is_due.set)
             await self._next_is_due.wait()
             timer.cancel()
-        await asyncio.sleep(max(_LINGER_S, sent_s + lane.pace.gap_s - time.monotonic()))
+        slack_s = self.congestion.slack_s if lane.num_waiting < RECORD_REPORTS else 0.0
+        await asyncio.sleep(max(_LINGER_S, slack_s, sent_s + lane.pace.gap_s - time.monotonic()))
 
     async def _commit(
         self, lane: Lane, num_reports: int, queued_s: float, storing: Awaitable[None]
     ) -> Unavailable | None:
         """Count a record's reports as sent while it is stored. Return why it was not, if so."""
-        self._metrics.batching.observe(time.monotonic() - queued_s)
+        self._metrics.batching.observe((sent_s := time.monotonic()) - queued_s)
         lane.num_sent += num_reports
         try:
             await storing
@@ -339,6 +341,7 @@ class Intake:
                 self._next_is_due.set()
         if lane is self._live:
             self.congestion.note_stored(num_reports)
+            self.congestion.note_commit(time.monotonic() - sent_s)
         return None
 
     async def _send_plain(self, group: Group) -> None:

@@ -64,6 +64,8 @@ class Replica:
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
         self.passed_over: Collection[RecordId] = ()
+        self.entry_bytes = 0
+        """The size of the last entry."""
         self.round_trip_s = 0.0
         """How long a write has lately taken, as the node's beats find."""
         self._name = name
@@ -187,6 +189,7 @@ class Replica:
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None
             if writer is not None and not writer.done():
                 writer.set_result(outcome)
+        self.entry_bytes = len(data)
         for tell in self.after_entry:
             tell()
 
