@@ -28,7 +28,8 @@ from bench.scripted_lines import Script
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.service import Service
+from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving import housekeeping
 from soundfix.cluster.tasks import running
 from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame

@@ -4,6 +4,9 @@ chosen    The product as it is.
 own-MS    No relay: each node appends its own reports, at once if idle and else every MS milliseconds.
 fixed-MS  The same on a timer: a record is cut every MS milliseconds, whenever its first report came.
 pool-A-B  The relay with fixed gaps: A milliseconds between a node's records, and B between entries.
+busy-MS   A large site's entries are MS milliseconds apart.
+early     A node makes its record just after an entry, and not as late as the next allows.
+singly    Each request of reports is read by itself.
 patient   Lines wait for the whole gap between entries, as reports do.
 spare     No standbys: a spare process is up and compiled, and replays the last seconds once it has won.
 away      A node talks to etcd's leader, and not to its own member.
@@ -34,21 +37,21 @@ from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.cores import CoreRole
-from soundfix.cluster.serving import archive_work, bundler, intake, lanes, presence, seats
+from soundfix.cluster.serving import archive_work, bundler, congestion, intake, lanes, presence, seats
 from soundfix.cluster.serving.manners import MANNERS
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.records import LEADER, Feed
 
 
 def batch_on_a_timer(period_s):
-    take = lanes.Lane.take
+    until_room = lanes.Lane.until_room
 
-    async def take_at_the_tick(lane, is_late):
-        group = await take(lane, is_late)
+    async def until_the_tick(lane, window):
+        room = await until_room(lane, window)
         await asyncio.sleep(period_s - time.monotonic() % period_s)
-        return group + lane.take_now(lanes.RECORD_REPORTS - sum(len(piece.reports) for piece in group))
+        return room
 
-    lanes.Lane.take = take_at_the_tick
+    lanes.Lane.until_room = until_the_tick
     append_alone(0.0)
 
 
@@ -77,6 +80,12 @@ def choose(variant):
             append_alone(float(gap_ms) / 1000)
         case ["pool", *gaps_ms]:
             set_gaps(*(float(gap_ms) / 1000 for gap_ms in gaps_ms))
+        case ["busy", spacing_ms]:
+            bundler._BUSY_SPACING_S = float(spacing_ms) / 1000
+        case ["early"]:
+            congestion._MOST_SLACK = 0.0
+        case ["singly"]:
+            intake._FEW_BYTES = -1
         case ["spare"]:
             stand_by_for_nothing()
         case ["away"]:

@@ -41,7 +41,8 @@ from soundfix.cluster.quorum.voter import BeginLog
 from soundfix.cluster.replaced_histories import hand_in, take_reports
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
-from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.service import Service
+from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import keep_running, running

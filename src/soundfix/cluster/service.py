@@ -9,14 +9,11 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
-from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.errors import CursorGone, Unavailable
-from soundfix.cluster.gathering import gather
 from soundfix.cluster.gauges import add_gauges
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
@@ -26,7 +23,8 @@ from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.cluster.roles.placer import Placer
 from soundfix.cluster.roles.priorities import must_hold_old_debts
-from soundfix.cluster.roles.worker import StartWorker, shorten_pauses, start_process
+from soundfix.cluster.roles.worker import shorten_pauses
+from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
@@ -36,100 +34,42 @@ from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
+from soundfix.cluster.serving.history_desk import HistoryDesk
 from soundfix.cluster.serving.housekeeping import Housekeeping
 from soundfix.cluster.serving.intake import Intake, Room
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.peers import NodeHealth
-from soundfix.cluster.serving.presence import AskClocks, Presence
-from soundfix.cluster.serving.relay import Relay
+from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
-from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.serving.seats import Seats, Tenure
 from soundfix.cluster.serving.senders_desk import SendersDesk
-from soundfix.cluster.serving.usage import Hardware, Usages
+from soundfix.cluster.serving.usage import Usages
 from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
 from soundfix.cluster.tasks import keep_running, running, task_group
-from soundfix.districts.options import DistrictOptions
-from soundfix.evidence.record import EpochNote, Sound
-from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.ids import is_id, number_of
-from soundfix.model.location import RegionState
+from soundfix.model.arrays import Floats
 from soundfix.model.report import Report
 from soundfix.site.balancing.capacity import Capacity
-from soundfix.site.balancing.loads import PartOptions
-from soundfix.site.feed.incidents import Incident
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.checkpoint import site_verdicts
 from soundfix.store.archive import Archive
-from soundfix.store.archive_events import read_incident, read_incidents, read_incidents_of_kinds, restate
-from soundfix.store.archive_search import find_events, find_incidents, list_incidents
 from soundfix.store.archive_writer import create_archive
-from soundfix.store.areas import Area
-from soundfix.store.atlas import moved_since
-from soundfix.store.epochs import StoredEpoch
-from soundfix.store.export import export_reports
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
-from soundfix.store.inapplicable import RecordId
 from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
-from soundfix.store.marks import marked_incidents
-from soundfix.store.outlines import Outlines, find_outlines
-from soundfix.store.queries import Line, Page, Query, StoredIncident
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
-from soundfix.store.rest import Rest
 from soundfix.store.senders import Sender
-from soundfix.store.settings import Role
 from soundfix.store.tail import Tail
 
 _LOOK_EVERY_S = 0.025
-_MOST_SKIPPED = 16  # For few arrays, one read covers up to so many times as many ids. They may be busy.
-_EXPORT_REPORTS = 2048
 _ANYBODY = Sender()
 
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
-class ServiceOptions:
-    """What a node may be told."""
-
-    first_tokens: Mapping[str, Role] = field(default_factory=dict)
-    """By `hash_token`. Each is stored once, so one that is revoked stays revoked."""
-    num_replicas: int = 1
-    """A majority of this many clocks sets the service's. A node that is alone also beats less often."""
-    nodes: Collection[str] = ()
-    """The names of the site's nodes, workers too."""
-    calibrator: CalibratorOptions = field(default_factory=CalibratorOptions)
-    calibrator_processes: int | None = None
-    districts: DistrictOptions = field(default_factory=DistrictOptions)
-    parts: PartOptions = field(default_factory=PartOptions)
-    hardware: Hardware | None = None
-    rest: Rest = field(default_factory=Rest)
-    relay: Relay | None = None
-    searches: SearchPort | None = None
-    wall_clock: Callable[[], float] = time.time
-    ask_clocks: AskClocks | None = None
-    find_unready: Callable[[list[str]], Awaitable[set[str]]] = lambda _: asyncio.sleep(0, set())
-    start_worker: StartWorker = start_process
-    vote_fault: Callable[[], str | None] = lambda: None
-    """Why this node does not count toward the majority, while it should."""
-    unlisted_voters: Callable[[], list[str]] = list
-    damage: Callable[[], str | None] = lambda: None
-    """What is known to be wrong with the archive's old history."""
-    history_fault: Callable[[], str | None] = lambda: None
-    """What the node has set aside, and the site's history may lack."""
-    passed_over: Collection[RecordId] = ()
-    """The records that are void, because applying them has failed again and again."""
-    keeps_all: bool = True
-    """Whether this node is to have every segment, as a replica is."""
-    num_lacking: Callable[[], int] = int
-    """How many segments it has no sound file of."""
-
-
-class Service(SendersDesk):
+class Service(SendersDesk, HistoryDesk):
     """Opens the archive at once, creating it if there is none; `run` does the rest, and closes it."""
 
     def __init__(
@@ -272,16 +212,6 @@ class Service(SendersDesk):
         return self._state.floor_cursor
 
     @property
-    def epoch(self) -> int:
-        """The calibration in force."""
-        return self._state.epoch
-
-    @property
-    def regions(self) -> list[RegionState]:
-        """As last given to listeners."""
-        return self._state.regions
-
-    @property
     def num_token_changes(self) -> int:
         """Rises as a token is issued or revoked, before listeners hear of any later line."""
         return self._feed.num_token_changes
@@ -309,11 +239,6 @@ class Service(SendersDesk):
         """Return when each array last reported, and what the leader last made of their silences."""
         heard_s = self._replica.ledger.last_heard["received_s"]
         return heard_s, site_verdicts(self._state.checkpoints, len(heard_s))
-
-    @property
-    def heard(self) -> Table:
-        """By array: its last delivery and its battery, as in `LastHeard.rows`."""
-        return self._replica.ledger.last_heard
 
     def while_leading(self, task: Callable[[], Awaitable[None]]) -> None:
         """Start the task whenever this node begins to lead, and cancel it when it stops."""
@@ -344,10 +269,6 @@ class Service(SendersDesk):
             cause = ": it has fallen behind the log, as when overloaded" if is_behind else ""
             raise Unavailable(self._archiver.failure or f"this node is not ready{cause}")
 
-    async def barrier(self) -> None:
-        """Return once this node has applied everything that any node may have answered with."""
-        await self._replica.barrier()
-
     def subscribe(self, listener: Listener) -> Callable[[], None]:
         """Tell the listener of everything after `cursor`. Call the result to stop."""
         self._feed.listeners.append(listener)
@@ -371,104 +292,6 @@ class Service(SendersDesk):
         start = self._feed.page_start(cursor, size)
         lines = await self.lines_after(start, size - start % size)
         return lines if lines and lines.last_cursor > cursor else await self.lines_after(cursor)
-
-    async def event(self, event: str) -> Line | None:
-        """Return an event's newest revision, by the epoch in force. So is all the history below."""
-        await self.barrier()
-        line = await self._feed.newest(event) if is_id(event, "e") else None
-        return None if line is None else await self.restated(line)
-
-    async def restated(self, line: Line) -> Line:
-        """Return a line of the feed by the epoch in force."""
-        if line.location.solved_epoch in (None, self.epoch):
-            return line
-        await self._archiver.flush()
-        return await self._archiver.read(restate, line)
-
-    async def events(self, query: Query) -> Page[Line]:
-        """Return the newest revisions of the matching events."""
-        await self.until_archived()
-        return await self._archiver.search(find_events, query, self.regions)
-
-    async def incident(self, incident: str) -> StoredIncident | None:
-        """Return an incident as it stands, or None if it has no events."""
-        await self.until_archived()
-        if not is_id(incident, "i"):
-            return None
-        return await self._archiver.read(read_incident, number_of(incident))
-
-    async def evidence(self, incident: str) -> tuple[StoredIncident, list[Sound], list[EpochNote]] | None:
-        """Return an incident with all that its position rests on, or None if it has no events."""
-        await self.until_archived()
-        if not is_id(incident, "i"):
-            return None
-        return await self._archiver.search(gather, self._archiver.path, number_of(incident))
-
-    async def incidents_of_kinds(
-        self, names: list[str], kinds: Collection[str]
-    ) -> tuple[int, list[Incident]]:
-        """Return a number that rises with each change, and the incidents as they stood at it.
-
-        One with no located event of these kinds is given as retracted.
-        """
-        await self.until_archived()
-        return await self._archiver.read(read_incidents_of_kinds, names, kinds)
-
-    async def incidents(self, query: Query) -> Page[StoredIncident]:
-        """Return the incidents that have a matching event."""
-        await self.until_archived()
-        return await self._archiver.search(find_incidents, query, self.regions)
-
-    async def outlines(self, query: Query) -> Outlines:
-        """Return many of the same in outline. The query must have no box."""
-        await self.until_archived()
-        return await self._archiver.search(
-            find_outlines, query, marked_incidents(self._replica.ledger.settings)
-        )
-
-    async def incidents_numbered(self, numbers: list[int]) -> list[StoredIncident]:
-        """Return those of these incidents that are not retracted."""
-        found = await self._archiver.search(read_incidents, numbers)
-        return [each for each in found.values() if each.status != "retracted"]
-
-    async def incident_ids(self, query: Query, after_cursor: int) -> list[str]:
-        """Return, oldest first, all incidents with an event of these times and kinds after a cursor."""
-        await self.until_archived()
-        return await self._archiver.search(list_incidents, query, after_cursor)
-
-    async def restated_since(self, epoch: int, area: Area | None = None) -> tuple[int, bool]:
-        """Return the epoch in force, and whether it gives positions otherwise than an earlier one did."""
-        await self.until_archived()
-        return await self._archiver.read(moved_since, epoch, area, slow=self.epochs.is_cut)
-
-    async def reports(
-        self, since_s: float | None, until_s: float | None, arrays: Ints | None = None
-    ) -> AsyncIterator[bytes]:
-        """Yield as JSON Lines the reports, of all or some arrays, with since_s <= received < until_s."""
-        await self.until_archived()
-        search, stop_id = self._archiver.search, self._archiver.stored.next_report_id
-        first_id = await search(Archive.first_id_since, since_s or 0.0, stop_id)
-        if until_s is not None:
-            stop_id = await search(Archive.first_id_since, until_s, stop_id)
-        step = _EXPORT_REPORTS * (
-            1 if arrays is None else min(len(self.heard) // (len(arrays) + 1) + 1, _MOST_SKIPPED)
-        )
-        for start in range(first_id, stop_id, step):
-            ids, others = range(start, min(start + step, stop_id)), (self.roster.kinds, self.roster.senders)
-            chunk = await search(export_reports, ids, arrays, *others, self.census.withdrawals)
-            if start < self.retention.horizon.report_id:
-                raise Unavailable("some of these reports were deleted while they were being read")
-            yield chunk
-
-    async def calibration(self, epoch: int | None = None) -> StoredEpoch | None:
-        """Return the whole of an epoch, by default the one in force, if it exists. See also `epochs`."""
-        epoch = await self.epochs.in_force() if epoch is None else epoch
-        return await self.epochs.read(Archive.epoch, epoch) if await self.epochs.has(epoch) else None
-
-    async def until_archived(self) -> None:
-        """Return once this node's archive has everything that any node may have answered with."""
-        await self.barrier()
-        await self._archiver.flush()
 
     async def _compare_histories(self) -> None:
         options = self._options

@@ -17,7 +17,8 @@ from soundfix.cluster import service as service_module
 from soundfix.cluster.roles.core_process import CoreHost
 from soundfix.cluster.roles.messages import Begin, Calibrate, Calibrated, Warm
 from soundfix.cluster.roles.worker import WorkerEnded
-from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.service import Service
+from soundfix.cluster.service_options import ServiceOptions
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.replay import Inline
 from soundfix.store.archive_files import export_state, import_archive

@@ -21,7 +21,8 @@ from soundfix.cluster.connections import Port
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.messages import Calibrated, Decided, Lead, Pulse, Warm
-from soundfix.cluster.service import Service, ServiceOptions
+from soundfix.cluster.service import Service
+from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.location import Ellipse, Location, RegionState
