@@ -51,8 +51,13 @@ def run(options, scenario):
     world += [f"--start={start_s}", f"--via={options.via}"]
     world += [] if options.crowd_at is None else [f"--crowd-at={options.crowd_at}"]
     with contextlib.ExitStack() as stack:
+        allowed = sorted(os.sched_getaffinity(0), reverse=True)
+        # The players and clients stand for other machines, so they keep off the nodes' cores if they can.
+        spare = allowed[options.nodes * options.cores :]
+        spare = spare if len(spare) >= options.players else allowed
 
-        def start(*command, log=None):
+        def start(*command, log=None, cores=spare):
+            command = ("taskset", "--cpu-list", ",".join(map(str, cores)), *command)
             output = log and stack.enter_context((folder / log).open("ab"))
             environment = os.environ | {"SOUNDFIX_TOKEN": cluster.tokens["device"]}
             process = subprocess.Popen(
@@ -68,11 +73,10 @@ def run(options, scenario):
                 settings.write(
                     f'[[mqtt]]\nname="radio"\nserver="chirpstack"\nhost="127.0.0.1"\nport={port}\ntls=false\n'
                 )
-        allowed = cycle(sorted(os.sched_getaffinity(0), reverse=True))
+        dealt = cycle(allowed)
         for node in cluster.nodes:
-            cores = list(islice(allowed, options.cores))
-            confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
-            node["process"] = start(*confined, *node["command"], log=f"{node['name']}.log")
+            cores = list(islice(dealt, options.cores)) or allowed
+            node["process"] = start(*node["command"], log=f"{node['name']}.log", cores=cores)
             start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
         for shard in range(options.players):
             sharing = [f"--shard={shard}/{options.players}", "--to", *urls]
