@@ -15,6 +15,7 @@ from typing import NoReturn
 
 from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.gauges import add_gauges
+from soundfix.cluster.history_desk import HistoryDesk
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
@@ -34,7 +35,6 @@ from soundfix.cluster.serving.epochs_desk import EpochsDesk
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
-from soundfix.cluster.serving.history_desk import HistoryDesk
 from soundfix.cluster.serving.housekeeping import Housekeeping
 from soundfix.cluster.serving.intake import Intake, Room
 from soundfix.cluster.serving.metrics import Metrics
