@@ -62,6 +62,8 @@ _FIRST_TURN_S = 5.0
 _LEAVING_S = 5.0
 # The node that should have a seat takes it from its holder once it has been ready for this long.
 _STEADY_S = 3.0
+# A site that was at rest so recently is not overloaded, so its takeovers add nothing to anyone's patience.
+_JUST_WOKEN_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -174,7 +176,7 @@ class Seats:
         self._metrics = metrics
         self._roles = roles
         self._signs: dict[SeatName, _Sign] = {}
-        self._excused_until_s = self._next_due_s = -math.inf
+        self._excused_until_s = self._next_due_s = self._woken_s = -math.inf
         self._engaged: set[SeatName] = set()
         """Those that it is claiming or holding."""
         self._won: dict[SeatName, _Won] = {}
@@ -274,7 +276,7 @@ class Seats:
         if self._state.seats is not self._listed:
             self._list_seats()
         if self._excused_until_s > now_s and waking_position == self._state.position:
-            self._excused_until_s = now_s
+            self._excused_until_s = self._woken_s = now_s
             for sign in self._signs.values():
                 sign.heard_s = min(sign.heard_s, now_s)
             self._hurry()
@@ -295,7 +297,8 @@ class Seats:
         if former.origin == self._replica.origin != claim.origin:
             self._damping.note_loss(claim.seat, now_s)
         # A node that is catching up sees the takeovers of a long time all at once.
-        if claim.pulse is not None and former.origin not in (NOBODY, claim.origin) and self._presence.current:
+        is_telling = self._presence.current and now_s - self._woken_s > _JUST_WOKEN_S
+        if claim.pulse is not None and former.origin not in (NOBODY, claim.origin) and is_telling:
             self._damping.note_takeover(former.origin, former.heard_s, now_s)
 
     def _note(self, name: SeatName, heard_s: float) -> None:
