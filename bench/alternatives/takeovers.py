@@ -63,6 +63,9 @@ def play(world, calibration, way, losses_s):
             leader, standby = standby, leader
             if name == "habits":
                 inherit(leader._tracks, elder)
+            if name == "warm":
+                leader.expect_to_lead()
+                leader.decide(now_s)
             leader.lead()
         if batch := leader.decide(now_s):
             history.commit(batch)

@@ -27,13 +27,16 @@ def world():
     return make_world("fernmoor", 31, num_arrays=800, duration_s=END_S)
 
 
-def with_losses(world, columns, is_new):
+def with_losses(world, columns, is_new, is_expected=False):
     run = begun(world, tiles(true_calibration(world), columns, 1))
     for loss_s in range(11, END_S, 11):
         for part in range(columns * (not is_new)):
             run.stand_by(part)
         run.until(loss_s)
         run.leaders.clear()
+        run.until(loss_s + GAP_S / 2)
+        for standby in run.standbys.values() if is_expected else ():
+            standby.expect_to_lead()
         run.until(loss_s + GAP_S)
         for part in range(columns):
             run.lead(part)
@@ -41,9 +44,12 @@ def with_losses(world, columns, is_new):
     return run
 
 
-@pytest.mark.parametrize(("columns", "is_new"), [(1, False), (3, False), (3, True)])
-def test_takeovers_lose_double_and_hold_up_no_more_sounds(world, monkeypatch, columns, is_new):
-    warm = with_losses(world, columns, is_new)
+@pytest.mark.parametrize(
+    ("columns", "is_new", "is_expected"),
+    [(1, False, False), (1, False, True), (3, False, True), (3, True, False)],
+)
+def test_takeovers_lose_double_and_hold_up_no_more_sounds(world, monkeypatch, columns, is_new, is_expected):
+    warm = with_losses(world, columns, is_new, is_expected)
     monkeypatch.setattr(duty, "HEAVY_HZ", np.inf)
     hot = with_losses(world, columns, is_new)
     assert_as_good(warm, hot)
@@ -105,3 +111,16 @@ def test_sounds_that_wait_while_frames_join_take_few_refits_a_step_and_none_is_l
     assert max(refits.values()) == leader._MOST_REFITS_A_STEP
     run.until(END_S + 60)
     assert len(whole.located().keys() - run.located().keys()) <= 0.002 * len(whole.located())
+
+
+def test_a_false_alarm_does_no_harm_to_a_later_takeover(world):
+    whole, run = begun(world), begun(world)
+    whole.until(END_S + 60)
+    run.stand_by(0)
+    for alarm_s in range(5, 20, 2):
+        run.until(alarm_s)
+        run.standbys[0].expect_to_lead()
+    run.until(21)
+    run.lead(0)
+    run.until(END_S + 60)
+    assert_as_good(run, whole)

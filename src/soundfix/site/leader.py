@@ -9,7 +9,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import compress, islice
+from itertools import chain, compress, islice
 
 import msgspec
 import numpy as np
@@ -56,6 +56,7 @@ _OF_NO_ARRAY = msgspec.msgpack.encode(Checkpoint(owns_from=UNNUMBERED))
 _LEAP_S = 5.0  # between two rounds of chores; the service's clock may have been set
 # A step takes on this many inherited tracks, or makes this many refits: either is 20 ms on the largest site.
 _TRACKS_A_STEP, _REFITS_A_STEP = 1000, 1
+_FOLLOWED_A_STEP = 200  # Those that only stand for lines of the feed bring no news, and so come last.
 # Seconds of sounds may wait while frames join. Past so many refits in a step, the backfill locates the rest.
 _MOST_REFITS_A_STEP = 8
 # Between steps of the backfill, of 50 sounds each. A quicker flood of lines makes the live ones queue.
@@ -427,10 +428,12 @@ class Leader:
         since another track may have taken its event over.
         """
         inherited, most_refits = self._inherited, self._num_refits + _REFITS_A_STEP
-        for number in [new.track for new in proposals]:
+        for number in chain.from_iterable((new.track, new.merged_into) for new in proposals):
             if number in inherited:
                 self._inherit(inherited.pop(number))
-        for number in reversed(list(islice(reversed(inherited), _TRACKS_A_STEP * self._dealer.is_open))):
+        newest = list(islice(reversed(inherited), _TRACKS_A_STEP * self._dealer.is_open))
+        news = [number for number in newest if inherited[number].decided_s > self._tracks.followed_s]
+        for number in reversed(news or newest[: 0 if len(self._tracks.waiting) else _FOLLOWED_A_STEP]):
             self._inherit(inherited.pop(number))
             if self._num_refits >= most_refits:
                 break

@@ -50,6 +50,7 @@ from soundfix.site.storage.labels import Labels
 _REPORTS_A_STEP = (
     1000  # So many take about 50 ms, after which their lines leave and the node hears of the core.
 )
+_FIRST_STEP_PARTS = 4  # A term's first step is so much shorter, since it ends a stall.
 _CHORES_S = 1.0
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_EPOCH = Epoch(0, Calibration())
@@ -91,6 +92,8 @@ class Site:
         self._withdrawals: Sequence[Withdrawn] = ()
         self._absent = np.zeros(0, np.bool_)
         self._duty, self._lateness = Duty(), Lateness()
+        self._is_catching_up = False
+        """Whether reports have waited ever since it began to lead."""
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
         self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
@@ -266,7 +269,11 @@ class Site:
         self._take_over(self._leader)
         published = [each for states in self._history.head().regions.values() for each in states]
         self._deafness, self._crowding = Deafness(published), Crowding(published)
-        self._chores_s = -math.inf
+        self._chores_s, self._is_catching_up = -math.inf, not self._instant
+
+    def expect_to_lead(self) -> None:
+        """Say that the holder has fallen silent. A warm core then locates the reports that it kept back."""
+        self._tracks.stop_waiting(self._heard_s)
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
@@ -283,7 +290,8 @@ class Site:
             self._followed_s = now_s
             self._follow_leader()
         may_skip = len(tracks.waiting) and not self._instant
-        most = math.inf if self._instant else _REPORTS_A_STEP
+        is_first = self._is_catching_up and self._chores_s == -math.inf
+        most = math.inf if self._instant else _REPORTS_A_STEP // (_FIRST_STEP_PARTS if is_first else 1)
         if may_skip and self._lateness.must_skip(now_s, tracks.reached_s(now_s)):
             tracks.skip(self._heard_s)
             if self._leader:
@@ -292,6 +300,7 @@ class Site:
                     self._lateness.note_gap(now_s)
         elif (proposals := self._witnessed(tracks.step(self._heard_s, most))) and self._leader:
             self._proposals += proposals
+        self._is_catching_up &= bool(len(tracks.waiting))
         if self._leader:
             self._leader.note(reports, read_s)
 
@@ -460,7 +469,8 @@ class Site:
         if self._crowding:
             states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise)
         if self._leader:
-            self._leader.tell_unplaced(self._bursts, self._places, now_s)
+            if not self._is_catching_up:
+                self._leader.tell_unplaced(self._bursts, self._places, now_s)
             states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)
         if self._lateness.has_skipped(now_s):
             states = overloaded(states)

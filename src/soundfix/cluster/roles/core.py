@@ -26,6 +26,7 @@ from soundfix.cluster.roles.messages import (
     Spare,
     Status,
     StepFailed,
+    Suspected,
     Tied,
 )
 from soundfix.cluster.roles.worker import Worker
@@ -261,6 +262,14 @@ class Core:
             self._term = None
             self._steps.clear()
             self._worker.send(Lead(None))
+
+    def expect_to_lead(self) -> None:
+        """Have it do what it can of a takeover, and have the archive ready for one."""
+        if not self.pulse.is_cold:
+            self._send_news()
+            self._worker.send(Suspected())
+        if not self._is_archived():
+            self._replica.archiver.hurry()
 
     def hear(self, record: Feed, outcome: Outcome) -> None:
         """Take a record of its part's."""

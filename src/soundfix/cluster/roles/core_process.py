@@ -23,6 +23,7 @@ from soundfix.cluster.roles.messages import (
     Spare,
     Status,
     StepFailed,
+    Suspected,
     Tied,
     Warm,
 )
@@ -167,6 +168,8 @@ class CoreHost:
                 self._site.exclude(message.withdrawals, message.absent_mask())
             case Tied(ties, blocks):
                 self._site.set_ties(lambda: TIES.rows(blocks, TIES.pieces(ties)))
+            case Suspected():
+                self._site.expect_to_lead()
             case Lead(term=None):
                 self._term = None
                 self._site.stand_by()

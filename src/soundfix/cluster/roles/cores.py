@@ -107,6 +107,11 @@ class CoreRole:
         """As for a `Role`."""
         return seat in self.cores and self.cores[seat].is_ready
 
+    def expect(self, seat: SeatName) -> None:
+        """Say that a seat's holder has fallen silent."""
+        if core := self.cores.get(seat):
+            core.expect_to_lead()
+
     async def work(self, tenure: Tenure) -> None:
         """As for a `Role`."""
         self._arrange()

@@ -152,6 +152,10 @@ class Lead(_Message):
     term: int | None
 
 
+class Suspected(_Message):
+    """To a standby: its part's holder has fallen silent, and this node may claim the seat."""
+
+
 class Pulse(_Message):
     """From the core: it is running, and has read the reports below this id."""
 
@@ -282,6 +286,7 @@ Message = (
     | Begin
     | Heard
     | Lead
+    | Suspected
     | Pulse
     | Planned
     | Decided

@@ -170,6 +170,8 @@ class Seats:
         self, replica: Replica, presence: Presence, metrics: Metrics, roles: Mapping[SeatName, Role]
     ) -> None:
         """`roles` is by kind of seat."""
+        self.on_silence: Callable[[SeatName], None] = lambda _: None
+        """Is told of each seat that this node is about to compete for."""
         self._replica = replica
         self._state = replica.ledger.state
         self._presence = presence
@@ -220,6 +222,7 @@ class Seats:
         last_word = None if all(map(self._is_vacant, due)) else tasks.create_task(self._last_word())
         self._engaged.update(due)
         for name in due:
+            self.on_silence(name)
             claim = Claim(own, name, self._signs[name].term, self._signs[name].pulse)
             tasks.create_task(self._compete(claim, None if self._is_vacant(name) else last_word))
         while self._offered:

@@ -56,6 +56,7 @@ class Tracks:
         """While it is warm: the feed's lines, which the caller adds."""
         self.followed_s = -math.inf
         """The tracks that were decided by this time only stand for lines of the feed."""
+        self._waits_from_s = -math.inf
         self.waiting = np.zeros(0, REPORT)
         """The reports that it has been given, and has yet to locate."""
         self.recent: OrderedDict[int, Track] = OrderedDict()
@@ -122,6 +123,10 @@ class Tracks:
             self.is_cold or self.reached_s(now_s) < now_s - _PROMPT_S - _LONGEST_KEPT_S * bool(self.told)
         )
 
+    def stop_waiting(self, now_s: float) -> None:
+        """Keep nothing back for a while, since the holder may be lost."""
+        self._waits_from_s = now_s + _LONGEST_KEPT_S
+
     def skip(self, now_s: float) -> None:
         """Give up the reports that wait."""
         self.waiting = self.waiting[:0]
@@ -169,7 +174,7 @@ class Tracks:
         return bisect.bisect_right(self.waiting["id"], self.told.passed_id) if self.told else 0
 
     def _num_due(self, now_s: float) -> int:
-        if not self.told:
+        if not self.told or now_s < self._waits_from_s:
             return len(self.waiting)
         return bisect.bisect_right(self.waiting["received_s"], now_s - _LONGEST_KEPT_S)
 
