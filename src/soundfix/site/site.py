@@ -125,6 +125,8 @@ class Site:
         self._begin_reading(np.arange(len(self._roster.arrays)))
         recent = recent_past(self._history, self.next_report_id, reread_s)
         self._duty.weigh(len(recent) / reread_s)
+        if not len(self._own_arrays()):
+            recent = recent[-1:]  # A new part reads its ground for seconds before it is given any.
         self._unread, self._read_id = [recent], 0
         if len(recent):
             self._tracks.begin_at(float(recent["received_s"][0]))
