@@ -291,10 +291,12 @@ class Site:
         if not self._leader and (self._duty.is_heavy or abs(now_s - self._followed_s) >= _FOLLOW_S):
             self._followed_s = now_s
             self._follow_leader()
+        # A small site's reports are late only because of a rest or the log, which skipping would not help.
+        is_short = self.ground.is_whole and len(tracks.waiting) <= _REPORTS_A_STEP
         may_skip = len(tracks.waiting) and not self._instant
         is_first = self._is_catching_up and self._chores_s == -math.inf
         most = math.inf if self._instant else _REPORTS_A_STEP // (_FIRST_STEP_PARTS if is_first else 1)
-        if may_skip and self._lateness.must_skip(now_s, tracks.reached_s(now_s)):
+        if may_skip and self._lateness.must_skip(now_s, now_s if is_short else tracks.reached_s(now_s)):
             tracks.skip(self._heard_s)
             if self._leader:
                 self._leader.skip(self.next_report_id)
