@@ -42,9 +42,7 @@ class Feed:
         for sound in belief.sounds:
             for ids in sound.direct["shot_ids"].T if sound.kind == GUNSHOT_KIND else ():
                 if len(ids := ids[ids != NO_ROW]) >= belief.options.association.fewest_hearers:
-                    self._offer(
-                        sound, ids, ellipse_covariance_m2(sound, belief.options.association), frame, now_s
-                    )
+                    self._offer(sound, ids, ellipse_covariance_m2(sound, belief.options), frame, now_s)
 
     def _offer(self, sound, ids, covariance_m2, frame, now_s):
         shot = int(np.flatnonzero((sound.direct["shot_ids"] == ids[0]).any(axis=0))[0])

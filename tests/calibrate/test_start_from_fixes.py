@@ -13,7 +13,7 @@ from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.model.calibration import PLACEMENT, Calibration
 from soundfix.model.tie import Tie
 from tests.support.calibrate.driving import Drive, calibrated, errors_m, grove
-from tests.support.calibrate.woods import lat_lon
+from tests.support.calibrate.woods import Woods, lat_lon
 
 
 def driven(world, ties, until_s):
@@ -66,3 +66,17 @@ def test_blunders_among_hundreds_of_ties_cost_one_fit(monkeypatch):
         origin=None,
     )
     assert [index for index, _ in found.refused] == list(range(0, 400, 40)) and len(fits) == 1
+
+
+@pytest.mark.parametrize(("sounding_share", "latest_s"), [(0.0, 12), (0.4, 20)])
+def test_ground_that_has_only_strays_does_not_wait_for_a_map_from_sounds(sounding_share, latest_s):
+    woods = Woods(4, columns=20)
+    woods.false_reports(0, 40, 0.8)
+    everyone = woods.places
+    edge_m = np.quantile(np.real(list(everyone.values())), sounding_share)
+    woods.places = {array: place for array, place in everyone.items() if place.real < edge_m}
+    for middle_m in (-2000, -1000):
+        woods.sounds(0, 40, 1.0, middle_m)
+    woods.places = everyone
+    woods.wait(latest_s, 1)
+    assert is_from_ties(woods.last) and (woods.last.arrays["clock"] >= 0).mean() > 0.95

@@ -2,6 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from soundfix.model.location import MayBe
 from soundfix.site.feed.incidents import summarise
 from tests.support.site.arbiter import CHAINSAW, Desk, sound
 from tests.support.site.feed_rules import check_order
@@ -73,6 +74,20 @@ def test_an_event_that_loses_a_report_to_a_sound_at_its_very_place_and_time_is_m
     desk = Desk()
     desk.run("follow", sound(1, [0, 20, 21, 22]))
     assert desk.run("offer", sound(0, range(10))) == [(0, "retracted", []), (1, "located", list(range(10)))]
+
+
+@pytest.mark.parametrize(("count", "may_be"), [(6, MayBe.NOISE), (9, None)])
+def test_a_joint_solution_keeps_a_line_s_doubt_unless_it_has_further_reports(count, may_be):
+    desk = Desk()
+    desk.run("follow", sound(1, range(6), may_be=MayBe.NOISE))
+    assert desk.run("offer", sound(0, range(count), x_m=9.0, is_joint=True))
+    assert (desk.last.x, desk.last.may_be) == (9.0, may_be)
+
+
+def test_a_joint_solution_makes_no_place_of_the_echoes_that_another_event_holds():
+    desk = Desk()
+    desk.run("follow", sound(1, range(8)), sound(2, range(8, 20), located=False))
+    assert desk.run("offer", sound(0, range(10), x_m=9.0, is_joint=True)) == []
 
 
 def test_a_backlog_locates_a_delayed_event_once():

@@ -14,9 +14,11 @@ from scipy.special import log_softmax, logsumexp
 from soundfix.calibrate.estimator import beam
 from soundfix.calibrate.estimator.belief import AZIMUTH, HEIGHT, TERMS, TIME, Belief, Sound
 from soundfix.calibrate.estimator.cavities import MOST_LEVERAGE, Cavities
+from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.calibrate.estimator.laws import SHARP_FADE, detection
 from soundfix.calibrate.estimator.observations import Linearised, Observations
-from soundfix.calibrate.estimator.options import AssociationOptions
+from soundfix.calibrate.estimator.options import EstimatorOptions
+from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import GUNSHOT_KIND
@@ -45,7 +47,7 @@ class Association:
         gains = observations.candidates["log_gain"].clip(max=_MOST_LOG_GAIN)
         self._log_gains = np.where(observations.are_taken(), _TAKEN_LOG_GAIN, gains)
 
-    def weigh(self, number: int) -> None:
+    def weigh(self, number: int, effort: Effort) -> None:
         """Set the odds, the place and the loudness of the patch's sound, and its candidates' chances."""
         observations, sound, options = self._observations, self._patch.sounds[number], self._patch.options
         rows = np.flatnonzero(observations.sound == number)
@@ -76,6 +78,7 @@ class Association:
             covariance, choices, options.association.beam_width, options.association.beam_log_odds
         )
 
+        effort.spend(Task.BEAM_STEP, found.num_steps)
         first = observations.index[pairs[0], TERMS]
         places_m = self._state[first : first + 2] + shifts[-2:] + found.shifts_m
         is_direct = found.rows != NO_ROW
@@ -144,9 +147,12 @@ class Association:
         return sound.log_rate + math.log(volume) + options.volleys.shot_log_odds * (len(sound.gaps_s) - 1)
 
 
-def ellipse_covariance_m2(sound: Sound, options: AssociationOptions) -> Floats:
+def ellipse_covariance_m2(sound: Sound, options: EstimatorOptions) -> Floats:
     """Return the covariance to state for a sound. A fit that has yet to settle adds how far it would move."""
     unsettled_m = sound.place_m - sound.state[:2]
-    bend_m = np.trace(sound.covariance_m2) / options.bend_m
-    stated_m2 = options.ellipse_margin**2 * sound.covariance_m2 + bend_m**2 * np.eye(2)
+    bend_m = np.trace(sound.covariance_m2) / options.association.bend_m
+    # The margin grows with the ellipse, and what it stands for is never less than a detour.
+    margin_m2 = (options.association.ellipse_margin**2 - 1) * sound.covariance_m2
+    margin_m2 += positive_part(options.reports.detour_sigma_m**2 * np.eye(2) - margin_m2)
+    stated_m2 = sound.covariance_m2 + margin_m2 + bend_m**2 * np.eye(2)
     return np.asarray(stated_m2 + np.outer(unsettled_m, unsettled_m))

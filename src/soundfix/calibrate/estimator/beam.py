@@ -1,7 +1,9 @@
 """A beam search over which report, if any, each array has of one sound.
 
 Each hypothesis is a Kalman filter over the times and azimuths of the arrays still to come, and over the
-sound's x and y. It therefore keeps every correlation that the map and the sound's own unknowns cause.
+sound's x and y. It therefore keeps every correlation that the map and the sound's own unknowns cause. Its
+covariance is the prior less the square of a *column* for each measurement that it has taken, as in a Cholesky
+factor. Hypotheses share their ancestors' columns, so none copies a matrix.
 """
 
 import math
@@ -12,9 +14,10 @@ import numpy as np
 from soundfix.calibrate.estimator.laws import von_mises, wrapped
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled, inlined
 
 _IMPOSSIBLE = -1e9
+_FARTHEST_SIGMAS = 30.0  # No gain of a report makes up for a greater error.
 
 
 class Choices(NamedTuple):
@@ -37,6 +40,8 @@ class Hypotheses(NamedTuple):
     covariances_m2: Floats
     rows: Ints
     """(hypotheses, arrays): the candidate that each takes, or NO_ROW."""
+    num_steps: int
+    """The hypotheses that were kept, summed over the arrays."""
 
 
 def search(covariance: Floats, choices: Choices, width: int, depth: float) -> Hypotheses:
@@ -46,31 +51,97 @@ def search(covariance: Floats, choices: Choices, width: int, depth: float) -> Hy
 
 
 @compiled
-def _search(prior: Floats, choices: Choices, width: int, depth: float) -> tuple[Floats, Floats, Floats, Ints]:
-    num_arrays, size = len(choices.log_none), len(prior)
-    covariances, means = prior.copy().reshape(1, size, size), np.zeros((1, size))
-    log_odds, rows = np.zeros(1), np.zeros((1, num_arrays), np.int64)
+def _search(
+    prior: Floats, choices: Choices, width: int, depth: float
+) -> tuple[Floats, Floats, Floats, Ints, int]:
+    num_arrays, size, num_columns, num_steps = len(choices.log_none), len(prior), 0, 0
+    columns, earlier = np.empty((2 * num_arrays * width, size)), np.empty(2 * num_arrays * width, np.int64)
+    means, log_odds, rows = np.zeros((1, size)), np.zeros(1), np.zeros((1, num_arrays), np.int64)
+    newest = np.full(1, NO_ROW)
     for array in range(num_arrays):
+        at = 2 * array
+        covariances = _covariances(prior, columns, earlier, newest, at)
         branches = _branch(covariances, means, log_odds, choices, array)
         count, flat = branches.shape[1], branches.ravel()
-        kept = np.argsort(-flat)[:width]
-        kept = kept[flat[kept] > flat[kept[0]] - depth]
-        size -= 2
-        next_covariances, next_means = np.empty((len(kept), size, size)), np.empty((len(kept), size))
-        rows = rows[kept // count]
+        kept = np.flatnonzero(flat > flat.max() - depth)
+        kept = np.sort(kept[np.argsort(-flat[kept])[:width]]) if len(kept) > width else kept
+        parents, times, azimuths, loaded = kept // count, np.empty(size), np.empty(size), NO_ROW
+        rows, means, newest, log_odds = rows[parents], means[parents], newest[parents], flat[kept]
         for child in range(len(kept)):
-            parent, branch = divmod(kept[child], count)
-            covariance, mean = covariances[parent].copy(), means[parent].copy()
+            branch, mean = kept[child] % count, means[child, at:]
             row = rows[child, array] = choices.starts[array] + (branch - 1) // 2 if branch else NO_ROW
+            if branch and parents[child] != loaded:
+                loaded = parents[child]
+                _load(prior, columns, earlier, newest[child], at, times[at:], azimuths[at:])
             for part in range(2 - branch % 2 if branch else 0):
-                error = choices.residuals[row, part] - mean[part]
-                _update(covariance, mean, part, wrapped(error) if part else error, choices.noise[row, part])
-            for one in range(size):
-                next_means[child, one] = mean[one + 2]
-                for other in range(size):
-                    next_covariances[child, one, other] = covariance[one + 2, other + 2]
-        covariances, means, log_odds = next_covariances, next_means, flat[kept]
-    return log_odds, means, covariances, rows
+                column, error = columns[num_columns, at:], choices.residuals[row, part] - mean[part]
+                if part:
+                    before = columns[num_columns - 1, at:]
+                    _take(
+                        azimuths[at:],
+                        before,
+                        before[1],
+                        1,
+                        wrapped(error),
+                        choices.noise[row, 1],
+                        column,
+                        mean,
+                    )
+                else:
+                    _take(times[at:], times[at:], 0.0, 0, error, choices.noise[row, 0], column, mean)
+                earlier[num_columns], newest[child] = newest[child], num_columns
+                num_columns += 1
+        num_steps += len(kept)
+    covariances = _covariances(prior, columns, earlier, newest, size - 2)
+    return log_odds, means[:, size - 2 :].copy(), covariances, rows, num_steps
+
+
+@compiled
+def _covariances(prior: Floats, columns: Floats, earlier: Ints, newest: Ints, at: int) -> Floats:
+    """Return (hypotheses, 2, 2): the covariance of two unknowns, from `at`."""
+    found = np.empty((len(newest), 2, 2))
+    for each in range(len(newest)):
+        first, both, second, column = prior[at, at], prior[at, at + 1], prior[at + 1, at + 1], newest[each]
+        while column != NO_ROW:
+            one, other = columns[column, at], columns[column, at + 1]
+            first, both, second = first - one * one, both - one * other, second - other * other
+            column = earlier[column]
+        found[each, 0, 0], found[each, 0, 1], found[each, 1, 0], found[each, 1, 1] = first, both, both, second
+    return found
+
+
+@inlined
+def _load(
+    prior: Floats, columns: Floats, earlier: Ints, newest: int, at: int, times: Floats, azimuths: Floats
+) -> None:
+    """Fill in one hypothesis's covariances of an array's time and azimuth with all that is to come."""
+    for other in range(len(times)):
+        times[other], azimuths[other] = prior[at, at + other], prior[at + 1, at + other]
+    while newest != NO_ROW:
+        column = columns[newest, at:]
+        by_time, by_azimuth = column[0], column[1]
+        for other in range(len(times)):
+            times[other] -= by_time * column[other]
+            azimuths[other] -= by_azimuth * column[other]
+        newest = earlier[newest]
+
+
+@inlined
+def _take(
+    loaded: Floats,
+    before: Floats,
+    share: float,
+    part: int,
+    error: float,
+    noise: float,
+    column: Floats,
+    mean: Floats,
+) -> None:
+    """Fill in a measurement's column, from the `loaded` covariances less a `share` of the column `before`."""
+    scale = 1 / math.sqrt(loaded[part] - share * before[part] + noise)
+    for other in range(len(column)):
+        column[other] = (loaded[other] - share * before[other]) * scale
+        mean[other] += column[other] * scale * error
 
 
 @compiled
@@ -79,28 +150,22 @@ def _branch(covariances: Floats, means: Floats, log_odds: Floats, choices: Choic
     first, stop = choices.starts[array], choices.starts[array + 1]
     branches = np.empty((len(log_odds), 1 + 2 * (stop - first)))
     for parent in range(len(log_odds)):
-        covariance, mean = covariances[parent], means[parent]
+        covariance, mean = covariances[parent], means[parent, 2 * array :]
         branches[parent, 0] = log_odds[parent] + choices.log_none[array]
         for row in range(first, stop):
             variance, error = covariance[0, 0] + choices.noise[row, 0], choices.residuals[row, 0] - mean[0]
-            timed = log_odds[parent] - (error * error / variance + math.log(math.tau * variance)) / 2
-            gain = covariance[0, 1] / variance
-            spread = covariance[1, 1] - gain * covariance[0, 1] + choices.noise[row, 1]
-            pointing = math.log(von_mises(choices.residuals[row, 1] - mean[1] - gain * error, spread))
             column = 1 + 2 * (row - first)
+            branches[parent, column] = branches[parent, column + 1] = _IMPOSSIBLE
+            if not error * error < _FARTHEST_SIGMAS**2 * variance:
+                continue
+            timed = log_odds[parent] - (error * error / variance + math.log(math.tau * variance)) / 2
             branches[parent, column] = timed + choices.log_unaimed[row]
-            branches[parent, column + 1] = timed + choices.log_aimed[row] + pointing
+            if choices.log_aimed[row] > _IMPOSSIBLE:
+                gain = covariance[0, 1] / variance
+                spread = covariance[1, 1] - gain * covariance[0, 1] + choices.noise[row, 1]
+                pointing = math.log(von_mises(choices.residuals[row, 1] - mean[1] - gain * error, spread))
+                branches[parent, column + 1] = timed + choices.log_aimed[row] + pointing
             for each in (column, column + 1):
                 if not branches[parent, each] > _IMPOSSIBLE:
                     branches[parent, each] = _IMPOSSIBLE
     return branches
-
-
-@compiled
-def _update(covariance: Floats, mean: Floats, part: int, error: float, noise: float) -> None:
-    column, variance = covariance[part].copy(), covariance[part, part] + noise
-    for one in range(len(mean)):
-        gain = column[one] / variance
-        mean[one] += gain * error
-        for other in range(len(mean)):
-            covariance[one, other] -= gain * column[other]

@@ -106,6 +106,8 @@ class Sound:
     log_rate: float = 0.0
     """The prior density of such sounds, for each square metre and second."""
     log_odds: float = 0.0
+    is_sampled: bool = False
+    """It is one of a crowd, and has only the reports that the locator gave it."""
     place_m: Floats = field(default_factory=lambda: np.zeros(2))
     covariance_m2: Floats = field(default_factory=lambda: np.eye(2))
     """These two are the moments of the mixture over associations."""

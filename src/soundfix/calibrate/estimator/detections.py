@@ -120,6 +120,9 @@ class Detections:
     def mark_examined(self, rows: Ints | Mask) -> None:
         self.rows["examined_s"][rows] = self.rows["time_s"][rows]
 
+    def mark_unexamined(self, rows: Ints) -> None:
+        self.rows["examined_s"][rows] = np.nan
+
     def examine_again(self, from_s: float, until_s: float) -> None:
         self.rows["examined_s"][(self.rows["time_s"] >= from_s) & (self.rows["time_s"] < until_s)] = np.nan
 

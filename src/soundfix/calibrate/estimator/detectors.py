@@ -10,6 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.estimator.belief import Belief
+from soundfix.calibrate.estimator.crowds import Crowds, Lesson
 from soundfix.calibrate.estimator.detections import Detections
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
@@ -20,7 +21,7 @@ from soundfix.locate.batch import Sounds
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.noise import Noise
-from soundfix.model.report import CHAINSAW_KIND, REPORT
+from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, REPORT
 from soundfix.model.tables import recast, widened
 
 _SAW_ONSET_SIGMA_S = 0.04  # A saw's onset is blurred.
@@ -46,8 +47,10 @@ class Detectors:
         self._taught_s = float(previous.kept_sounds["time_s"].max(initial=-math.inf)) + _BEFORE_S
 
     def noise(self, belief: Belief) -> Noise:
-        onsets_s = np.full(len(self._noise.onset_sigma_s), _STUDENT_SCALE * belief.learned.onset_sigma_s)
-        onsets_s[CHAINSAW_KIND] = _SAW_ONSET_SIGMA_S
+        sharp_s = belief.learned.onset_sigma_s
+        blurred_s = math.hypot(sharp_s, belief.options.reports.blur_sigma_s)
+        onsets_s = np.full(len(self._noise.onset_sigma_s), _STUDENT_SCALE * blurred_s)
+        onsets_s[[GUNSHOT_KIND, CHAINSAW_KIND]] = _STUDENT_SCALE * sharp_s, _SAW_ONSET_SIGMA_S
         return self._habits.with_rates(replace(self._noise, onset_sigma_s=onsets_s))
 
     def describe(self, placements: Table) -> None:
@@ -58,11 +61,13 @@ class Detectors:
         for name in _ARRAY_LAWS.names or ():
             placements[name] = self._arrays[name][placements["array"]]
 
-    def count_strays(self, belief: Belief, detections: Detections, now_s: float) -> None:
-        """Count the reports that have had time to join a sound, and lie near none."""
+    def count_strays(self, belief: Belief, detections: Detections, crowds: Crowds, now_s: float) -> None:
+        """Count the reports that have had time to join a sound, and lie near none. Crowds are sampled."""
         rows = detections.rows[detections.rows["id"].searchsorted(self._counted_id, "right") :]
         rows = rows[rows["received_s"] < now_s - _AFTER_S]
+        yields = crowds.yields(rows["array"])
         is_stray = (rows["kind"] != CHAINSAW_KIND) & ~np.isnan(rows["time_s"])
+        is_stray &= np.isnan(yields[:, 0])
         for sound in belief.sounds if len(rows) else ():
             if sound.last_s + _AFTER_S > np.nanmin(rows["time_s"], initial=np.inf):
                 is_near = (rows["time_s"] > sound.time_s - _BEFORE_S) & (
@@ -70,12 +75,14 @@ class Detectors:
                 )
                 is_stray &= ~(is_near & np.isin(rows["array"], sound.candidates["array"]))
         self._counted_id = int(rows["id"].max(initial=self._counted_id))
-        self._habits.count(now_s, int(is_stray.sum()), 0)
+        num_strays, num_sounds = np.nansum(yields, axis=0).tolist()
+        self._habits.count(now_s - _AFTER_S, num_strays + int(is_stray.sum()), num_sounds)
 
     def has_lesson(self, belief: Belief, now_s: float) -> bool:
         return (
             bool(belief.sounds)
             and self._taught_s < belief.sounds[-1].time_s
+            and not belief.sounds[-1].is_sampled
             and belief.sounds[-1].last_s < now_s - _AFTER_S
         )
 
@@ -84,15 +91,18 @@ class Detectors:
     ) -> None:
         """Learn from the newest sound's reports."""
         sound = belief.sounds[-1]
-        self._habits.count(
-            now_s, 0, sum(len(each.gaps_s) for each in belief.sounds if each.time_s > self._taught_s)
-        )
+        news = (each for each in belief.sounds if each.time_s > self._taught_s and not each.is_sampled)
+        self._habits.count(now_s - _AFTER_S, 0, sum(len(each.gaps_s) for each in news))
         self._taught_s = sound.time_s + _BEFORE_S
         rows = detections.between(sound.time_s - _BEFORE_S, sound.last_s + _AFTER_S)
         reports = recast(rows[np.isin(rows["array"], sound.listening)], REPORT)
         heard = Association.of(reports, WorkingMap.resume(calibration), effort)
-        if not len(heard.trusted().sounds) or 2 * (heard.matches["sound"] != NO_ROW).sum() < len(reports) / 2:
-            return
+        if len(heard.trusted().sounds) and 2 * (heard.matches["sound"] != NO_ROW).sum() >= len(reports) / 2:
+            self.learn_from(Lesson(heard, calibration), belief)
+
+    def learn_from(self, lesson: Lesson, belief: Belief) -> None:
+        """Learn from reports that the locator has matched."""
+        heard, calibration = lesson
         learned = learn_noise(heard.reports, Sounds(heard.sounds, heard.matches), calibration)
         held = _TIMING_LAWS + _GROUND_LAWS * (len(belief.sounds) < _SOUNDS_FOR_GROUND)
         self._noise = replace(learned.noise, **{name: getattr(self._noise, name) for name in held})

@@ -131,7 +131,9 @@ class EstimatedMap:
             self._survey.set_ties(self._hand.reflect_ties())
             estimator.is_mirrored, self._is_told, is_due = False, True, True
             self._refresh(now_s, effort)
-        self._detectors.count_strays(belief, estimator.detections, now_s)
+        self._detectors.count_strays(belief, estimator.detections, estimator.crowds, now_s)
+        while estimator.crowds.lessons:
+            self._detectors.learn_from(estimator.crowds.lessons.pop(0), belief)
         if self._detectors.has_lesson(belief, now_s):
             self._detectors.learn(
                 belief, estimator.detections, self._calibration(now_s, effort), now_s, effort
@@ -146,7 +148,7 @@ class EstimatedMap:
         self._has_learned = self._has_reports = self._is_told = False
         self._published_s, self._begun_s = now_s, min(self._begun_s, now_s)
         self._waiting, self._queued = set(), self._receipts.queued_arrays
-        self._last = self._straying.noted(self._calibration(now_s, effort))
+        self._last = estimator.crowds.calibration = self._straying.noted(self._calibration(now_s, effort))
         return self._hand.published(self._last)
 
     def _is_due(self, now_s: float) -> bool:

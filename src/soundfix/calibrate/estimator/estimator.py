@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 from scipy.spatial import KDTree
 
-from soundfix.calibrate.estimator import faults, volleys
+from soundfix.calibrate.estimator import crowds, faults, volleys
 from soundfix.calibrate.estimator.belief import Belief, Sound
 from soundfix.calibrate.estimator.bursts import Burst, find_burst
 from soundfix.calibrate.estimator.detections import Detections, Window
@@ -21,7 +21,7 @@ from soundfix.calibrate.estimator.search import Search, expected_speed_mps
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.known_sounds import NOTED
 from soundfix.calibrate.tied.receipts import Receipts
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import CHAINSAW_KIND
 
@@ -37,7 +37,7 @@ class Estimator:
 
     def __init__(self, belief: Belief, receipts: Receipts) -> None:
         self.belief, self.receipts, self.detections = belief, receipts, Detections(belief.options)
-        self.told_speed_mps = 340.0
+        self.crowds, self.told_speed_mps = crowds.Crowds(belief.options.crowds), 340.0
         self.is_mirrored = False
         """The directions have shown the ties to be the site's mirror image."""
         self.held = np.zeros(0, np.int64)
@@ -64,13 +64,22 @@ class Estimator:
         spent_s, most_s = effort.spent_s, effort.spent_s + min(self._budget_s, options.round_budget_s)
         detections.date(self.receipts)
         due = detections.due(now_s)
+        is_resting = self.crowds.are_resting(detections.rows["array"][due], now_s)
+        detections.mark_examined(due[is_resting])
+        due = due[~is_resting]
         times_s, first = detections.rows["time_s"][due], 0
         while first < len(due) and effort.spent_s < most_s and not self.is_mirrored:
             stop = int(times_s.searchsorted(times_s[first] + options.group_s))
+            seeds, is_left = detections.rows[due[first:stop]], np.ones(stop - first, bool)
             detections.mark_examined(due[first:stop])
-            for centre_m, span_s in self._neighbourhoods(detections.rows[due[first:stop]]):
+            for centre_m, is_own in self._neighbourhoods(seeds, now_s):
+                if effort.spent_s >= most_s:
+                    detections.mark_unexamined(due[first:stop][is_left])
+                    break
                 self.refresh(effort)
-                has_learned |= self._examine(centre_m, span_s, now_s, effort)
+                first_s, last_s = seeds["time_s"][is_own][[0, -1]].tolist()
+                has_learned |= self._examine(centre_m, (first_s, last_s), now_s, effort)
+                is_left &= ~is_own
             first = stop
         self._budget_s -= effort.spent_s - spent_s
         return has_learned
@@ -90,8 +99,8 @@ class Estimator:
         )
         return Patch(self.belief, centre_m, unplaced.astype(np.int64))
 
-    def _neighbourhoods(self, seeds: Table) -> Iterator[tuple[Floats, tuple[float, float]]]:
-        """Yield the middle of each crowd of reporting arrays that holds a seed, and its seeds' times."""
+    def _neighbourhoods(self, seeds: Table, now_s: float) -> Iterator[tuple[Floats, Mask]]:
+        """Yield the middle of each cluster of reporting arrays that holds a seed, and its seeds."""
         belief, options = self.belief, self.belief.options
         if not len(seeds := seeds[~np.isin(seeds["array"], self.held)]):
             return
@@ -102,22 +111,25 @@ class Estimator:
         rows = belief.rows_at(arrays, first_s)
         arrays, places_m = arrays[rows != NO_ROW], belief.placements["state"][rows[rows != NO_ROW], :2]
         radius_m = _TOGETHER_HALF_RANGES * belief.learned.half_range_m
-        crowds = KDTree(places_m).query_ball_point(places_m, radius_m)
-        sizes = np.array([len(crowd) for crowd in crowds]) * np.isin(arrays, seeds["array"])
+        clusters = KDTree(places_m).query_ball_point(places_m, radius_m)
+        sizes = np.array([len(cluster) for cluster in clusters]) * np.isin(arrays, seeds["array"])
         is_one_patch = len(np.unique(belief.placements["array"])) <= options.patch.most_arrays
         while sizes.max(initial=0) >= options.association.fewest_hearers:
-            crowd = np.array(crowds[sizes.argmax()])
-            own_s = seeds["time_s"][is_one_patch | np.isin(seeds["array"], arrays[crowd])]
-            yield places_m[crowd].mean(axis=0), (float(own_s[0]), float(own_s[-1]))
-            sizes[slice(None) if is_one_patch else crowd] = 0
+            cluster = np.array(clusters[sizes.argmax()])
+            if self.crowds.are_resting(arrays[cluster], now_s).mean() < 1 / 2:
+                yield places_m[cluster].mean(axis=0), is_one_patch | np.isin(seeds["array"], arrays[cluster])
+            sizes[slice(None) if is_one_patch else cluster] = 0
 
     def _examine(self, centre_m: Floats, span_s: tuple[float, float], now_s: float, effort: Effort) -> bool:
         """Give the reports of a span to the sounds that they may be of, and then seek new sounds in them."""
         patch, has_learned, options = self._patch(centre_m), False, self.belief.options
+        if (sampled := self._sample(patch, span_s, now_s, effort)) is not None:
+            return self._take_lesson(patch, sampled, effort)
         reopened = [
             sound
             for sound in patch.belief.sounds
             if span_s[1] > sound.time_s - _OPEN_BEFORE_S and span_s[0] < sound.last_s + _OPEN_AFTER_S
+            if not sound.is_sampled
         ]
         num_hearers = {sound.number: len(sound.direct) for sound in reopened}
         if reopened := [sound for sound in reopened if self._reopen(patch, sound, now_s)]:
@@ -151,6 +163,37 @@ class Estimator:
             self.detections.date(self.receipts)
             self.detections.examine_again(since_s, math.inf)
         return since_s < math.inf
+
+    def _sample(
+        self, patch: Patch, span_s: tuple[float, float], now_s: float, effort: Effort
+    ) -> list[Sound] | None:
+        """Return some sounds of about this span if the patch is crowded then, or else None."""
+        options = self.belief.options
+        from_s, until_s = span_s[0] - options.crowds.before_s, span_s[1] + options.search.latest_s
+        count = int(np.isin(self.detections.between(from_s, until_s)["array"], patch.arrays).sum())
+        if not self.crowds.may_hold(patch.arrays, count, now_s):
+            return None
+        window = self.detections.window(patch.arrays, from_s, until_s, span_s[0], now_s)
+        return self.crowds.hear(patch.belief, window, self.told_speed_mps, effort)
+
+    def _take_lesson(self, patch: Patch, sounds: list[Sound], effort: Effort) -> bool:
+        """Fit a crowd's sounds together, and return whether there were any."""
+        if not sounds:
+            return False
+        belief = patch.belief
+        if faults.doubts_compasses(belief, sounds[0]):
+            faults.drop_untested_compasses(belief)
+        crowds.aim(belief, sounds)
+        self._add(belief, sounds)
+        learn_laws(belief, solve(belief, self.receipts, [(), sounds, ()], effort))
+        crowds.set_aside(belief, self.crowds.take_absent(), sounds[0].time_s)
+        self._settle(patch, sounds, effort)
+        return True
+
+    def _add(self, belief: Belief, sounds: list[Sound]) -> None:
+        for sound in sounds:
+            sound.number = self._last_number = self._last_number + 1
+        belief.sounds = sorted([*belief.sounds, *sounds], key=lambda each: each.time_s)
 
     def _propose(
         self, patch: Patch, window: Window, span_s: tuple[float, float], effort: Effort
@@ -204,8 +247,7 @@ class Estimator:
     def _try(self, patch: Patch, sound: Sound, now_s: float, effort: Effort) -> bool:
         """Fit a proposed sound with the patch, and return whether it is believed."""
         belief = patch.belief
-        sound.number = self._last_number = self._last_number + 1
-        belief.sounds = sorted([*belief.sounds, sound], key=lambda each: each.time_s)
+        self._add(belief, [sound])
         self._reopen(patch, sound, now_s)
         fit = solve(belief, self.receipts, [(), [sound], [sound]], effort)
         if sound.log_odds > 0 and self._reopen(patch, sound, now_s):

@@ -52,7 +52,7 @@ def solve(patch: Belief, receipts: Receipts, schedule: Sequence[Sequence[Sound]]
         cavities = leave_out(observations, linearised, covariance, options.reports)
         association = Association(patch, observations, linearised, cavities, state + step, covariance)
         for sound in sounds:
-            association.weigh(patch.sounds.index(sound))
+            association.weigh(patch.sounds.index(sound), effort)
         reweigh(observations, linearised, cavities, options)
         moves = step[: blocks.size].reshape(-1, TERMS)
         moves /= np.maximum(np.abs(moves[:, :3]).max(axis=1, keepdims=True) / options.patch.longest_step_m, 1)
@@ -62,7 +62,7 @@ def solve(patch: Belief, receipts: Receipts, schedule: Sequence[Sequence[Sound]]
         for sound, own in zip(patch.sounds, blocks[len(patch.placements) :], strict=True):
             sound.state = own
         effort.spend(Task.INVERT, len(state) ** 3)
-        effort.spend(Task.JOINT_SOUND, len(patch.sounds) / TERMS + 2 * len(sounds))
+        effort.spend(Task.JOINT_SOUND, len(patch.sounds) / TERMS + len(sounds))
     observations.store()
     patch.placements["variance"] = np.diag(covariance)[: blocks.size].reshape(-1, TERMS)[
         : len(patch.placements)

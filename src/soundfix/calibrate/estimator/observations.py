@@ -17,6 +17,7 @@ from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
 from soundfix.model.measurement import Sensing
+from soundfix.model.report import GUNSHOT_KIND
 from soundfix.model.tables import joined
 
 
@@ -44,7 +45,11 @@ class Observations:
         self._is_placed = placed = placement != NO_ROW
         self.candidates, self.sound, self.placement = self._all[placed], sound[placed], placement[placed]
         self.pair = np.unique(self.sound * len(patch.placements) + self.placement, return_inverse=True)[1]
-        self.clock_slopes, self._clock_noise_s2 = errors.slopes[placed], errors.noise_s2[placed]
+        blurs_s = patch.options.reports.blur_sigma_s * np.array(
+            [each.kind != GUNSHOT_KIND for each in sounds]
+        )
+        self.clock_slopes = errors.slopes[placed]
+        self._added_noise_s2 = errors.noise_s2[placed] + blurs_s[self.sound] ** 2
         clocks, clock = np.unique(errors.clock[placed], return_inverse=True)
         terms, num_blocks = errors.slopes.shape[1], len(patch.placements) + len(sounds)
         self.num_clock_terms = terms * len(clocks)
@@ -73,7 +78,7 @@ class Observations:
         residuals[:, AZIMUTH] = wrapped(residuals[:, AZIMUTH])
         slopes = np.concatenate([found.by_placement, found.by_sound, by_clock], axis=2)
         noise = report_noise(self._patch, found.range_m, self.candidates["count"], self.values[:, ELEVATION])
-        noise[:, TIME] += self._clock_noise_s2
+        noise[:, TIME] += self._added_noise_s2
         return Linearised(residuals * self.is_measured, slopes, noise, found.range_m)
 
     def add_to(self, information: Floats, gradient: Floats, linearised: Linearised) -> None:

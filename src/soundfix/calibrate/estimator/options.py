@@ -12,6 +12,8 @@ class ReportOptions:
 
     onset_sigma_s: float = 0.012
     least_onset_sigma_s: float = 0.006
+    blur_sigma_s: float = 0.01
+    """What a bang that is no shot adds to that, since its onset is less sharp."""
     azimuth_sigma_rad: float = 0.055
     """At the limit of earshot."""
     learned_log_sigma: float = 0.4
@@ -26,6 +28,9 @@ class ReportOptions:
     """Arrays are wider than they are tall, so elevations are worse than azimuths."""
     path_wind_share: float = 0.3
     """The wind along one path differs from the sound's mean wind by this share of its strength."""
+    detour_sigma_m: float = 3.0
+    """Trunks, rocks and walls beside a sound lengthen all the paths that leave it on one side. That moves it
+    by about so much for all its hearers alike, so no residual shows it and no number of them averages it."""
     right_label_share: float = 0.82
     direct_share: float = 0.9
     """Of the arrays that hear a sound, those that report its direct path."""
@@ -344,6 +349,38 @@ class GroupOptions:
 
 
 @dataclass(frozen=True, slots=True)
+class CrowdOptions:
+    """Ground where sounds overlap, and the lessons that are taken from it."""
+
+    before_s: float = 8.0
+    """A lesson begins so long before the reports that call for it."""
+    fewest_reports: int = 80
+    fewest_sounds: int = 4
+    fewest_hearers: int = 6
+    spot_m: float = 200.0
+    least_share: float = 0.25
+    """Ground is crowded if so many sounds with so many hearers, all so far apart, and the lesser ones
+    explain that share of its reports."""
+    retries_s: tuple[float, float] = (1.0, 60.0)
+    """Ground that proved not to be is left to the grid search for a time that doubles between these."""
+    crossing_s: float = 1.5
+    """Most of a sound's reports are made within this time."""
+    matched_share: float = 0.85
+    """Of the arrays that hear a sound, those that the locator matches with it."""
+    chance_share: float = 0.15
+    """An array that is away from its place is matched only so often as one that is there."""
+    proving_sounds: int = 3
+    turned_log_odds: float = 4.0
+    absent_log_odds: float = 12.0
+    """An array is matched by its times alone until so many sounds have borne out its heading, and again from
+    the first of these odds on its being away. If it then reaches the second, it is set aside."""
+    most_sounds: int = 15
+    rest_share: float = 0.25
+    rests_s: tuple[float, float] = (4.0, 60.0)
+    """Ground rests for that share of the time for which it has been crowded, within these limits."""
+
+
+@dataclass(frozen=True, slots=True)
 class PatchOptions:
     """The size of one joint fit, which bounds what a sound costs."""
 
@@ -405,5 +442,6 @@ class EstimatorOptions:
     rivals: RivalOptions = RivalOptions()
     faults: FaultOptions = FaultOptions()
     groups: GroupOptions = GroupOptions()
+    crowds: CrowdOptions = CrowdOptions()
     patch: PatchOptions = PatchOptions()
     schedule: ScheduleOptions = ScheduleOptions()

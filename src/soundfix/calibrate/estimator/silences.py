@@ -21,7 +21,7 @@ def set_absent_aside(belief: Belief, reboots: Table) -> bool:
     for sound in belief.sounds:
         is_direct = np.isin(own["array"], sound.direct["array"])
         since_s[is_direct] = np.maximum(since_s[is_direct], sound.last_s + options.ahead_s)
-    for sound in from_distinct_spots(belief.sounds, belief):
+    for sound in from_distinct_spots([each for each in belief.sounds if not each.is_sampled], belief):
         ranges_m = np.linalg.norm(own["state"][:, :3] - sound.state[:3], axis=1)
         here = (
             detection(ranges_m, sound.half_range_m, VAGUE_FADE) * (1 - options.shadowed_share)

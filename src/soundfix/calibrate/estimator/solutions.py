@@ -18,10 +18,11 @@ def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s:
     for sound in belief.sounds[-options.most_solutions :]:
         direct = sound.direct
         # Until the locator has finished with a sound, its next line would replace the solution.
-        if not options.solved_after_s < now_s - sound.last_s < options.solved_until_s or not len(direct):
+        is_due = options.solved_after_s < now_s - sound.last_s < options.solved_until_s
+        if not is_due or sound.is_sampled or not len(direct):
             continue
         doubt_m2 = doubts_m2[belief.rows_at(direct["array"], sound.time_s)].mean(axis=0)
-        (xx, xy), (_, yy) = ellipse_covariance_m2(sound, belief.options.association) + doubt_m2
+        (xx, xy), (_, yy) = ellipse_covariance_m2(sound, belief.options) + doubt_m2
         # Where detectors are known to fire twice, only the locator may call a close follower a shot.
         is_close = np.diff(sound.gaps_s, prepend=-np.inf) < belief.options.clutter.retrigger_s
         is_offered = ~(is_close & bool(belief.learned.retriggers_s))

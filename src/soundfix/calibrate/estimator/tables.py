@@ -51,6 +51,7 @@ def placements_of(belief: Belief, regions: Ints) -> Table:
     placements["heading_sigma_rad"] = np.where(is_aimed, sigmas[:, HEADING], UNKNOWN_HEADING_RAD)
     bias_m2 = shared_variance_m2(SIGMAS_68 * ties["prior_sigma_m"], ties["prior_sigma_m"] ** -2.0) * np.eye(2)
     bending_m2 = belief.options.patch.shared_margin * positive_part(own["shared_m2"] - bias_m2)
+    bending_m2 += positive_part(belief.options.reports.detour_sigma_m**2 * np.eye(2) - bias_m2 - bending_m2)
     placements["bending_covariance_m2"], placements["shared_covariance_m2"] = bending_m2, bending_m2 + bias_m2
     placements["provisional"], placements["num_observations"] = (
         _are_untested(own, _TESTING),

@@ -10,6 +10,7 @@ class Task(Enum):
 
     ROUND_ARRAY = 1e-5
     ASSOCIATE_REPORT = 2.2e-5
+    UNAIMED_REPORT = 6e-4  # what matching one costs besides, on times alone
     LEARN_REPORT = 5e-6
     TRIAL = 1.5e-6
     JOINT_SOUND = 3e-3
@@ -21,6 +22,7 @@ class Task(Enum):
     FIT_REPORT = 2.3e-5
     VOTE = 1.2e-8
     INVERT = 6e-11  # for each cube of a dense matrix's size
+    BEAM_STEP = 1e-6  # one hypothesis at one array
     SEARCH_PAIR = 6e-8  # one report against one cell or one other report
 
 

@@ -14,6 +14,7 @@ Its clocks are true or come from receipts, so a recording that has neither gets 
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.tied.coincidence import share_hearing_together
 from soundfix.calibrate.tied.contest import Contest
 from soundfix.calibrate.tied.handover import Places, handed_back
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
@@ -165,8 +167,8 @@ class SiteCalibrator:
         """
         # With true clocks the map from ties keeps up with a rush, so it need not give way early.
         if self._stays and not self._options.true_clocks and self._traffic.is_rushing(now_s):
-            counts = len(self._traffic.sounding(now_s)), len(_timed(self._from_sounds))
-            self._rush.note(now_s, *(count / len(self._stays) for count in counts))
+            mapped_share = len(_timed(self._from_sounds)) / len(self._stays)
+            self._rush.note(now_s, partial(self._hearing_share, now_s), mapped_share)
             # A map from ties that was still in force at a restart had been kept in spite of this rush.
             if self._tied_map and self._now_s == -math.inf:
                 self._rush.give_up()
@@ -178,6 +180,12 @@ class SiteCalibrator:
         if is_new:
             self._from_sounds, self._due_s = Calibration(), -math.inf
         self._busy_s = now_s
+
+    def _hearing_share(self, now_s: float, since_s: float) -> float:
+        """Return the share of the survey whose ground has had sounds, and not only strays, since a time."""
+        places = self._places.at(now_s, Calibration()).places
+        share = share_hearing_together(self._traffic.rushing(since_s, now_s), places)
+        return share * len(places) / len(self._stays)
 
     def _known_now(self, now_s: float) -> Known:
         """Return what the map from sounds starts from. It needs ties for most arrays, and many sounds."""

@@ -63,9 +63,10 @@ class Habits:
         sides = widened(self._arrays, max(len(self._arrays), int(stations["array"].max()) + 1))["sides"]
         stations["sensing"] = judge_sensing(sides[stations["array"]], stations["sensing"])
 
-    def count(self, now_s: float, num_strays: int, num_sounds: int) -> None:
+    def count(self, now_s: float, num_strays: float, num_sounds: float) -> None:
         """Note what the arrays have reported since the last count."""
-        passed_s = max(now_s - (self._counted_s or now_s), 0.0)
+        now_s = max(now_s, self._counted_s or now_s)
+        passed_s = now_s - (self._counted_s or now_s)
         fading = np.exp(-passed_s / _RATE_MEMORY_S)
         self._totals = fading * self._totals + np.array([num_strays, num_sounds]) / max(len(self._arrays), 1)
         self._span_s, self._counted_s = fading * self._span_s + _RATE_MEMORY_S * (1 - fading), now_s

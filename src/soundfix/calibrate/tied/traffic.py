@@ -122,6 +122,11 @@ class Traffic:
         is_fast = count > _RUSH_HZ * min(_RUSH_SPAN_S, now_s - self._first_s) * self.num_arrays
         return bool(is_fast and (count > _VOLLEY_REPORTS or self.is_busy(now_s)))
 
+    def rushing(self, since_s: float, now_s: float) -> Table:
+        """Return the last seconds' detections of a rush that was noticed at some time."""
+        reports = self._since(max(since_s, now_s - _RUSH_SPAN_S))
+        return np.asarray(reports[reports["kind"] != HEARTBEAT_KIND])
+
     def sounding(self, now_s: float) -> Ints:
         """Return the arrays that have reported a sound in the last minute."""
         return np.flatnonzero(self._sounded_s > now_s - _TALLY_S)

@@ -87,6 +87,8 @@ class Arbiter:
             return
         if not twins and self._is_mixture(proposal):
             return
+        if proposal.is_joint and self._would_break_up(proposal, twins):
+            return
         if swapped := self._swapped(proposal, twins):
             if rest := self._refit(sorted(set(proposal.report_ids) - swapped), proposal.sort):
                 self.offer(*in_place_of(proposal, rest))
@@ -181,6 +183,14 @@ class Arbiter:
         return 2 * sum(shared for rival, shared in claims if _outweighs(rival, proposal)) > len(
             proposal.report_ids
         )
+
+    def _would_break_up(self, proposal: Proposal, twins: list[Revision]) -> bool:
+        """Return whether revising a located line would take reports from other events.
+
+        Those are mostly its echoes, and a refit of what is left of them would find a false place.
+        """
+        located = [twin for twin in twins if twin.location.status == "located"]
+        return bool(located) and len(self._published.owning(proposal.report_ids)) > len(located)
 
     def _swapped(self, proposal: Proposal, twins: list[Revision]) -> set[int]:
         """Return its reports that are a second sound's, which rough clocks have let it take for the first's.

@@ -73,6 +73,15 @@ class Doubts:
             return MayBe.THUNDER
         if proposal.may_be:
             return proposal.may_be
+        # A joint solution sharpens a place. Only further reports can answer a doubt on what made the sound.
+        if (
+            proposal.is_joint
+            and old
+            and old.may_be
+            and old.ellipse
+            and len(new.report_ids) <= (old.heard_by or 0)
+        ):
+            return MayBe(old.may_be)
         is_quiet = solved.region_frames[proposal.region].by_receipts
         is_vague = is_quiet and line.ellipse and line.ellipse.semi_major_m > VAGUE_M
         if is_weak(proposal) or (is_vague and len(new.report_ids) <= _FEW_VAGUE_REPORTS):
