@@ -8,13 +8,14 @@ import math
 
 import numpy as np
 
-from soundfix.calibrate.estimator.laws import von_mises, wrapped
+from soundfix.calibrate.estimator.laws import von_mises
 from soundfix.calibrate.estimator.options import ClutterOptions
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import compiled
 from soundfix.model.report import GUNSHOT_KIND
 
 _MOST_EARLIER = 150  # Older reports add little to the rate of an array that makes so many.
+_FADED = 10.0  # A term that has fallen by this logarithm is left out.
 _LEAST_SILENT_SHARE = 1 / 8  # With fewer silent arrays, their share is too rough a measure.
 _LEAST_REPORTS_EACH = 2.0  # Each array makes about so many reports by the time that so few are silent.
 
@@ -64,15 +65,20 @@ def _excite(
     delays_s: Floats,
 ) -> None:
     share, variance = same_direction
+    peak, widest_rad = von_mises(0.0, variance), math.sqrt(2 * _FADED * variance)
     for row in rows:
         for earlier in range(row - 1, max(row - 1 - _MOST_EARLIER, -1), -1):
             if arrays[earlier] != arrays[row]:
                 break
             gap_s, turn_rad = times_s[row] - times_s[earlier], azimuths_rad[row] - azimuths_rad[earlier]
-            likeness = label_after[labels[earlier], labels[row]]
-            if not math.isnan(turn_rad):
-                likeness *= 1 - share + share * von_mises(turn_rad, variance)
+            likeness, turn_rad = label_after[labels[earlier], labels[row]], abs(turn_rad)
+            turn_rad = min(turn_rad, math.tau - turn_rad)
+            if turn_rad < widest_rad:
+                likeness *= 1 - share + share * peak * math.exp((math.cos(turn_rad) - 1) / variance)
+            elif not math.isnan(turn_rad):
+                likeness *= 1 - share
             for decay in range(len(decays)):
-                rates_hz[row] += likeness * decays[decay, 0] * math.exp(-gap_s / decays[decay, 1])
-            if gap_s < retrigger[0] and not abs(wrapped(turn_rad)) > retrigger[1]:
+                if gap_s < _FADED * decays[decay, 1]:
+                    rates_hz[row] += likeness * decays[decay, 0] * math.exp(-gap_s / decays[decay, 1])
+            if gap_s < retrigger[0] and not turn_rad > retrigger[1]:
                 delays_s[row] = min(delays_s[row], gap_s)

@@ -40,6 +40,7 @@ _ARRAY = np.dtype(
         ("until_s", "f8"),  # the end of its rest
         ("untried_s", "f8"),  # Until then, its ground is taken not to be crowded.
         ("retry_s", "f8"),  # the length of that wait, which doubles with each trial that fails
+        ("stirred_s", "f8"),  # when the first of those trials failed, or 0
         ("absence", "f8"),  # the log odds that it has been away from its place, since the likeliest time
         ("counted_s", "f8"),  # the time of the last sound that has counted toward that
         ("yields", "f8", 2),  # the strays and the sounds of its last lesson, for each report
@@ -78,8 +79,16 @@ class Crowds:
         """Return whether some arrays, with so many reports in a lesson's span, are worth a trial."""
         is_due = (self._of(arrays)["untried_s"] <= now_s).mean() > 1 / 2 and len(self.calibration.clocks) > 0
         if num_reports < self._options.fewest_reports:
-            self._arrays["from_s"][arrays] = 0.0
+            self._arrays[["from_s", "retry_s", "stirred_s"]][arrays] = 0.0
         return bool(is_due) and num_reports >= self._options.fewest_reports
+
+    def may_be_beginning(self, arrays: Ints, time_s: float, now_s: float) -> bool:
+        """Return whether the reports of a time should wait, since it is too soon to tell if they are a crowd's.
+
+        After a silence all reports are surprising, so a search would take a crowd's for one sound's.
+        """
+        stirred_s = float(self._of(arrays)["stirred_s"].max(initial=0.0))
+        return now_s < min(stirred_s, time_s + self._options.before_s) + self._options.before_s
 
     def hear(
         self, patch: Belief, window: Window, told_speed_mps: float, effort: Effort
@@ -95,6 +104,8 @@ class Crowds:
         ):
             retry_s = np.clip(2 * np.median(self._arrays["retry_s"][arrays]), *options.retries_s)
             self._arrays[["from_s", "untried_s", "retry_s"]][arrays] = 0.0, now_s + retry_s, retry_s
+            stirred_s = self._arrays["stirred_s"][arrays]
+            self._arrays["stirred_s"][arrays] = stirred_s[stirred_s > 0].min(initial=now_s)
             return None
         # A saw's onset is too blurred to learn from.
         is_sure = is_ample & np.isin(heard.sounds["time_s"], heard.trusted().sounds["time_s"])
@@ -163,7 +174,8 @@ class Crowds:
         own, matches = self._of(arrays), matches[np.isin(heard.reports["array"], arrays)]
         own["from_s"] = np.where(own["from_s"] > 0, own["from_s"], now_s)
         rest_s = options.rest_share * (now_s - np.median(own["from_s"]))
-        own["until_s"], own["untried_s"], own["retry_s"] = now_s + np.clip(rest_s, *options.rests_s), 0.0, 0.0
+        own["until_s"] = now_s + np.clip(rest_s, *options.rests_s)
+        own[["untried_s", "retry_s", "stirred_s"]] = 0.0
         is_stray = (matches["sound"] == NO_ROW) & ~matches["lasting"] & ~matches["echo"]
         own["yields"] = is_stray.mean(), len(heard.sounds) / len(heard.reports)
         self._arrays[arrays] = own

@@ -64,22 +64,14 @@ class Estimator:
         spent_s, most_s = effort.spent_s, effort.spent_s + min(self._budget_s, options.round_budget_s)
         detections.date(self.receipts)
         due = detections.due(now_s)
-        is_resting = self.crowds.are_resting(detections.rows["array"][due], now_s)
-        detections.mark_examined(due[is_resting])
-        due = due[~is_resting]
+        arrays = detections.rows["array"][due]
+        is_passed = self.crowds.are_resting(arrays, now_s) | np.isin(arrays, self.held)
+        detections.mark_examined(due[is_passed])
+        due = due[~is_passed]
         times_s, first = detections.rows["time_s"][due], 0
         while first < len(due) and effort.spent_s < most_s and not self.is_mirrored:
             stop = int(times_s.searchsorted(times_s[first] + options.group_s))
-            seeds, is_left = detections.rows[due[first:stop]], np.ones(stop - first, bool)
-            detections.mark_examined(due[first:stop])
-            for centre_m, is_own in self._neighbourhoods(seeds, now_s):
-                if effort.spent_s >= most_s:
-                    detections.mark_unexamined(due[first:stop][is_left])
-                    break
-                self.refresh(effort)
-                first_s, last_s = seeds["time_s"][is_own][[0, -1]].tolist()
-                has_learned |= self._examine(centre_m, (first_s, last_s), now_s, effort)
-                is_left &= ~is_own
+            has_learned |= self._examine_group(due[first:stop], most_s, now_s, effort)
             first = stop
         self._budget_s -= effort.spent_s - spent_s
         return has_learned
@@ -99,11 +91,29 @@ class Estimator:
         )
         return Patch(self.belief, centre_m, unplaced.astype(np.int64))
 
+    def _examine_group(self, rows: Ints, most_s: float, now_s: float, effort: Effort) -> bool:
+        """Examine some detections of one moment, ground by ground, until the effort reaches `most_s`."""
+        detections, has_learned = self.detections, False
+        seeds, is_left = detections.rows[rows], np.ones(len(rows), bool)
+        detections.mark_examined(rows)
+        for centre_m, is_own in self._neighbourhoods(seeds, now_s):
+            if effort.spent_s >= most_s:
+                detections.mark_unexamined(rows[is_left])
+                break
+            self.refresh(effort)
+            patch, is_left = self._patch(centre_m), is_left & ~is_own
+            first_s, last_s = seeds["time_s"][is_own][[0, -1]].tolist()
+            if (sampled := self._sample(patch, (first_s, last_s), now_s, effort)) is not None:
+                has_learned |= self._take_lesson(patch, sampled, effort)
+            elif self.crowds.may_be_beginning(patch.arrays, first_s, now_s):
+                detections.mark_unexamined(rows[is_own])
+            else:
+                has_learned |= self._examine(patch, (first_s, last_s), now_s, effort)
+        return has_learned
+
     def _neighbourhoods(self, seeds: Table, now_s: float) -> Iterator[tuple[Floats, Mask]]:
         """Yield the middle of each cluster of reporting arrays that holds a seed, and its seeds."""
         belief, options = self.belief, self.belief.options
-        if not len(seeds := seeds[~np.isin(seeds["array"], self.held)]):
-            return
         first_s, last_s = seeds["time_s"][[0, -1]].tolist()
         around = self.detections.between(first_s - options.search.latest_s, last_s + options.search.latest_s)
         if len(arrays := np.unique(around["array"])) < options.association.fewest_hearers:
@@ -120,11 +130,9 @@ class Estimator:
                 yield places_m[cluster].mean(axis=0), is_one_patch | np.isin(seeds["array"], arrays[cluster])
             sizes[slice(None) if is_one_patch else cluster] = 0
 
-    def _examine(self, centre_m: Floats, span_s: tuple[float, float], now_s: float, effort: Effort) -> bool:
+    def _examine(self, patch: Patch, span_s: tuple[float, float], now_s: float, effort: Effort) -> bool:
         """Give the reports of a span to the sounds that they may be of, and then seek new sounds in them."""
-        patch, has_learned, options = self._patch(centre_m), False, self.belief.options
-        if (sampled := self._sample(patch, span_s, now_s, effort)) is not None:
-            return self._take_lesson(patch, sampled, effort)
+        centre_m, has_learned, options = patch.centre_m, False, self.belief.options
         reopened = [
             sound
             for sound in patch.belief.sounds

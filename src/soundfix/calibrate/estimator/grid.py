@@ -7,7 +7,7 @@ import numpy as np
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
-from soundfix.calibrate.estimator.laws import VAGUE_FADE, bearing_ratio, detection
+from soundfix.calibrate.estimator.laws import VAGUE_FADE, WILD_SHARE, bearing_ratio, detection
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.jit import compiled
 
@@ -29,6 +29,7 @@ CELL_SIGMA_M = 14.0
 """A sound is about so far from the middle of its cell, on each axis."""
 
 _FARTHEST_HALF_RANGES = 1.7
+_WILD_EXPONENT = 9.0  # A bearing whose density is lower than its peak by this logarithm is just wild.
 _LEAST_RATIO = 0.3  # A report whose best likelihood ratio is lower adds next to nothing.
 _SOFT_FROM, _SOFT_UNTIL, _SOFT_CURVE = -1.5, 2.0, 0.16  # Between those, a parabola stands for log(1 + e^v).
 
@@ -104,20 +105,33 @@ def _scan(
     steps: Floats,
 ) -> None:
     totals, bests, owners = np.zeros(count), np.zeros(count), np.zeros(count, np.int64)
+    bearings_rad = arrivals["bearing_rad"]
+    cosines, sines, range_m, x_m, y_m, odds = np.cos(bearings_rad), np.sin(bearings_rad), 0.0, 0.0, 0.0, 0.0
     for cell in range(len(cells_m)):
         totals[:], owners[:] = 0.0, -1
         for row in range(len(arrivals)):
             arrival = arrivals[row]
-            here = arrival["position_m"]
-            x_m, y_m, z_m = cells_m[cell, 0] - here[0], cells_m[cell, 1] - here[1], cells_m[cell, 2] - here[2]
-            range_m = math.sqrt(x_m * x_m + y_m * y_m + z_m * z_m) + 1
-            if range_m > _FARTHEST_HALF_RANGES * air.half_range_m:
+            if not row or arrival["array"] != arrivals[row - 1]["array"]:
+                here = arrival["position_m"]
+                x_m, y_m, z_m = (
+                    cells_m[cell, 0] - here[0],
+                    cells_m[cell, 1] - here[1],
+                    cells_m[cell, 2] - here[2],
+                )
+                range_m, odds = math.sqrt(x_m * x_m + y_m * y_m + z_m * z_m) + 1, 0.0
+                if range_m < _FARTHEST_HALF_RANGES * air.half_range_m:
+                    heard = detection(range_m, air.half_range_m, VAGUE_FADE)
+                    odds = heard / (1 - heard) / math.sqrt(math.tau)
+            if not odds:
                 continue
-            heard = detection(range_m, air.half_range_m, VAGUE_FADE)
-            peak = arrival["gain_s"] * heard / (1 - heard) / (math.sqrt(math.tau) * arrival["sigma_s"])
+            peak = arrival["gain_s"] * odds / arrival["sigma_s"]
             if peak > _LEAST_RATIO**2 and arrival["bearing_variance"] < math.inf:
                 variance = arrival["bearing_variance"] + (CELL_SIGMA_M / range_m) ** 2
-                peak *= bearing_ratio(math.atan2(y_m, x_m) - arrival["bearing_rad"], variance)
+                along_m = x_m * cosines[row] + y_m * sines[row]
+                if along_m < math.sqrt(x_m * x_m + y_m * y_m) * (1 - _WILD_EXPONENT * variance):
+                    peak *= WILD_SHARE
+                else:
+                    peak *= bearing_ratio(math.atan2(y_m, x_m) - arrival["bearing_rad"], variance)
             if peak < _LEAST_RATIO:
                 continue
             middle = (arrival["time_s"] - range_m / air.speed_mps - from_s) / step_s

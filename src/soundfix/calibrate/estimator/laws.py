@@ -20,8 +20,9 @@ MOST_DETECTED = 0.93
 """Even beside a sound, an array may be busy or masked."""
 SHARP_FADE, VAGUE_FADE = 0.1, 0.17
 """Detection fades over this share of the half range, for a sound of known loudness and for any sound."""
+WILD_SHARE = 0.1
+"""Of reports that nothing has checked, those that may point anywhere."""
 
-_WILD_SHARE = 0.1
 _STEEPEST_COSINE = 0.05
 
 
@@ -74,7 +75,7 @@ def heavy_von_mises(error_rad: Any, variance: Any) -> Any:
 @inlined
 def bearing_ratio(error_rad: Any, variance: Any) -> Any:
     """Like `von_mises`, for a report that nothing has checked, and whose direction may be wild."""
-    return _WILD_SHARE + (1 - _WILD_SHARE) * von_mises(error_rad, variance)
+    return WILD_SHARE + (1 - WILD_SHARE) * von_mises(error_rad, variance)
 
 
 @inlined

@@ -354,7 +354,7 @@ class CrowdOptions:
 
     before_s: float = 8.0
     """A lesson begins so long before the reports that call for it."""
-    fewest_reports: int = 80
+    fewest_reports: int = 60
     fewest_sounds: int = 4
     fewest_hearers: int = 6
     spot_m: float = 200.0

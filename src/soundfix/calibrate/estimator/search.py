@@ -86,6 +86,7 @@ class Search:
         ):
             return None
         arrivals = arrivals_of(belief, rows, belief.placements[placement[is_used]], gains_s, self._receipts)
+        effort.spend(Task.FIT_REPORT, len(window.rows))
         air = grid.Air(expected_speed_mps(belief, told.speed_mps), told.half_range_m)
         self._lay_grid(patch, window, span_s[0], air.half_range_m)
         usual = math.exp(options.log_rate(kind))
