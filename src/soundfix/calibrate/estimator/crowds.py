@@ -31,6 +31,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
+from soundfix.model.noise import Noise
 from soundfix.model.report import CHAINSAW_KIND, REPORT
 from soundfix.model.tables import equal_pairs, recast, widened
 
@@ -48,6 +49,7 @@ _ARRAY = np.dtype(
 )
 _FIRST_SIGMAS = (0.04, 0.1)  # of a time and an azimuth, with which they enter the first fit
 _FIRST_CHANCE = 0.9
+_RATES = ("clutter_hz", "forerunner_hz", "sounds_hz_per_km2")
 _AGREEING_RATIO = 2.0
 _SAME_SOUND_S = 0.1  # Lessons overlap, and two date one sound within this.
 
@@ -83,7 +85,7 @@ class Crowds:
         return bool(is_due) and num_reports >= self._options.fewest_reports
 
     def may_be_beginning(self, arrays: Ints, time_s: float, now_s: float) -> bool:
-        """Return whether the reports of a time should wait, since it is too soon to tell if they are a crowd's.
+        """Return whether the reports of a time should wait, since they may yet prove a crowd's.
 
         After a silence all reports are surprising, so a search would take a crowd's for one sound's.
         """
@@ -130,7 +132,11 @@ class Crowds:
         return np.asarray(self._arrays[arrays])
 
     def _associate(self, reports: Table, now_s: float, effort: Effort) -> Lesson:
-        working_map = WorkingMap.resume(self.calibration)
+        # The rates of a quiet site would make a crowd pass for one sound and a noise.
+        noise, busy = self.calibration.noise, Noise()
+        rates = {name: max(getattr(noise, name), getattr(busy, name)) for name in _RATES}
+        calibration = replace(self.calibration, noise=replace(noise, **rates))
+        working_map = WorkingMap.resume(calibration)
         # A heading that few sounds have borne out may be wrong, and would keep all others from showing it.
         is_unaimed = working_map.placements["num_observations"] < self._options.proving_sounds
         is_unaimed |= self._of(working_map.placements["array"])["absence"] >= self._options.turned_log_odds
@@ -140,7 +146,7 @@ class Crowds:
         aimed = working_map.placements["array"][~is_unaimed]
         effort.spend(Task.UNAIMED_REPORT, np.isin(reports["array"], aimed, invert=True).sum())
         effort.spend(Task.ROUND_ARRAY, len(working_map.placements))
-        return Lesson(Association.of(reports, working_map, effort), self.calibration)
+        return Lesson(Association.of(reports, working_map, effort), calibration)
 
     def _count_absences(self, patch: Belief, window: Window, heard: Association, rows: Ints) -> None:
         """Weigh each array's being at its place against its matching the sounds round it only by chance."""

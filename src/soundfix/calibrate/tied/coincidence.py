@@ -12,7 +12,7 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.model.tables import find_rows
 
 _STEP_S = 0.25
-# A sound reaches neighbours within about the first time. A shower waxes and wanes more slowly than the second.
+# A sound reaches neighbours within about the first time. A shower changes more slowly than the second.
 _TOGETHER_S, _SLOW_S = 0.4, 1.5
 _LATE_S = 1.0  # The reports of the last so long have yet to come.
 _NEIGHBOURS, _GROUND = 5, 16  # Each array is compared with so many, and so many pool their results.

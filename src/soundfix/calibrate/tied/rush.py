@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 
 _WAIT_S = 120.0  # A rush that has given no map in this time is of sounds that give none, such as birds.
-# Within each of these times of being noticed, even an uneven rush of sounds shows on that share of the ground.
+# Within each of these times of being noticed, even an uneven rush of sounds shows on so much ground.
 _WIDENING = ((6.0, 0.5), (14.0, 0.8))
 _LINKED_S = 90.0  # By then linking has given a first map, even where the vote on headings has failed.
 # A map with under the first share of the survey has stalled if it has not gained the second in this time.
