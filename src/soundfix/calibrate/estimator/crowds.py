@@ -97,7 +97,7 @@ class Crowds:
     ) -> list[Sound] | None:
         """Return a lesson's sounds, which have no numbers yet, or None if the window is not crowded."""
         options, now_s, arrays = self._options, window.now_s, np.unique(window.rows["array"])
-        lesson = self._associate(recast(window.rows, REPORT), now_s, effort)
+        lesson = self._associate(patch, recast(window.rows, REPORT), now_s, effort)
         heard, is_ample = lesson.heard, lesson.heard.sounds["support"] >= options.fewest_hearers
         is_explained = (heard.matches["sound"] != NO_ROW).mean() >= options.least_share
         if (
@@ -131,19 +131,29 @@ class Crowds:
             self._arrays = widened(self._arrays, count)
         return np.asarray(self._arrays[arrays])
 
-    def _associate(self, reports: Table, now_s: float, effort: Effort) -> Lesson:
+    def _are_proven(self, placements: Table, count: str) -> Mask:
+        """Return the placements that have enough reports by one of their counts, and go on being matched."""
+        is_matched = self._of(placements["array"])["absence"] < self._options.turned_log_odds
+        return np.asarray(is_matched & (placements[count] >= self._options.proving_sounds))
+
+    def _associate(self, patch: Belief, reports: Table, now_s: float, effort: Effort) -> Lesson:
         # The rates of a quiet site would make a crowd pass for one sound and a noise.
         noise, busy = self.calibration.noise, Noise()
         rates = {name: max(getattr(noise, name), getattr(busy, name)) for name in _RATES}
         calibration = replace(self.calibration, noise=replace(noise, **rates))
         working_map = WorkingMap.resume(calibration)
-        # A heading that few sounds have borne out may be wrong, and would keep all others from showing it.
-        is_unaimed = working_map.placements["num_observations"] < self._options.proving_sounds
-        is_unaimed |= self._of(working_map.placements["array"])["absence"] >= self._options.turned_log_odds
+        # A heading or a lag that few sounds have borne out may be wrong, and keep others from showing it.
+        aimed, timed = (
+            patch.placements["array"][self._are_proven(patch.placements, count)]
+            for count in ("num_aimed", "num_direct")
+        )
+        is_unaimed = np.isin(working_map.placements["array"], aimed, invert=True)
         working_map.restate_placements(is_unaimed, heading_sigma_rad=UNKNOWN_HEADING_RAD)
-        if not self.calibration.frames[0].by_receipts:
+        is_untimed = np.isin(working_map.clocks["array"], timed, invert=True)
+        sigmas_s = working_map.clocks["offset_sigma_s"][is_untimed].clip(patch.lag_sigma_s)
+        working_map.restate_clocks(is_untimed, offset_sigma_s=sigmas_s)
+        if patch.true_clocks:
             working_map.restate_clocks(slice(None), reference_array_time_s=now_s, updated_array_time_s=now_s)
-        aimed = working_map.placements["array"][~is_unaimed]
         effort.spend(Task.UNAIMED_REPORT, np.isin(reports["array"], aimed, invert=True).sum())
         effort.spend(Task.ROUND_ARRAY, len(working_map.placements))
         return Lesson(Association.of(reports, working_map, effort), calibration)
@@ -154,10 +164,8 @@ class Crowds:
         placements = patch.rows_at(window.listening, float(times_s.max()))
         arrays, placements = window.listening[placements != NO_ROW], placements[placements != NO_ROW]
         own, places_m = self._of(arrays), patch.placements["state"][placements, :2]
-        # An array that was matched by a wrong heading is not away, so it must first be tried without.
-        is_aimed = (patch.placements["num_aimed"][placements] >= options.proving_sounds) & (
-            own["absence"] < options.turned_log_odds
-        )
+        # An array that misses for a wrong heading or lag is not away, so it must first be tried without.
+        is_proven = self._are_proven(patch.placements[placements], "num_direct")
         for row in rows.tolist():
             is_own, sound = heard.matches["sound"] == row, heard.sounds[row]
             ranges_m = np.linalg.norm(places_m - sound["position_m"][:2], axis=1)
@@ -170,7 +178,7 @@ class Crowds:
             is_new = own["counted_s"] < sound["time_s"] - _SAME_SOUND_S
             own["absence"] = (own["absence"] + is_new * np.log(ratios)).clip(0)
             own["counted_s"][is_new] = sound["time_s"]
-        own["absence"][is_aimed] = own["absence"][is_aimed].clip(max=options.turned_log_odds)
+        own["absence"][is_proven] = own["absence"][is_proven].clip(max=options.turned_log_odds)
         self._arrays[arrays] = own
 
     def _note(self, heard: Association, now_s: float) -> None:

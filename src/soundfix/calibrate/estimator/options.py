@@ -372,7 +372,7 @@ class CrowdOptions:
     proving_sounds: int = 3
     turned_log_odds: float = 4.0
     absent_log_odds: float = 12.0
-    """An array is matched by its times alone until so many sounds have borne out its heading, and again from
+    """An array is matched with no heading and a vague lag until so many sounds have borne those out, and from
     the first of these odds on its being away. If it then reaches the second, it is set aside."""
     most_sounds: int = 15
     rest_share: float = 0.25
