@@ -24,12 +24,13 @@ from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.rest import Rest
 from soundfix.store.retention import Horizon
 from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.versions import NewerFormat
 
 _QUICK_BYTES = 128 * 2**20  # A larger file is first copied while the node serves, and not before.
 _SPACE_NEEDED = 2  # With less free space than so many copies take, reports have the better claim to it.
 _LOOK_S, _RESTING_LOOK_S = 1.0, 60.0
 _RETRY_S = 600.0  # A copy that fails has cost as much as one that works.
-_FAULTS = (OSError, sqlite3.Error, ArchiveDamaged)
+_FAULTS = (OSError, sqlite3.Error, ArchiveDamaged, NewerFormat)  # The last may be damage to a header.
 
 _logger = logging.getLogger(__name__)
 
