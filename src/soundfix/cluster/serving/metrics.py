@@ -74,8 +74,7 @@ class Metrics:
         self.refusals = self._count("refusals", "Requests that were told to come back later", "cause")
         self.ignored = self._count("ignored_reports", "Reports that live locating passed over", "cause")
         self.lines = self._tally("lines", "Lines of the feed", "status")
-        self.records = self._tally("log_records", "Records applied", "kind", "outcome", spell=_record_labels)
-        """By a record's type, and whether it was taken."""
+        self._records = self._tally("log_records", "Records applied", "kind", "outcome", spell=_record_labels)
         self.relayed = self._tally(
             "relayed_records", "Records passed to the node that gathers them", "outcome"
         )
@@ -83,6 +82,10 @@ class Metrics:
         self.restarts = self._count("worker_restarts", "Times that a child process ended", "worker")
         self.crashes: dict[str, float] = {}
         """By kind of child process: the Unix time of its last crash."""
+
+    def count_record(self, record: object, is_taken: bool) -> None:
+        """Count a record that has been applied."""
+        self._records[type(record), is_taken] += 1
 
     def note_ending(self, worker: str, *, crashed: bool) -> None:
         """Count the ending of a child process."""

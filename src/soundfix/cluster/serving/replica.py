@@ -183,7 +183,7 @@ class Replica:
             self.archiver.note(position, len(data))
         for place, record in enumerate(records):
             outcome = self._step(self.ledger.apply, position, record, data, place)
-            self._metrics.records[type(record), outcome.taken] += 1
+            self._metrics.count_record(record, outcome.taken)
             for observe in self.observers:
                 observe(record, outcome)
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None
