@@ -48,9 +48,23 @@ Replaying 150 s of an uneven Fernmoor from nothing, the searches took 0.55 s of 
 - That a clock's step could not pass for a further shot. It does, once the copy has been merged, unless receipts are compared with the shot's own.
 - That the events which list part of a backlog are all that explain it. A shot that was located on time lists none, so its late reports passed for a further shot.
 
+## A second pass
+
+| What went wrong | Cause | Remedy | Gain |
+|---|---|---|---|
+| A shot that only a backlog held got no line beside a located one. | The first search dropped it for its neighbour. The account then took its late receipts for a step of clocks. | `is_another_sound` judges it by its dated time and its ground. What keeps step with the neighbour's spot is still dropped. The line says `may_repeat`. | 6 of 6 scripted cases get a line, where none did. The neighbour's own late reports get none in 6 of 6. |
+| One span was searched every 25 to 45 s. | Each epoch had a copy located and merged again, and each merge freed its reports. | A merged copy's reports are searched once. | 4 searches became 1. |
+| Retriggers passed for a sure further shot. | Four of a dozen gaps with a sigma of 15% often agree to 20 ms, and half of their levels may be loud. | All the tails of about that gap are weighed, as a shot's and as retriggers. | On ten worlds, spare events fell from 11 to 7 in 212 shots, and most of the rest say `may_repeat`. |
+| Drizzle hid shots. | The scan did not use elevations. Rain comes from all heights. | They are weighed against the noise's own, so they count for nothing beside a noise that is level. | Of 36 shots, those with no line fell from 8 to 4 with ties, and from 22 to 19 without. |
+| A busy site searched its stragglers. | Only the prompt detections of busy arrays were dropped. The search read the events of all their times, in the holder. | Their late ones are dropped too. | 3 s of a replay of 2,000 arrays. |
+
+All these worlds also served for tuning. The first form of the test on tails used the chosen gap and a fixed window. Automatic fire has tails at one and two rounds' gaps, so it
+lost 6 more of 520 rounds. The final form loses one more than before, and none more of 137 shots of deaf volleys, or of 95 of two guns.
+
 ## What is left
 
-- Drizzle and a chorus hide as many shots as before: a quarter with ties, and two thirds without.
+- With no ties, drizzle of 10 to 17 drops a second still hides three shots in four. Their log odds are 2 to 13, and half an hour of the drizzle alone reached 10 to 12.
+- A rifle's cracks at arrays that its line lacks can get a spare event, which says `may_repeat` and wakes nobody. That was 2 of 91 shots.
 - A second gun that is fainter, and fires within a second, leaves the same reports as echoes do: one late report at some arrays, from another side.
 - A `delayed` event stands for all the rounds that were left over, so the count is a least one.
 - On a site of over ten detections a second, nothing is sought beside a located shot.

@@ -28,7 +28,7 @@ The search alone ran on four worlds of each kind, with 56 shots moved into or ju
 
 With no shots, the scan made no line in 24 worlds each of rain, chorus, helicopter, thunder and a drifting storm, with places. Thunder had made 3, until a shot had to beat the odds of the other labels at its moment.
 
-- **Open.** From about 0.6 detections a second at each array, a usual shot is no likelier than the best of ten days of rain. That case is an expected failure.
+- **Open.** From about 0.6 detections a second at each array, a usual shot is no likelier than the best of ten days of rain. Its test passes since [elevations are weighed too](../the-last-account.md#a-second-pass), but only with ties.
 - **A cost.** In drizzle, loud shots 4 km outside a site got 16 `delayed` lines with an area on the site, in three worlds of an independent test (by a model). They had got 6.
   Asking whether a scanned burst is from afar took one world only from 8 to 7, and was not kept. It is an expected failure.
 - **A changed test.** The test of a shot in rain gave each array one clock for its strays, and another for the shot that was up to 3 s away. Both now use one clock. The shot and the rain are the same. The old input still fails, and is kept as an expected failure.

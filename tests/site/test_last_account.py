@@ -5,14 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from soundfix.connectors.alert import Alert
-from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND, Names, Roster
+from soundfix.model.report import CHAINSAW_KIND, HEARTBEAT_KIND, OTHER_KIND, Names, Roster
 from soundfix.site.feed import unplaced
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import NEW, QUIET
 from tests.support.locate.crowds import CAMP_M, camp
 from tests.support.locate.forest import START_S, changed, drone, hear, numbered
 from tests.support.locate.volleys import delayed
-from tests.support.site.lost_sounds import beating
+from tests.support.site.lost_sounds import beating, wrong_map
 from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.support.site.unplaced import NO_MAP, ORIGIN, stage_of, strays
 
@@ -158,3 +158,62 @@ def test_shots_beyond_the_allowance_of_alerts_wait_their_turn():
     stage = stage_of(reports := shots(*np.arange(60.0, 860.0, 32.0), count=20))
     stage.until(2400, step_s=1.0)
     assert listed(stage, reports) == len(reports)
+
+
+EAST = np.flatnonzero(GROVE.placements["position_m"][:, 0] > 0)
+
+
+def with_the_east_cut_off(*sounds, calibration):
+    """The eastern arrays deliver nothing from 100 s until 400 s."""
+    reports = numbered(heartbeats(np.arange(0.0, 700.0, 30.0)), *sounds)
+    is_beat = reports["kind"] == HEARTBEAT_KIND
+    reports["array_time_s"][is_beat] += GROVE.clocks["offset_s"][reports["array"][is_beat]]
+    is_held = np.isin(reports["array"], EAST) & (reports["received_s"] > START_S + 100)
+    stage = Stage(reports[~is_held], held_until(reports[is_held], 400), calibration=calibration)
+    stage.until(600, step_s=0.5)
+    return stage
+
+
+@pytest.mark.parametrize("after_s", [-3.0, -0.5, 0.0, 1.0, 2.5, 5.0])
+def test_a_backlog_s_shot_that_cannot_be_located_gets_a_line_beside_one_that_was(after_s):
+    first, second = hear(GROVE, -500.0, 0.0, 200.0, 12), hear(GROVE, 750.0, 100.0, 200.0 + after_s, 9)
+    assert np.isin(second["array"], EAST).all()
+    stage = with_the_east_cut_off(first, second, calibration=wrong_map(EAST))
+    (line,) = stage.standing("delayed")
+    assert stage.times_s() == [200.0] and listed(stage, second) >= 7
+    assert line.time_earliest <= START_S + 200 + after_s <= line.time_latest
+
+
+@pytest.mark.parametrize("step_s", [0.0, 1.0, 3.0])
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_a_located_shot_s_own_reports_in_a_backlog_get_no_line(is_wrong, step_s):
+    shot = hear(GROVE, -100.0, 0.0, 200.0, 24)
+    calibration = wrong_map(EAST) if is_wrong else changed(GROVE, "clocks")
+    calibration.clocks["offset_s"][EAST] += step_s
+    stage = with_the_east_cut_off(shot, calibration=calibration)
+    assert 200.0 in stage.times_s() and not stage.standing("delayed")
+
+
+def test_a_copy_that_is_located_and_merged_again_and_again_is_searched_once(monkeypatch):
+    searches, search = [], unplaced.missed_bursts
+    monkeypatch.setattr(unplaced, "missed_bursts", lambda *given: searches.append(given[1]) or search(*given))
+    shot = hear(GROVE, *SPOTS_M[0], 100, 16)
+    shot["array_time_s"][::3] += 1.2
+    stage = beating(shot, calibration=GROVE)
+    for time_s in (160, 220, 280, 340):
+        stage.until(time_s)
+        stage.site._leader.backfill.owe_reports(stage.reports[stage.reports["kind"] != HEARTBEAT_KIND])
+    assert len(stage.standing("retracted")) >= 3
+    assert len([ids for ids in searches if ids and ids.start]) == 1
+
+
+def test_retriggers_that_are_by_chance_loud_or_even_are_never_surely_a_further_shot():
+    lines = []
+    for seed in range(20):
+        rng, shot = np.random.default_rng(seed), hear(GROVE, *SPOTS_M[seed % 4], 60.0, 14)
+        again = delayed(shot, 0.3 * rng.lognormal(0, 0.15, 14))
+        shot["level_db"], again["level_db"] = rng.normal(70, 4, 14), rng.normal(66, 4, 14)
+        stage = beating(shot, again[rng.random(14) < 0.8], calibration=NEW)
+        stage.until(90, step_s=0.5)
+        lines += stage.standing("delayed")
+    assert all(line.may_repeat for line in lines) and len(lines) <= 5

@@ -10,7 +10,7 @@ from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import CHAINSAW_KIND, OTHER_KIND
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import START_S, drone, hear
-from tests.support.open_bugs import open_bug, open_case
+from tests.support.open_bugs import open_bug
 from tests.support.site.lost_sounds import beating, regions, shot, wrong_map
 from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until, shots
 from tests.support.site.unplaced import NO_MAP, ORIGIN, stage_of, strays
@@ -229,9 +229,7 @@ def timed_truly(reports):
     return reports
 
 
-@pytest.mark.parametrize(
-    "per_s", [6.0, 15.0, open_case(30.0, reason="journal/bugs/noise-hides-an-unplaced-shot.md")]
-)
+@pytest.mark.parametrize("per_s", [6.0, 15.0, 30.0])
 def test_ties_show_a_shot_in_rain_from_all_sides_and_the_rain_gets_no_line(per_s):
     stage = stage_of(rain(per_s, 0, 200), timed_truly(shot(150.0, 16)), origin=ORIGIN)
     stage.until(200, step_s=1.0)

@@ -22,6 +22,7 @@ _FIT_COSINE = 0.9  # Its bearing must agree too, if that counts.
 _APART_S = 0.7  # Arrays on the far side of a map's edge hear its sounds up to this much later than the rest.
 _LOCATING_S = 3.5  # A younger report may be of a shot that is still to be published.
 _EARSHOT_QUANTILE = 0.9  # of the ranges of a line's own arrays
+_BEYOND_SHARE = 2 / 3  # of a burst's arrays; fewer stand so far out when they have heard a line's own sound
 
 
 class Dissent(NamedTuple):
@@ -56,6 +57,25 @@ def dissent(lines: list[tuple[Location, Table]], free: Table, epoch: Epoch, now_
     within, beyond = (np.setdiff1d(free["array"][chosen], agreeing) for chosen in (is_within, ~is_within))
     repeating = np.unique(free["array"][is_alike & ~is_tail & (free["received_s"] < now_s - _LOCATING_S)])
     return Dissent(agreeing, within, beyond, repeating)
+
+
+def is_another_sound(
+    lines: list[tuple[Location, Table]], late: Table, heard_s: float, epoch: Epoch, now_s: float
+) -> bool:
+    """Return whether a backlog's `REPORT` rows, whose median was heard at a time, are of none of some lines.
+
+    Their receipts say nothing. They must have been heard at another moment, or out of the lines' earshot.
+    Those that keep step with a line's spot may be its own, by clocks that are out.
+    """
+    is_apart = True
+    for line, own in lines:
+        late_s, slack_s, is_astray = arrivals(line, late, epoch)
+        if np.any(2 * ((np.abs(late_s[:, None] - late_s) < slack_s) & ~is_astray).sum(axis=1) > len(late)):
+            return False
+        own_s = np.fmin(own["received_s"], epoch.clock_index.read(own)[1])
+        is_apart &= abs(heard_s - float(np.median(own_s))) > 2 * _APART_S
+    beyond = dissent(lines, late, epoch, now_s).beyond
+    return is_apart or len(beyond) > _BEYOND_SHARE * len(np.unique(late["array"]))
 
 
 def arrivals(line: Location, reports: Table, epoch: Epoch) -> tuple[Floats, Floats, Mask]:

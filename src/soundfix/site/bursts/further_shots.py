@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import pdtrc
+from scipy.special import logsumexp, pdtrc
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.location import Location
@@ -31,6 +31,11 @@ _LEAST_TIMING = 2  # So many arrays that heard both shots rule out an error of t
 _LEAST_GAP_S = 0.06  # No gun fires faster.
 _FAINTER_DB = 3.0  # Retriggers and echoes are mostly fainter than their shot by more than this.
 _IN_STEP_SHARE = 0.8  # Their gaps are too rough for this share of the arrays to have the same.
+# The sigmas of a gap between shots, for sharp and for blunt detectors. That of a retrigger is a share of it.
+_SHOT_SIGMAS_S, _TAIL_SPREAD, _LEAST_TAIL_SIGMA_S = (0.005, 0.012), 0.16, 0.025
+_TAIL_SIGMAS, _NUM_GAPS = 2.5, 25  # Tails within so many sigmas are weighed, against so many true gaps.
+_FITTING_SHARE = 0.85  # of the reports with about one gap; the rest are echoes
+_SURE_NATS = 3.0  # With lower log odds against retriggers, a line says that it may repeat its shot.
 
 
 class Proof(IntEnum):
@@ -90,13 +95,15 @@ def further_shot(shots: Shots, free: Table, epoch: Epoch) -> Proof:
     heard = np.concatenate([free, *(own for _, own in shots)])
     rows, others = pairs_by_array(free["array"], heard["array"])
     gaps_s = free["array_time_s"][rows] - heard["array_time_s"][others]
-    is_tail = np.bincount(rows[(gaps_s > 0) & (gaps_s < TAIL_S)], minlength=len(free)) > 0
+    tails_s = np.full(len(free), np.inf)
+    np.minimum.at(tails_s, rows[follows := (gaps_s > 0) & (gaps_s < TAIL_S)], gaps_s[follows])
+    is_tail = np.isfinite(tails_s)
     # The map is too vague to vouch for a report that has another label, follows another, or is of thunder.
     listed = set(heard["array"][len(free) :].tolist())
     is_calm = len(set(free["array"].tolist()) - listed) <= len(listed)
     is_vouched = (free["kind"] == GUNSHOT_KIND) & ~is_tail & is_calm
     proof = max(
-        _common_gap(each, free["array"], is_spare & (each.is_listed | is_vouched), is_tail)
+        _common_gap(each, free["array"], is_spare & (each.is_listed | is_vouched), tails_s)
         for each in timings
     )
     return proof or Proof(_is_another_gun(shots, free, epoch))
@@ -109,28 +116,52 @@ def _is_another_gun(shots: Shots, free: Table, epoch: Epoch) -> bool:
     return place_m is not None and all(abs(place_m - each) > _APART_M for each in places_m)
 
 
-def _common_gap(timing: _Timing, arrays: Ints, is_spare: Mask, is_tail: Mask) -> Proof:
-    """A report in another's tail counts only if its fellows are too loud or too even for retriggers."""
+def _common_gap(timing: _Timing, arrays: Ints, is_spare: Mask, tails_s: Floats) -> Proof:
+    """A report in another's tail counts only if its fellows are too loud or too even for retriggers.
+
+    `tails_s` is each report's gap after its array's last one, and is infinite beyond that one's tail.
+    """
     late_s, is_fit = timing.late_s, is_spare & timing.is_alike & (np.abs(timing.late_s) > _LEAST_GAP_S)
+    is_tail, proof = np.isfinite(tails_s), Proof.NONE
     least_in_step = _IN_STEP_SHARE * len(set(arrays[is_fit & is_tail].tolist()))
-    proof = Proof.NONE
     for gap_s in late_s[is_fit].tolist():
         agrees = is_fit & (np.abs(late_s - gap_s) < timing.slack_s)
         count, by_chance = (
             len(set(arrays[agrees].tolist())),
             timing.slack_s[is_fit & ~agrees].sum() / WINDOW_S,
         )
-        if count >= LEAST_ARRAYS and pdtrc(count - 2, by_chance) * is_fit.sum() < _CHANCE:
+        if count < LEAST_ARRAYS or pdtrc(count - 2, by_chance) * is_fit.sum() >= _CHANCE:
+            continue
+        is_sure = np.count_nonzero(agrees & timing.is_listed) >= _LEAST_TIMING
+        if len(set(arrays[agrees & ~is_tail].tolist())) < LEAST_ARRAYS:
             # Among many retriggers a few are loud by chance, so all of about this gap are asked.
             is_like = is_fit & (np.abs(late_s - gap_s) < _ROUGH_GAP_S) & ~np.isnan(timing.fall_db)
             falls_db = timing.fall_db[is_like]
             is_loud = 2 * np.count_nonzero(falls_db < _FAINTER_DB) > len(falls_db)
             is_even = np.count_nonzero(agrees & is_tail) >= max(least_in_step, LEAST_ARRAYS)
-            if is_loud or is_even or len(set(arrays[agrees & ~is_tail].tolist())) >= LEAST_ARRAYS:
-                if np.count_nonzero(agrees & timing.is_listed) >= _LEAST_TIMING:
-                    return Proof.SURE
-                proof = Proof.DOUBTFUL
+            nats = _odds_on_shot(tails_s[is_spare], float(np.median(tails_s[agrees & is_tail])))
+            if not ((is_loud or is_even) if nats > 0 else is_loud and falls_db.mean() < _FAINTER_DB):
+                continue
+            is_sure &= nats > _SURE_NATS
+        if is_sure:
+            return Proof.SURE
+        proof = Proof.DOUBTFUL
     return proof
+
+
+def _odds_on_shot(tails_s: Floats, gap_s: float) -> float:
+    """Return the log odds that the tails of about some length are a shot's, and not retriggers.
+
+    Those after every shot of the volley are weighed together, since retriggers follow each of them.
+    """
+    tail_sigma_s = max(_TAIL_SPREAD * gap_s, _LEAST_TAIL_SIGMA_S)
+    gaps_s = gap_s + tail_sigma_s * np.linspace(-1, 1, _NUM_GAPS)
+    off_s = tails_s[np.abs(tails_s - gap_s) < _TAIL_SIGMAS * tail_sigma_s] - gaps_s[:, None]
+    sigmas_s = np.array([*_SHOT_SIGMAS_S, tail_sigma_s])[:, None, None]
+    densities = _FITTING_SHARE * np.exp(-((off_s / sigmas_s) ** 2) / 2) / (sigmas_s * np.sqrt(2 * np.pi))
+    densities += (1 - _FITTING_SHARE) / (2 * _TAIL_SIGMAS * tail_sigma_s)
+    nats = logsumexp(np.log(densities).sum(axis=2), axis=1)
+    return float(nats[:-1].max() - nats[-1])
 
 
 def _timing(line: Location, own: Table, free: Table, epoch: Epoch) -> _Timing:

@@ -176,7 +176,7 @@ class Bursts:
         is_prompt = ~is_held[rows] & ~np.isnan(signed_s[rows])
         self._traffic.count(reports["array"][rows[is_prompt]], received_s[rows[is_prompt]])
         if self._traffic.is_heavy:
-            is_kept = ~(is_prompt & self._traffic.are_busy(reports["array"][rows]))
+            is_kept = ~self._traffic.are_busy(reports["array"][rows])
             rows, is_prompt = rows[is_kept], is_prompt[is_kept]
         if np.count_nonzero(received_s[rows[is_prompt]] > received_s[-1] - KEPT_S) > MOST_SCANNED:
             return False

@@ -42,6 +42,8 @@ _BEARINGS = 24  # A source's directions fall in one of so many bins, or in the t
 # the noise. An engine keeps to one side, and rain does not.
 _SPREADS = np.array([[1.0], [4.0], [16.0], [64.0]])
 _LOUD_SHARE = 0.4  # of a shot's reports stand out by their level
+# The sine of a shot's elevation has this sigma, by arrays' tilts and errors. Steeper ones keep this weight.
+_SHOT_SINE, _WILD_SHARE = 0.25, 0.1
 # Echoes and wrong labels add this share to a shot's reports. More, by so many sigmas, are a gust or thunder.
 _OTHERS_SHARE, _OTHERS_SIGMAS = 0.45, 2.0
 
@@ -89,7 +91,8 @@ def _rates_hz(shots: Table, are_past: Mask, past: Table, past_s: float, num_arra
     )
     share = (is_alike.sum() + 1) / (len(past) + 2)
     rates_hz *= np.maximum(share, (shot_counts + _PRIOR_COUNT * share) / (counts + _PRIOR_COUNT))
-    return np.asarray(rates_hz * _focus(shots, are_past, past, num_arrays) / _loudness(shots, past))
+    rates_hz *= _focus(shots, are_past, past, num_arrays)
+    return np.asarray(rates_hz / (_loudness(shots, past) * _levelness(shots, past)))
 
 
 def _focus(shots: Table, are_past: Mask, past: Table, num_arrays: int) -> Floats:
@@ -114,6 +117,21 @@ def _loudness(shots: Table, past: Table) -> Floats:
     levels_db = np.sort(past["level_db"][np.isfinite(past["level_db"])])
     as_loud = 1 - levels_db.searchsorted(shots["level_db"]) / (len(levels_db) + 1)
     return np.where(np.isfinite(shots["level_db"]), 1 - _LOUD_SHARE + _LOUD_SHARE / (2 * np.sqrt(as_loud)), 1)
+
+
+def _levelness(shots: Table, past: Table) -> Floats:
+    """Return the odds that each detection's elevation gives on a shot. Over the noise they average 1.
+
+    They say nothing unless the noise comes from more heights than a shot does, as rain does.
+    """
+    sines = past["doa"][past["doa"].any(axis=1), 2].astype(np.float64)
+    if len(sines) < LEAST_NOISE or (spread := np.mean(sines**2)) <= _SHOT_SINE**2:
+        return np.ones(len(shots))
+    own, usual = (
+        _WILD_SHARE + np.exp((1 / spread - 1 / _SHOT_SINE**2) * each**2 / 2)
+        for each in (shots["doa"][:, 2], sines)
+    )
+    return np.where(shots["doa"].any(axis=1), own / usual.mean(), 1.0)
 
 
 def _bins(heard: Table) -> Ints:

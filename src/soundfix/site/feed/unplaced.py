@@ -6,6 +6,7 @@ One that the map shows to be from far outside the site gets no line.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -14,7 +15,7 @@ import numpy as np
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
-from soundfix.site.bursts.dissent import dissent, heard_apart
+from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.missed import missed_bursts, with_span
@@ -38,6 +39,7 @@ _BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
 # So many arrays outweigh echoes and a bullet's cracks, if they are also this share of those that agree.
 _FEWEST_DISSENTING, _DISSENTING_SHARE = 5, 0.6
 _FEWEST_REPEATING, _REPEATING_SHARE = 4, 0.4  # In the same way, so many show a further shot of a volley.
+_KEPT_MERGES = 256
 _MOST_SOURCES = 2  # Among more at once, what is left over says nothing of any one of them.
 
 
@@ -58,6 +60,8 @@ class Unplaced:
         """The ids of reports that are owed a search, in order."""
         self._in_hand = self._in_backlog = range(0)
         """Those that `_late` is searching, and those that wait in the backlog."""
+        self._merged = deque[range](maxlen=_KEPT_MERGES)
+        """Those of the latest copies that were merged."""
         self._is_quiet = False
         """A busy site retracts too many events to search after each."""
         self._announcer = Announcer(self._kinds, feed_writer, published, self.owe)
@@ -92,8 +96,14 @@ class Unplaced:
                 continue
             if old.location.kind != SHOT or has_lapsed(old.location.event):
                 continue
-            if len(freed := sorted(set(old.report_ids).difference(line.report_ids))) >= LEAST_ARRAYS:
-                self.owe(range(freed[0], freed[-1] + 1))
+            if len(freed := sorted(set(old.report_ids).difference(line.report_ids))) < LEAST_ARRAYS:
+                continue
+            ids, is_merged = range(freed[0], freed[-1] + 1), line.location.merged_into is not None
+            # Each epoch may have a copy located and merged again. One search has shown all that it hides.
+            if not (is_merged and ids in self._merged):
+                self.owe(ids)
+            if is_merged:
+                self._merged.append(ids)
 
     def tell(self, bursts: Bursts, places: Places, epoch: Epoch, *, is_swept: bool) -> None:
         """Write a line for each new burst that needs one. Call it about once a second.
@@ -150,7 +160,7 @@ class Unplaced:
         holders = [event for event, _ in self._published.owning([*burst.earlier_ids, *burst.report_ids])]
         if self._kinds[burst.kind] != SAW:
             holders = [event for event in holders if event.location.kind != SAW]
-        bangs = [event for event in holders if event.location.ellipse and not event.location.sort]
+        bangs = list(filter(_is_bang, holders))
         if all(map(is_unplaced, holders)):
             if self._announcer.weigh(burst, free, epoch) != Origin.FAR:
                 self._announcer.write(burst, free, time_s, places, epoch)
@@ -193,14 +203,17 @@ class Unplaced:
         time_s = burst.heard_s - FLIGHT_S
         if not len(free := self._free_reports(burst, epoch)):
             return
-        if burst.role == Role.FIRST and (
-            any(
-                not is_unplaced(event) or set(event.report_ids).isdisjoint(burst.earlier_ids)
+        near: list[Revision] = []
+        if burst.role == Role.FIRST:
+            near = [
+                event
                 for event in self._last_account.events_near(burst, free, places, epoch)
-            )
-            or self._announcer.weigh(burst, free, epoch) == Origin.FAR
-        ):
-            return
+                if not is_unplaced(event) or set(event.report_ids).isdisjoint(burst.earlier_ids)
+            ]
+            if (near and not self._is_beside(near, burst, free, epoch)) or (
+                self._announcer.weigh(burst, free, epoch) == Origin.FAR
+            ):
+                return
         apart_s = np.abs(epoch.clock_index.read(free)[1] - burst.heard_s)
         # Behind a slow link, receipts put a shot's spare reports beside the shots of another moment.
         if burst.role == Role.BESIDE and np.mean(apart_s >= 2 * WINDOW_S) > 1 / 2:
@@ -211,9 +224,17 @@ class Unplaced:
         else:
             received_s = float(free["received_s"][len(free) // 2])
             free, time_s = free[np.abs(free["received_s"] - received_s) < WINDOW_S], received_s - FLIGHT_S
-        (self._announcer.write if burst.role == Role.FIRST else self._last_account.judge)(
-            burst, free, time_s, places, epoch
-        )
+        if burst.role == Role.FIRST:
+            self._announcer.write(burst, free, time_s, places, epoch, may_repeat=bool(near))
+        else:
+            self._last_account.judge(burst, free, time_s, places, epoch)
+
+    def _is_beside(self, near: list[Revision], burst: Burst, free: Table, epoch: Epoch) -> bool:
+        """Return whether a backlog's burst is a sound of its own, beside a few located bangs."""
+        if len({each.location.incident for each in near}) > _MOST_SOURCES or not all(map(_is_bang, near)):
+            return False
+        lines = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in near]
+        return is_another_sound(lines, free, burst.heard_s, epoch, self._feed_writer.now_s)
 
     def _are_held(self, epoch: Epoch, reports: Table, made_s: float) -> Mask:
         """Return which of some reports, made at about this time, belong to events."""
@@ -233,3 +254,7 @@ class Unplaced:
         )
         reports = labels.reports(ids if counts else [])
         return reports.compress(~self._are_held(epoch, reports, burst.heard_s))
+
+
+def _is_bang(event: Revision) -> bool:
+    return bool(event.location.ellipse and not event.location.sort)
