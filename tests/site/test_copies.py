@@ -283,3 +283,14 @@ def test_a_faint_shot_is_no_copy_of_a_loud_one_before_the_dead_time_has_been_lea
     stage = Stage(held_until(numbered(faint, loud[5:]), 100))
     stage.until(150)
     assert stage.times_s() == [20, 20.6]
+
+
+def test_an_event_that_takes_over_a_sure_copy_no_longer_says_that_it_may_repeat():
+    reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=16))
+    is_later = (np.arange(16) > 3) & (np.arange(16) % 4 > 0)
+    reports["array_time_s"][is_later] += 1.2
+    stage = Stage(reports)
+    stage.until(100)
+    (kept,) = stage.standing()
+    assert not kept.may_repeat
+    assert any(each.location.may_repeat for each in stage.feed if each.location.event == kept.event)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from soundfix.site.backfill.backfill_queue import Debtors
+from soundfix.site.backfill.windows import cut_windows
 
 
 def sweeps(usable_from_s, end_s):
@@ -76,3 +77,30 @@ def test_an_old_debt_is_swept_although_sweeps_of_new_ones_always_overlap():
         while running and running[0][0] <= now_s:
             debtors.end_sweep(running.pop(0)[1])
     assert swept
+
+
+def long_sweeps(shares_from_s, long_ids):
+    """Return each sweep's time and size, as these shares of 1,000 arrays get their clocks."""
+    usable_from_s, debtors, found = np.full(1000, np.inf), Debtors({}), []
+    for from_s, share in sorted(shares_from_s.items(), reverse=True):
+        usable_from_s[: round(1000 * share)] = from_s
+    for now_s in range(400):
+        debtors.owe(np.flatnonzero(usable_from_s > now_s), now_s, now_s)
+        if (spans := debtors.begin_sweep(now_s, usable_from_s <= now_s, long_ids)) is not None:
+            found.append((now_s, int((spans["last_id"] >= 0).sum())))
+            debtors.end_sweep(spans)
+    return found
+
+
+def test_a_long_past_waits_for_the_rest_of_the_map_but_not_for_ever_and_a_short_one_does_not():
+    growing = {100: 0.8, 115: 0.9, 130: 0.98}
+    assert long_sweeps(growing, 50) == [(135, 980)]
+    assert long_sweeps({100: 0.8}, 50) == [(145, 800)]
+    assert long_sweeps(growing, 500)[0] == (105, 800)
+
+
+def test_a_thick_stretch_of_owed_reports_is_one_window_and_the_stragglers_before_it_are_not_in_it():
+    times_s = np.concatenate([np.arange(0, 45, 0.5), np.arange(50, 150, 0.001), np.arange(150, 151, 0.1)])
+    ends_s = [(round(times_s[rows][0]), round(times_s[rows][-1])) for rows in cut_windows(times_s)]
+    assert ends_s == [(0, 30), (30, 44), (50, 151)]
+    assert not list(cut_windows(times_s[:0]))

@@ -11,7 +11,7 @@ from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import NO_ROW, Frame
 from soundfix.simulator.truth import true_calibration
 from soundfix.site import leader
-from soundfix.site.backfill import second_look
+from soundfix.site.backfill import gathering, second_look
 from soundfix.site.dating.outages import Outages
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage import memory
@@ -232,7 +232,7 @@ def test_a_takeover_just_after_a_frame_is_restated_solves_nothing_again(world, m
 
 
 def test_a_new_leader_carries_on_a_sweep_from_where_it_had_got(world, monkeypatch):
-    monkeypatch.setattr(second_look, "_GROUP_REPORTS", 1000)
+    monkeypatch.setattr(gathering, "_GROUP_REPORTS", 1000)
     monkeypatch.setattr(memory, "SCAN_REPORTS", 1000)
     monkeypatch.setattr(second_look, "_SOUNDS_A_PARCEL", 5)
     monkeypatch.setattr(leader, "_CHECKPOINT_S", 0.5)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.simulator.truth import make_world
-from soundfix.site.backfill import backfill, copies, second_look
+from soundfix.site.backfill import backfill, copies, past
 from soundfix.site.backfill.stragglers import Arrivals, could_share_sound
 from tests.support.locate.forest import START_S, hear
 from tests.support.site.site import Run
@@ -38,7 +38,7 @@ def test_most_unrelated_reports_fail_unless_their_clocks_are_vague():
 
 
 def test_a_straggler_completes_its_sound_and_few_strays_are_associated_with_it(monkeypatch):
-    rng, sizes, associate = np.random.default_rng(3), [], second_look.associate_in_slices
+    rng, sizes, associate = np.random.default_rng(3), [], past.associate_in_slices
     sound = hear(GROVE, 120.0, -350.0, 20.0, 3)
     sound["received_s"][-1] += 15.0
     strays = np.repeat(shots(0.0, count=1), 400)
@@ -51,7 +51,7 @@ def test_a_straggler_completes_its_sound_and_few_strays_are_associated_with_it(m
         sizes.append(len(reports))
         return associate(reports, *arguments, **options)
 
-    monkeypatch.setattr(second_look, "associate_in_slices", counted)
+    monkeypatch.setattr(past, "associate_in_slices", counted)
     stage = Stage(sound, strays)
     stage.until(34)
     assert 20.0 not in stage.times_s()

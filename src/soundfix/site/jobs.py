@@ -8,6 +8,7 @@ from soundfix.calibrate.workers import Workers
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
 
+Opener = Callable[[], History]
 _Result = TypeVar("_Result")
 Steps = Generator[bool, None, _Result]
 """Yields True after each step, and False while waiting."""

@@ -36,17 +36,10 @@ from soundfix.site.backfill.backfill_queue import (
     swept_to,
 )
 from soundfix.site.backfill.copies import Copies
+from soundfix.site.backfill.gathering import gather_debts
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.backfill.passages import newest_first
-from soundfix.site.backfill.second_look import (
-    AFTER_S,
-    BEFORE_S,
-    SETTLE_S,
-    Window,
-    gather_debts,
-    look_again,
-    open_parcel,
-)
+from soundfix.site.backfill.second_look import Looked, look_again, open_parcel
 from soundfix.site.backfill.solutions import new_solutions
 from soundfix.site.backfill.unread_reports import (
     DOUBT,
@@ -57,6 +50,7 @@ from soundfix.site.backfill.unread_reports import (
     tabulated,
 )
 from soundfix.site.backfill.waiting_stragglers import LATEST_S, WaitingStragglers
+from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, SETTLE_S, WINDOW_S, Window, cut_windows
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
@@ -72,12 +66,12 @@ _RARE_LATE_S = Locator.HORIZON_S - 0.5  # the clocks of cores that keep up diffe
 _BUSY_HZ = 2000.0  # With more reports than this, stragglers wait for the others of their time.
 _LEAST_COUNTED_S = 0.1  # A shorter span gives no rate.
 _WAY_S = 3.0  # the arrays that locate a sound hear it within this
-_WINDOW_S = 30.0  # on the largest site this is half a million reports
 _MOST_HARMFUL = 8  # arrays in one window; with more, the fault is hardly theirs
 _RECENT_REPORTS = 300_000  # A debt is old once its ground has made so many more: 40 s of a busy part.
+_LONG_REPORTS = 100_000  # A second sweep of a span in which its ground made so many would take seconds.
 _LEAST_PUT_OFF = 2000  # report ids; a stretch that cannot be read is narrowed down to this
 
-_Sounds = tuple[list[bytes], Epoch]
+_Sounds = tuple[Looked, Epoch]
 
 
 class _Found(NamedTuple):
@@ -240,21 +234,21 @@ class Backfill:
             array, first_id, last_id = lifted[row][["array", "first_id", "last_id"]].tolist()
             self._misreadings.suspect(array, first_id, last_id, float(misread_s[row]))
         self._debtors.note_frames(epoch.frame_names, now_s)
-        recent_ids = round(_RECENT_REPORTS / share)
+        recent_ids, long_ids = round(_RECENT_REPORTS / share), round(_LONG_REPORTS / share)
         if self.holds_old:
             self._old_debtors.take_unclocked(self._debtors, epoch.clocked, recent_ids)
-        if (spans := self._debtors.begin_sweep(now_s, epoch.clocked)) is not None:
+        if (spans := self._debtors.begin_sweep(now_s, epoch.clocked, long_ids)) is not None:
             self._old_debtors.take_older(spans, next_report_id - recent_ids, recent_ids)
             self._sweeps.insert(0, self._run(self._debtors, spans))
         self._old_debtors.note_frames(epoch.frame_names, now_s)
         if (
             not self._old_sweeps
-            and (spans := self._old_debtors.begin_sweep(now_s, epoch.clocked)) is not None
+            and (spans := self._old_debtors.begin_sweep(now_s, epoch.clocked, long_ids)) is not None
         ):
             self._old_sweeps.append(self._run(self._old_debtors, spans))
-        if not self._straggler_sweeps and len(due := self._stragglers.due(now_s, _WINDOW_S)):
+        if not self._straggler_sweeps and len(due := self._stragglers.due(now_s, WINDOW_S)):
             self._straggler_sweeps.append(self._sweep_stragglers(due))
-        if self._uncompared and (now_s > self._compared_s + _WINDOW_S or not len(self._stragglers.rows)):
+        if self._uncompared and (now_s > self._compared_s + WINDOW_S or not len(self._stragglers.rows)):
             self._compare_together(now_s)
 
     def work(self, now_s: float) -> None:
@@ -272,7 +266,7 @@ class Backfill:
     def _compare_together(self, now_s: float) -> None:
         """Do `seek_copies` for the lines that have waited, with one search for each window."""
         sounds = sorted((line.location.time or 0.0, line.report_ids) for line in self._uncompared)
-        for _, group in groupby(sounds, lambda sound: sound[0] // (2 * _WINDOW_S)):
+        for _, group in groupby(sounds, lambda sound: sound[0] // (2 * WINDOW_S)):
             times_s, id_lists = zip(*group, strict=True)
             self._copies.note(times_s[0], times_s[-1], set().union(*id_lists))
         self._sweeps.insert(0, self._copies.merge(waiting=True))
@@ -319,20 +313,18 @@ class Backfill:
     def _sweep_group(
         self, debtors: Debtors, spans: Table, ids: Ints, arrays: Ints, site_time_s: Floats
     ) -> Steps[None]:
-        start, runs = 0, list[_Found]()
-        while start < len(ids):
-            stop = int(np.searchsorted(site_time_s, site_time_s[start] + _WINDOW_S))
-            while site_time_s[stop - 1] > self._now_s - SETTLE_S:
+        runs = list[_Found]()
+        for rows in cut_windows(site_time_s):
+            while site_time_s[rows][-1] > self._now_s - SETTLE_S:
                 self._num_settling += 1
                 yield False
-            since_s, until_s = site_time_s[start] - BEFORE_S, site_time_s[stop - 1] + AFTER_S
-            missed, near = ids[start:stop], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
+            since_s, until_s = site_time_s[rows][0] - BEFORE_S, site_time_s[rows][-1] + AFTER_S
+            missed, near = ids[rows], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
             # At the edge of the margin, a released array's reports could pass for another sound.
-            missed = missed[spans["last_id"][arrays[start:stop]] >= 0]
+            missed = missed[spans["last_id"][arrays[rows]] >= 0]
             window = Window(missed, ids[near], since_s, until_s)
             if len(missed) and not (yield from self._sweep_window(window, spans, runs)):
                 debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
-            start = stop
         yield from self._copies.merge(waiting=True)
         yield from self._offer_runs(runs)
 
@@ -367,7 +359,7 @@ class Backfill:
         before = self._misreadings.num_gross, self._num_releases, spans
         if not (looked := (yield from self._look(window, shunned))):
             return False
-        (parcels, epoch), offered_ids, divided = looked, set[int](), list[_Found]()
+        ((parcels, may_have_copies), epoch), offered_ids, divided = looked, set[int](), list[_Found]()
         for sounds, used in map(open_parcel, parcels):
             runs += [
                 _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, *before)
@@ -382,7 +374,7 @@ class Backfill:
         # Other sounds may since have taken their own reports back, and left two events of one.
         for found in divided:
             yield from self._offer(found)
-        if seeks_copies:
+        if seeks_copies and may_have_copies:
             self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
             yield from self._copies.merge(waiting=False)
         return not shunned.any()

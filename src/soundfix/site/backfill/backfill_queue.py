@@ -23,6 +23,8 @@ _LULL_S, _LONGEST_WAIT_S = 5.0, 30.0
 # A debt that reaches into what has been swept waits this share of its age for others like it, up to a limit.
 _REREAD_WAIT_SHARE, _LONGEST_REREAD_WAIT_S = 0.5, 600.0
 _WAVE_SHARE = 0.15  # of all arrays; so many are worth a reading at once, and there are at most six such waves
+# A long wave waits until this share of the arrays that owe as much have clocks, or for this share of its age.
+_WHOLE_SHARE, _MAP_WAIT_SHARE, _LONGEST_MAP_WAIT_S = 0.97, 0.4, 120.0
 # Neighbouring frames of a busy site join within about half this time.
 _JOINING_S = 60.0
 # What a sweep has failed on is tried again after this, and then after twice as long each time.
@@ -57,7 +59,7 @@ class Debtors:
         self._grew_s = self._swept_s = -np.inf
         self._frames: Set[str] | None = None
         self._joining_until_s = -np.inf
-        self._due = np.zeros(0, bool)
+        self._due, self._mapped_by_s = np.zeros(0, bool), np.inf
         self.inherit(inherited, [])
 
     def inherit(self, debts: BackfillQueue, shared: list[SharedDebt]) -> None:
@@ -156,8 +158,11 @@ class Debtors:
             self._joining_until_s = now_s + _JOINING_S if len(frames) > 1 else -np.inf
         self._frames = frames
 
-    def begin_sweep(self, now_s: float, clocked: Mask) -> Table | None:
-        """Return a `SPAN` for each array, if it is time to sweep. Call it about once a second."""
+    def begin_sweep(self, now_s: float, clocked: Mask, long_ids: int = LAST_ID) -> Table | None:
+        """Return a `SPAN` for each array, if it is time to sweep. Call it about once a second.
+
+        Debts of `long_ids` or more wait a while for the rest of the map.
+        """
         if now_s >= self._retry_s:
             self._owed, self._put_off = _widened(self._owed, self._put_off), self._put_off[:0]
             self._retry_s, self._retry_wait_s = np.inf, min(2 * self._retry_wait_s, _LONGEST_RETRY_S)
@@ -170,6 +175,9 @@ class Debtors:
         if self._leading is not None:
             newer = self._owed["first_id"] > self._newest_id
             due = due & newer & (len(self._sweeping) < _MOST_SWEEPS)
+        due = due & ~self._await_map(
+            owing & (self._owed["last_id"] - long_ids >= self._owed["first_id"]), now_s
+        )
         ripe = self._ripen(due, now_s)
         if not self._has_lulled(int(ripe.sum()), now_s) or now_s < self._joining_until_s:
             return None
@@ -195,6 +203,16 @@ class Debtors:
         self._leading = None if self._leading is spans else self._leading
         if not len(self._put_off):
             self._retry_wait_s = _FIRST_RETRY_S
+
+    def _await_map(self, is_long: Mask, now_s: float) -> Mask:
+        """Return the long debts that must wait, because they are many and so are those with no clock yet."""
+        due, count = is_long & self._due, np.count_nonzero(is_long)
+        if self._hurried or not _WAVE_SHARE * len(due) <= due.sum() < _WHOLE_SHARE * count:
+            self._mapped_by_s = np.inf
+            return np.zeros_like(due)
+        wait_s = min(_MAP_WAIT_SHARE * (now_s - self._seen_s[due].min()), _LONGEST_MAP_WAIT_S)
+        self._mapped_by_s = min(self._mapped_by_s, now_s + wait_s)
+        return np.asarray(due & (now_s < self._mapped_by_s))
 
     def _ripen(self, due: Mask, now_s: float) -> Mask:
         new = due & np.isnan(self._ripe_s)

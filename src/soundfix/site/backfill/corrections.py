@@ -10,7 +10,8 @@ from collections.abc import Callable
 
 from soundfix.locate.proposal import Proposal
 from soundfix.site.backfill.missing_clocks import are_unjudged, solving_epoch
-from soundfix.site.backfill.second_look import AFTER_S, BEFORE_S, look_round
+from soundfix.site.backfill.second_look import look_round
+from soundfix.site.backfill.windows import AFTER_S, BEFORE_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter, Refit, sort_of
 from soundfix.site.feed.published import Published

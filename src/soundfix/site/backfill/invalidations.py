@@ -13,9 +13,8 @@ from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.backfill.invalidated import Invalidated, first_recent_id, spoiled_since
 from soundfix.site.backfill.misreadings import Misreadings
 from soundfix.site.backfill.seams import widened_seams
-from soundfix.site.backfill.second_look import Opener
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.jobs import Jobs, Opener, Steps
 
 # Reports that were read wrongly pass for a surge of false ones. A locator asks too much until that has faded.
 _AFTERMATH_S = 20.0

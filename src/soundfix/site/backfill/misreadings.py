@@ -18,14 +18,13 @@ from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.backfill.missing_clocks import are_unjudged
 from soundfix.site.backfill.past_calibration import postdated, reading_error_s, suited_to
-from soundfix.site.backfill.second_look import Opener
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.feed.anchors import are_anchored
 from soundfix.site.feed.arbiter import Refit, sort_of
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
 from soundfix.site.health.regions import UNPLACED
-from soundfix.site.jobs import Jobs, Steps
+from soundfix.site.jobs import Jobs, Opener, Steps
 from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
 _IN_FLIGHT_S = 3.0  # the locators may still propose what they read by the old clocks

@@ -259,6 +259,13 @@ class FeedWriter:
         )
         self._published.record(Revision(location, []))
 
+    def merge(self, copy: Revision, kept: Revision) -> None:
+        """Retract a copy. If that was surely a sound of its own, then so is the event that is kept."""
+        self.retract(copy, merged_into=kept.location.event)
+        if kept.location.may_repeat and not (copy.location.may_repeat or kept.location.may_be == MayBe.ECHO):
+            self._date()
+            self._amend(kept, may_repeat=None)
+
     def _proves_late(self, old: Location, time_s: float) -> bool:
         """Return whether an event that seemed prompt was first located too long after this new time."""
         if old.time is None or time_s >= old.time:
