@@ -50,6 +50,7 @@ def parse_arguments():
     here.add_argument("--cores", type=int, default=4, help="for each node; 0 for any")
     here.add_argument("--players", type=int, default=4, help="processes that send the reports")
     here.add_argument("--checkout", type=Path, help="run the nodes from the .venv of this other checkout")
+    here.add_argument("--port", type=int, help="the first node's")
     here.add_argument("--clients", type=int, default=2000)
     here.add_argument("--lead", type=float, default=25.0, help="seconds from the nodes' start to the world's")
     here.add_argument("--lose-at", type=float, help="seconds until a node is lost for good")

@@ -30,7 +30,9 @@ def run(options, scenario):
     folder.mkdir(parents=True)
     python = options.checkout.resolve() / ".venv/bin/python" if options.checkout else sys.executable
     with contextlib.ExitStack() as laying_out:
-        cluster = Cluster(folder, options.nodes, laying_out, soundfix=(python, "-m", "soundfix"))
+        cluster = Cluster(
+            folder, options.nodes, laying_out, soundfix=(python, "-m", "soundfix"), port=options.port
+        )
     # Another site that is brought up meanwhile must not take the ports, or this one's clients would reach it.
     ports = Ports()
     for url in map(urlsplit, cluster.urls):

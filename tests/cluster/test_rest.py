@@ -123,3 +123,15 @@ def test_every_promise_holds_when_sounds_begin_after_a_fault_at_rest(cluster, wo
     cluster.trouble = 0.0
     cluster.run(8)
     check_promises(cluster, world, radio, witness)
+
+
+def test_brief_faults_at_rest_do_not_make_the_next_takeover_slow(cluster):
+    for _ in range(4):
+        (old := cluster.leader()).paused, began_s = True, cluster.now_s
+        send(cluster, other_than(cluster, old), "gunshot")
+        cluster.until(lambda old=old: cluster.leader() not in (None, old))
+        assert cluster.now_s - began_s < 0.5
+        cluster.run(1.5)
+        old.paused = False
+        cluster.run(1.0)
+        cluster.until(lambda: is_resting(cluster))

@@ -9,7 +9,7 @@ from soundfix.model.report import REPORT
 from soundfix.site.balancing.blocks import Block, Blocks
 from soundfix.site.balancing.grouping import OVERFULL
 from soundfix.site.balancing.loads import IDLE_CORES, REPORT_COST_S, Loads, PartOptions, count_reports
-from soundfix.site.balancing.planning import is_small
+from soundfix.site.balancing.planning import is_small, peak_arrays
 from tests.support.site.ground import PEAK_HZ, Ground
 
 MOST_HZ, MOST_ARRAYS = OVERFULL * PartOptions().load_hz, OVERFULL * PartOptions().arrays
@@ -182,3 +182,18 @@ def test_a_sudden_crowd_in_one_corner_is_shared_out_within_ten_seconds():
         ground.loads_hz = loads.means_hz[:, 0]
         ground.look(may_merge=False)
     assert np.bincount(ground.plan.home[corner]).max() < 0.3 * corner.sum()
+
+
+@pytest.mark.parametrize("seed", [11, 12])
+def test_a_quiet_province_with_machines_for_its_peak_is_cut_for_that_at_once(seed):
+    ground = Ground(65_000, seed)
+    ground.peak_arrays, peak_hz = peak_arrays(65_000, [4.0] * 6), ground.uneven_hz()
+    ground.loads_hz = 0 * peak_hz
+    assert ground.settle() <= 2 and 9 <= len(ground.plan.districts) <= 12
+    ground.loads_hz = peak_hz
+    assert ground.read_hz().max() <= MOST_HZ
+
+
+def test_a_site_with_one_machine_or_few_cores_is_not_cut_for_a_peak():
+    assert peak_arrays(20_000, [32.0]) == np.inf
+    assert peak_arrays(65_000, [2.0] * 3) > PartOptions().arrays

@@ -21,9 +21,9 @@ from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Prepare
+from soundfix.cluster.roles.old_debts import must_hold_old_debts
 from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.cluster.roles.placer import Placer
-from soundfix.cluster.roles.priorities import must_hold_old_debts
 from soundfix.cluster.roles.worker import shorten_pauses
 from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S

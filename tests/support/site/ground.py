@@ -59,6 +59,8 @@ class Ground:
         rows["placement"] = np.where(self.is_placed[arrays], placements["array"], NO_ROW)
         return Calibration((Frame("f1"),), np.zeros(self.region.max() + 1, REGION), rows, placements)
 
+    peak_arrays = np.inf
+
     def look(self, may_merge=True, may_recut=False):
         """Count the load for a few seconds, and follow the plan that is wanted through both its steps."""
         counted_hz = np.column_stack(
@@ -72,6 +74,7 @@ class Ground:
             num_cores=self.num_cores,
             may_merge=may_merge,
             may_recut=may_recut,
+            peak_arrays=self.peak_arrays,
         )
         for plan in steps_to(self.plan, wanted_plan(survey, self.districts, self.calibration_of)):
             self._enter(plan)

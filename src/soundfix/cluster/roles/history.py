@@ -18,6 +18,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
+from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -40,7 +41,7 @@ from soundfix.store.feed.ground import GroundLines
 from soundfix.store.tail import SharedReports
 
 _NICENESS = 10  # after live reports, and before calibration
-_PART_NICENESS = 19  # A part's backfill then gets as much as five districts, which is about one node's.
+_PART_NICENESS = 19  # after calibration too
 _CACHED_EPOCHS = 6
 _HELD_S = 3600.0
 _SCAN_STEPS = 8  # Each is twice as long as the last, so one scan passes at most about a segment.
@@ -204,7 +205,9 @@ class BackfillProcess(Executor):
         try:
             self._pool.niceness = _PART_NICENESS if self.is_of_part else _NICENESS
             self._pool.host([job])
-            results: list[_Result] = self._pool.call(operator.call, [()])
+            results: list[_Result] = self._pool.call(
+                _in_spare_time if self.is_of_part else operator.call, [()]
+            )
         except ArchiveDamaged as damage:
             self._damage = damage
             raise
@@ -226,6 +229,11 @@ class Held(Executor):
         if time.monotonic() < self._until_s:
             raise RuntimeError("the backfill is held")
         return self._executor.submit(fn, *args, **kwargs)
+
+
+def _in_spare_time(job: Callable[[], _Result]) -> _Result:
+    use_spare_time()
+    return job()
 
 
 def _reopen(

@@ -23,7 +23,7 @@ from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.tables import widened
 from soundfix.site.balancing.loads import Loads, PartOptions, count_reports
-from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_plan
+from soundfix.site.balancing.planning import Survey, is_small, peak_arrays, steps_to, wanted_plan
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import Chain
 from soundfix.store.ledger import Outcome
@@ -38,9 +38,11 @@ _READ_AHEAD_S = 6.0
 _LONGEST_WAIT_S = 30.0  # A move is given up if some part finds no holder in this long.
 _LOOK_EVERY_S = 0.25
 _FULL_SHARE = 0.6  # The machines are full when the parts' holders alone take this share of their spare cores.
-# Each of several parts is meant for this share of the load. Their machines are fuller than one part's, and a
-# core that is busy for over four fifths of the time that it can get makes long queues.
+# Each of several parts is meant for this share of the load, so that it splits at 0.7 of a core and can soon
+# catch up after a takeover. That does not hold while the machines are hardly ever idle, as a split adds work.
 _SHARE_AMONG_SEVERAL = 0.8
+_LEAST_IDLE_SHARE = 0.1
+_STARTING_S = 20.0  # Nodes that are started together have loaded their code within this long of each other.
 _BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
 
 _logger = logging.getLogger(__name__)
@@ -55,6 +57,7 @@ class PartsPlanner:
         self.loads = Loads(options.settle_s)
         self._replica, self._ledger = replica, replica.ledger
         self._presence, self._census, self._usages, self._options = presence, census, usages, options
+        self._began_s = time.monotonic()
         self._unpacked, self._num_surveyed = (0, WHOLE_SITE), 0
         self._counts, self._is_counting = np.zeros(0), False
         self._counted_s = self._surveyed_s = self._moved_s = self._split_s = self._recut_s = -math.inf
@@ -113,8 +116,12 @@ class PartsPlanner:
         """Return what the next plan depends on, if it is time to look at that."""
         now_s, loads_hz, options = time.monotonic(), self.loads.means_hz, self._options
         is_whole = self.plan.default_home == 0 and len(self.plan.margins) == 1
-        if is_whole and is_small(len(loads_hz), self.loads.total_hz, options):
+        usages = [self._usages.of(beat.node) for beat in self._beats()]
+        most_arrays = peak_arrays(len(loads_hz), [usage.all_cores for usage in usages])
+        alone = replace(options, arrays=round(min(options.arrays, most_arrays / _SHARE_AMONG_SEVERAL)))
+        if is_whole and (is_small(len(loads_hz), self.loads.total_hz, alone) or self._awaits_nodes()):
             return None
+        is_full = sum(usage.idle_cores - _LEAST_IDLE_SHARE * usage.all_cores for usage in usages) < 0
         wait_s = max(_SURVEY_EVERY_S, _WAIT_AN_ARRAY_S * len(loads_hz))
         if now_s < self._surveyed_s + wait_s and not self._has_surged():
             return None
@@ -126,11 +133,20 @@ class PartsPlanner:
             parts=self.plan,
             loads_hz=loads_hz,
             present=~self._census.absent()[: len(loads_hz)],
-            options=replace(options, load_hz=_SHARE_AMONG_SEVERAL * options.load_hz),
+            options=options if is_full else replace(options, load_hz=_SHARE_AMONG_SEVERAL * options.load_hz),
+            peak_arrays=most_arrays,
             num_cores=self._most_parts(),
             may_merge=may_merge,
             may_recut=may_recut,
         )
+
+    def _awaits_nodes(self) -> bool:
+        """Return whether the first cut can wait for nodes that are starting, lest one get every part."""
+        able = {beat.node for beat in self._beats() if LEADER in beat.able}
+        is_early = time.monotonic() < self._began_s + _STARTING_S and not able.issuperset(
+            self._presence.nodes
+        )
+        return is_early and is_small(0, self.loads.total_hz, self._options)
 
     def _most_parts(self) -> int:
         """Return how many parts the machines have cores for. More would only add margins and standbys."""

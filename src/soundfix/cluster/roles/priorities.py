@@ -1,21 +1,18 @@
 """Who gives way on a large site's machines, which are often full.
 
-The node and etcd come first, since every report and line waits for them. The cores come next. Backfills and
-districts share what is left, but on a full machine the backfill of the distant past waits. A small site's
-processes keep milder priorities, since its machine may have other work too.
+The node and etcd come first, since every report and line waits for them. The cores come next, and then any
+that is loading its code. Districts and backfills share what is left. A small site's processes keep milder
+priorities, since its machine may have other work too.
 """
 
 import contextlib
+import functools
 import os
 import threading
 import time
 from pathlib import Path
 
 from soundfix.cluster.children import lower_priority
-from soundfix.cluster.serving.census import Census
-from soundfix.cluster.serving.presence import Presence
-from soundfix.cluster.serving.usage import Usages
-from soundfix.store.records import CALIBRATOR, seat_kind, seat_number
 
 _CORE_NICENESS = 4  # A node then gets two and a half times a core's share of a processor.
 _DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
@@ -23,21 +20,6 @@ _LEAST_CORES = 0.05  # A district needs about this much to follow its clocks.
 _LOOKS = 6  # A process is judged by so many looks, so far apart.
 _LOOK_S = 0.5
 _RAISED_S = 30.0  # A starved process leaves the idle policy for this long.
-_FULL_IDLE_CORES = 0.2  # A machine is full while fewer of its cores than this are idle.
-_MAPPED_SHARE = 0.9  # A cold start lasts until this share of the arrays have places.
-# A full machine still gives old debts a turn now and then, which begins about one job in each of its parts.
-_TURN_S = 10.0
-_TURN_EVERY_S = 60.0
-_COLD_TURN_EVERY_S = 1200.0
-
-
-def must_hold_old_debts(presence: Presence, census: Census, usages: Usages) -> bool:
-    """Return whether this node's backfills should leave the distant past alone for now."""
-    has_districts = any(seat_kind(seat) == CALIBRATOR and seat_number(seat) for seat in presence.holds)
-    if not has_districts or usages.of(presence.name).idle_cores > _FULL_IDLE_CORES:
-        return False
-    every_s = _TURN_EVERY_S if census.placed_share() > _MAPPED_SHARE else _COLD_TURN_EVERY_S
-    return time.monotonic() % every_s > _TURN_S
 
 
 def yield_to_node() -> None:
@@ -46,6 +28,7 @@ def yield_to_node() -> None:
         lower_priority(thread.native_id or 0, _CORE_NICENESS)
 
 
+@functools.cache
 def use_spare_time() -> None:
     """Have this process give way at once to any other work, unless that leaves it almost no time.
 

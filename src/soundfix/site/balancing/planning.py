@@ -9,7 +9,7 @@ as at the cold start of a large site. They then have no part.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +25,9 @@ from soundfix.site.balancing.loads import PartOptions
 _MOST_LOOSE = 2.0  # Part 0 gives the loose arrays up when they are more than so many parts' worth.
 _QUIET_LOOSE = 0.25  # It takes them again only if they have less than this share of a part's load.
 _MARGIN_SLACK = 0.01  # A margin that is wrong in no more than this share of its arrays is not worth a plan.
+# So many arrays fill a part at a peak. It then takes so many cores, with its standby and all other work.
+_PEAK_ARRAYS, _CORES_A_PEAK_PART = 8500, 2.0
+_USUAL_READ = 1.15  # With their margins, the parts read about this many times the whole site.
 
 _NO_ARRAYS = np.zeros(0, np.int64)
 
@@ -46,6 +49,8 @@ class Survey:
     """How many parts the site's machines could run at once."""
     may_merge: bool
     """Whether the load has been counted for long enough to believe that it is low."""
+    peak_arrays: float = math.inf
+    """A part is also meant for no more arrays than it could follow at a peak, if the machines have room."""
     may_recut: bool = False
     """Whether to try a fresh cut of the whole site, which takes seconds and moves many arrays."""
 
@@ -55,16 +60,30 @@ def is_small(num_arrays: int, load_hz: float, options: PartOptions) -> bool:
     return max(num_arrays / options.arrays, load_hz / options.load_hz) <= OVERFULL
 
 
+def peak_arrays(num_arrays: int, machines_cores: Collection[float]) -> float:
+    """Return `Survey.peak_arrays`, given the cores of each machine.
+
+    A split takes seconds of CPU time and leaves the part late meanwhile, so a site that has the machines
+    for its peak is cut for that beforehand. One on a single machine saves its memory instead.
+    """
+    num_parts = sum(machines_cores) / _CORES_A_PEAK_PART
+    if len(machines_cores) < 2 or num_parts < 2:
+        return math.inf
+    return max(_PEAK_ARRAYS, _USUAL_READ * num_arrays / num_parts)
+
+
 def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) -> Plan:
     """Return the plan that the site should come to."""
     num_arrays, options = len(survey.loads_hz), survey.options
     shares = np.column_stack([survey.loads_hz / options.load_hz, survey.present / options.arrays])
-    homes = survey.parts.homes(num_arrays)
+    homes, block_shares = survey.parts.homes(num_arrays), shares
+    if survey.peak_arrays < options.arrays:
+        block_shares = np.column_stack([shares[:, :-1], survey.present / survey.peak_arrays])
     blocks, is_uncut = [], districts.default_home != NO_DISTRICT
     for district, own in members(districts.homes(num_arrays)).items():
         # The districts' plan may be newer than the survey, and know more arrays.
         whole = Block(own, districts.margins[district][districts.margins[district] < num_arrays])
-        if _is_divided(whole, homes, shares, survey.may_merge):
+        if _is_divided(whole, homes, block_shares, survey.may_merge):
             regions = regions_of(whole, calibration_of(np.union1d(*whole)))
             if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
                 blocks += regions
@@ -73,7 +92,11 @@ def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) 
     before = np.array([_commonest(homes[block.own]) for block in blocks], np.int64)
     most_parts = max(survey.num_cores, math.ceil(OVERFULL * shares[:, -1].sum()), 1)
     after = regrouped(
-        Blocks(blocks, shares), before, most_parts, may_merge=survey.may_merge, may_recut=survey.may_recut
+        Blocks(blocks, block_shares),
+        before,
+        most_parts,
+        may_merge=survey.may_merge,
+        may_recut=survey.may_recut,
     )
     home, reads = np.full(num_arrays, NO_PART), {0: [_NO_ARRAYS]}
     for block, part in zip(blocks, after.tolist(), strict=True):
