@@ -191,7 +191,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The slowest commands](not-shipped/slow-commands.md)
 - [One map from cells that calibrate apart](not-shipped/stitching-cells.md)
 - [What a node's own process costs](not-shipped/the-nodes-loop.md)
-- [Warm standbys, and where a part's time goes](not-shipped/warm-standbys.md)
+- [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Covering uneven lags from the first shot](not-shipped/wide-first-lags.md)
 
 ## Bugs

@@ -84,4 +84,4 @@ A standby takes its reports in steps of 125 ms, so its last proposal of a track 
 The test now allows five lines for each takeover. `tests/site/test_parts.py` steps its cores together, and keeps the old bound.
 On eight seeds since, with fewer handovers, there were 0 to 0.8% more lines. They doubled 48 sounds in all, against 49 for the sound node.
 Seed 2 alone fails the bound on those, with ten against eight. The two runs receive their reports at slightly different times, and differ by up to three either way.
-That explanation was wrong: see [warm-standbys.md](not-shipped/warm-standbys.md).
+That explanation was wrong: see [warm-standbys.md](warm-standbys.md).

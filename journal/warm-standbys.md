@@ -1,7 +1,5 @@
 # Warm standbys, and where a part's time goes
 
-**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2. Only the stored bearings of its last section are shipped.
-
 **Problem.** Six machines could not spare one at 65,000 arrays. In the mapped run their cores took 165 µs for each of the site's reports, and
 the backfill 66 µs, with no backlog. The median wait was 0.3 to 0.6 s, and cores were sometimes silent for 2 to 4 s.
 
@@ -19,7 +17,7 @@ The locator is 58 to 71% of a holder's samples, and its profile is flat. The arb
 
 ## A standby that is told the answers
 
-[standbys.md](../standbys.md) and [seats.md](../seats.md) compared a hot standby with a replay at the takeover, which stalls for seconds.
+[standbys.md](standbys.md) and [seats.md](seats.md) compared a hot standby with a replay at the takeover, which stalls for seconds.
 
 | Option | Why, or why not |
 |---|---|
