@@ -12,7 +12,8 @@ import pytest
 
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.history import BackfillProcess
-from soundfix.cluster.roles.old_debts import must_hold_old_debts, use_spare_time, yield_to_node
+from soundfix.cluster.roles.old_debts import must_hold_old_debts
+from soundfix.cluster.roles.priorities import use_spare_time, yield_to_node
 from soundfix.store.records import Usage
 
 
