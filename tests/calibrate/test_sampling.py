@@ -45,9 +45,8 @@ def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter
     world = grove()
     drive = Drive(world, world.reports.copy()).until(150)
     turns, (rebooted, stepped) = drive.calibrator._tracker._turns, central(world, 30)[[0, -1]]
-    for is_resting in (False, True):
-        while turns.is_resting != is_resting:
-            assert drive.until(drive.now_s + 1).now_s < 250
+    while not turns.is_resting or turns.until_s < world.header.start + drive.now_s + 40:
+        assert drive.until(drive.now_s + 1).now_s < 250
     changed_s = drive.now_s
     drive.reports["boot"][rows := after(world, drive.reports, rebooted, changed_s)] += 1
     drive.reports["array_time_s"][rows] += 1.7

@@ -257,12 +257,17 @@ class Calibrator:
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + self._rounds.pause_s
         if self._working_map.frames():
-            associations = self._tracker.advance(now_s, effort, self._checker.is_alert)
-            for heard in (each.trusted() for each in associations):
+            whole, resting, tried = self._tracker.advance(now_s, effort, self._checker.is_alert)
+            if self._checker.screen(tried, effort) and (past := self._tracker.wake(now_s, effort)):
+                self._checker.screened.forget()
+                whole.append(past)
+            trusted = [each.trusted() for each in whole]
+            for heard in (*resting, *trusted):
                 self._working_map.gaps.confirm(heard.reports["array"], heard.matches["site_time_s"])
                 self._confirmation.note(heard)
+            for heard in trusted:
                 self._repairer.segments.by_twins.note(heard)
-            self._checker.note(associations, effort)
+            self._checker.note(whole, effort)
 
     def _register_frames(self, now_s: float, effort: Effort) -> list[Step]:
         """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""

@@ -71,12 +71,15 @@ class SamplingOptions(_Positive):
     turn_s: float = 18.0  # It hears all of them for this long at a time.
     owed_reports: int = 20  # After a long round or a restart, it hears only so many for each array.
     growing_reports: int = 8  # It hears only so many if a pass is due, which sets the clocks too.
-    longest_rest_s: float = 42.0  # A move is then still noticed and repaired within two minutes.
+    first_rest_s: float = 42.0  # Even with no plain sounds, a move is then repaired within two minutes.
+    rest_growth: float = 3.0
+    longest_rest_s: float = 900.0  # The noise laws follow the time of day.
     pass_growth: float = 0.1  # A further pass waits until the reports have grown by this share.
     whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.
     whole_pass_growth: float = 0.45
     search_growth: float = 0.2  # An array that was not found is sought again after this share more.
     solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
+    sharp_m: float = 0.5  # A map with more, or with placements this sharp, is solved only at leisure.
     kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.
 
 

@@ -40,7 +40,7 @@ def rows_of(table: Table, rows: Ints) -> Table:
     return table.view((np.void, table.dtype.itemsize)).take(rows).view(table.dtype)
 
 
-def put_rows(table: Table, rows: Ints, values: Table) -> None:
+def put_rows(table: Table, rows: Ints | slice, values: Table) -> None:
     """Do `table[rows] = values`, as fast as bytes are copied."""
     raw = np.dtype((np.void, table.dtype.itemsize))
     table.view(raw)[rows] = values.view(raw)
@@ -103,6 +103,7 @@ class Recent:
             size = min(2 * (len(kept) + len(rows)), capacity + capacity // 4)
             if not 2 * len(self._store) // 3 <= size <= len(self._store):
                 self._store = np.zeros(size, self._store.dtype)
-            self._store[: len(kept)], self._count = kept, len(kept)
-        self._store[self._count : self._count + len(rows)] = rows
+            put_rows(self._store, slice(len(kept)), kept)
+            self._count = len(kept)
+        put_rows(self._store, slice(self._count, self._count + len(rows)), rows)
         self._count += len(rows)

@@ -5,9 +5,9 @@ Names are never reused, since a new one is numbered above all that were publishe
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -37,6 +37,8 @@ USUAL_THERMOMETER_ERROR_C = 6.0
 _RESTATED_TILT, _RESTATED_SCALE = 1e-3, 1e-4
 # A frame is restated when a sigma of its scale has changed by this share, or its middle has moved this far.
 _RESTATED, _RESTATED_M = 0.15, 5.0
+_SHAPING_FIELDS = "position_m", "frame_from_array", "sensing", "tilt_sigma_rad", "crest_shift_m"
+_KEPT_SHARES = 4  # Each era of ties has one.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -62,6 +64,16 @@ class _Axes(NamedTuple):
     """By index, for each tie that was judged: the cause against it, or "" if it is in use."""
 
 
+class _Shape(NamedTuple):
+    """What follows from a frame's placements alone. A settled map has the same for many epochs."""
+
+    known: bytes
+    distortion: Distortion
+    patches: Ints
+    unfolded_m2: Callable[[float], Floats]
+    """Of a `shift_share`."""
+
+
 class Tying:
     """Holds the ties, and the axes last given to each frame."""
 
@@ -80,6 +92,7 @@ class Tying:
         self._left_handed = left_handed
         self._fitters: dict[int, dict[tuple[int, ...], TieFitter]] = {}
         """By frame, then by the choice of its ties that was last fitted."""
+        self._shapes: dict[int, _Shape] = {}
         self.last_number = last_number
         self._motions = {index: tying_of(frame) for index, frame in enumerate(previous)}
 
@@ -98,7 +111,8 @@ class Tying:
         pairs, held = pair_ties(self._ties, arrays, working_map, self._scale_sigmas())
         verdicts = dict(held)
         owns = {frame: placements[frame_of == frame] for frame in np.unique(frame_of).tolist()}
-        distortions = {frame: possible_distortion(own) for frame, own in owns.items()}
+        self._shapes = {frame: self._shape(frame, own) for frame, own in owns.items()}
+        distortions = {frame: shape.distortion for frame, shape in self._shapes.items()}
         found = {frame: self._eras(frame, owns[frame], distortions[frame], pairs, now_s) for frame in owns}
         is_mirrored = _is_site_mirrored([axes for eras, _, _ in found.values() for axes in eras])
         for frame, own in owns.items():
@@ -108,7 +122,9 @@ class Tying:
                 eras, followed, stayed_m2 = self._eras(frame, own, distortion, pairs[:0], now_s)
             stated = replace(eras[-1].stated, z_unsure=distortion.z_unsure)
             frames.append(self._name(frame, own, eras[-1].motion, stated))
-            moved = np.array([_moved(own, axes) for axes in eras])[followed, np.arange(len(own))]
+            moved = np.array([_moved(own, axes, self._shapes[frame]) for axes in eras])[
+                followed, np.arange(len(own))
+            ]
             moved["era_shift_m"] = moved["position_m"] - eras[-1].motion.apply(own["position_m"])
             moved["shared_covariance_m2"] += stayed_m2
             placements[frame_of == frame] = moved
@@ -122,6 +138,14 @@ class Tying:
         regions["frame"] = np.unique(regions["frame"], return_inverse=True)[1]
         ties = judged((arrays[index], self._ties[index], verdicts[index]) for index in sorted(verdicts))
         return Tied(tuple(frames), regions, placements, *ties)
+
+    def _shape(self, frame: int, own: Table) -> _Shape:
+        known = b"".join(own[name].tobytes() for name in _SHAPING_FIELDS)
+        if frame in self._shapes and self._shapes[frame].known == known:
+            return self._shapes[frame]
+        slope = measure_ground(own["position_m"])[0]
+        unfolded = lru_cache(maxsize=_KEPT_SHARES)(lambda share: unfolded_m2(own, slope, share))
+        return _Shape(known, possible_distortion(own), patches_of(own), unfolded)
 
     def _scale_sigmas(self) -> Floats:
         """Return each frame's relative error of scale against the Earth, before ties."""
@@ -153,7 +177,7 @@ class Tying:
             [self._ties[index] for index in indices], own["position_m"][rows], scale_sigma, self._left_handed
         )
         swapped, indices, rows = indices[wrong], indices[~wrong], rows[~wrong]
-        ties, patches = [self._ties[index] for index in indices], patches_of(own)
+        ties, patches = [self._ties[index] for index in indices], self._shapes[frame].patches
         origin = (
             origin_for(ties, frame_state.published.origin_lat_lon if frame_state.published else None)
             if ties
@@ -257,9 +281,9 @@ def _is_site_mirrored(frames: list[_Axes]) -> bool:
     return is_shown and all(each.count("") < CHECKED_TIES for each in causes)
 
 
-def _moved(own: Table, axes: _Axes) -> Table:
+def _moved(own: Table, axes: _Axes, shape: _Shape) -> Table:
     """Return a frame's placements in these axes, with their shared errors."""
-    swung_m2 = unfolded_m2(own, measure_ground(own["position_m"])[0], axes.shift_share)
+    swung_m2 = shape.unfolded_m2(axes.shift_share)
     own, flat = axes.motion.placements(own), axes.motion.scale * axes.motion.rotation[:2, :2]
     bent_m2 = axes.bending_share * own["bending_covariance_m2"]
     own["shared_covariance_m2"] = bent_m2 + flat @ swung_m2 @ flat.T + axes.added_m2

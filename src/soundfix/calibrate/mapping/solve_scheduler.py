@@ -49,7 +49,15 @@ class SolveScheduler:
         growth = options.hinged_growth if hinged else options.growth
         wanted = growth * working_map.frame_states[frame].refined_reports
         if is_large(working_map):
-            # Its passes took only a sample of the reports, so it goes by how many its last solve had.
-            observed = np.median(working_map.placements["num_observations"][working_map.members(frame)])
-            wanted = wanted if observed > SAMPLING.later_reports else min(wanted, SAMPLING.solve_reports)
+            # Its passes took only a sample of the reports, so it goes by what its last solve had and left.
+            # That outlives a restart, as the count of reports does not.
+            placements = working_map.placements[["num_observations", "position_sigma_m"]]
+            observed, sigma_m = (
+                np.median(placements[name][working_map.members(frame)])
+                for name in placements.dtype.names or ()
+            )
+            if observed <= SAMPLING.later_reports and sigma_m > SAMPLING.sharp_m:
+                wanted = min(wanted or np.inf, SAMPLING.solve_reports)
+            elif not hinged:
+                return np.inf
         return float(np.clip(wanted, options.fewest_reports, options.most_reports))

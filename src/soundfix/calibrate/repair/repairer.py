@@ -85,6 +85,7 @@ class Repairer:
         """`newest` holds landmarks that the evidence does not have yet."""
         self._intake.bar_shared_names(now_s)
         self.segments.by_twins.repair(effort)
+        self.segments.by_receipts.call_for_audits()
         self._work_on_due(newest, effort)
         self.segments.complete(now_s, effort)
 

@@ -102,10 +102,25 @@ class Association:
 
     def part(self, reports: Mask) -> "Association":
         """Return some reports, and the sounds that they belong to."""
-        matches, heard = self.matches[reports], np.zeros(len(self.sounds) + 1, bool)
+        matches, heard = self.matches.compress(reports), np.zeros(len(self.sounds) + 1, bool)
         heard[matches["sound"]] = True
         matches["sound"] = renumbering(heard[:-1])[matches["sound"]]
-        return Association(self.reports[reports], matches, self.sounds[heard[:-1]])
+        return Association(self.reports.compress(reports), matches, self.sounds.compress(heard[:-1]))
+
+    def replacing(self, dropped: Mask, taken: Mask, other: "Association") -> "Association":
+        """Return the same reports, with the `taken` ones matched as in the other, which has just those.
+
+        The `dropped` sounds go, and so does any that would lose a report.
+        """
+        dropped = np.append(dropped, True)
+        dropped[self.matches["sound"][taken]] = True
+        matches = self.matches.copy()
+        matches["sound"][dropped[matches["sound"]]] = NO_ROW
+        both = Association.joining([replace(self, matches=matches).part(~taken), other])
+        rows, order = np.argsort(both.reports["id"]), np.argsort(both.sounds["time_s"], kind="stable")
+        matches = both.matches.take(rows)
+        matches["sound"] = np.append(np.argsort(order), NO_ROW)[matches["sound"]]
+        return Association(both.reports.take(rows), matches, both.sounds.take(order))
 
     def trusted(self) -> "Association":
         """Return the sounds that are surely real, and only their reports."""

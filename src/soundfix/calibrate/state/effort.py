@@ -11,6 +11,7 @@ class Task(Enum):
     ROUND_ARRAY = 1e-5
     ASSOCIATE_REPORT = 2.2e-5
     UNAIMED_REPORT = 6e-4  # what matching one costs besides, on times alone
+    PLAIN_REPORT = 2e-6
     LEARN_REPORT = 5e-6
     TRIAL = 1.5e-6
     JOINT_SOUND = 3e-3

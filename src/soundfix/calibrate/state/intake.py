@@ -55,7 +55,7 @@ class Intake:
         begun = self._boots.begun(reports, self.leads.tolerance_s)
         rebooted, temperature_c = working_map.note_reports(reports, begun)
         end_boots(working_map, reports["array"][rebooted], reports["received_s"][rebooted])
-        working_map.note_sensing(np.unique(reports["array"]))
+        working_map.note_sensing(np.flatnonzero(np.bincount(reports["array"])))
         self.jumps.observe(reports)
         self.leads.observe(reports)
         self._discount_backlogs(max(int(reports["id"][0]), self.last_id + 1))
@@ -65,7 +65,7 @@ class Intake:
             array, time_s = reports[["array", "received_s"]][row].item()
             working_map.changes.add(array, Reason.REBOOTED, time_s, int(begun[row]))
         sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
-        kept = reports[sounded]
+        kept = reports.compress(sounded)
         kept["temperature_c"] = temperature_c[sounded]
         self._recent.append(kept, _capacity(working_map.arrays))
         if reports["id"][0] < self.last_id:

@@ -325,7 +325,7 @@ def _tied(calibration: Calibration) -> Table:
     """Return the placements that are on the Earth."""
     tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)
     return np.asarray(
-        calibration.placements[tied[calibration.regions["frame"][calibration.placements["region"]]]]
+        calibration.placements.compress(tied[calibration.regions["frame"][calibration.placements["region"]]])
     )
 
 

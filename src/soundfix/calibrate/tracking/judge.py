@@ -18,6 +18,7 @@ from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 from soundfix.model.measurement import read_direction
+from soundfix.model.tables import rows_of
 from soundfix.model.vectors import vector
 
 # One report of a trusted sound, and what following that sound showed of it.
@@ -55,7 +56,10 @@ def rows_by_sound(
     association: Association, landmarks: Table, working_map: WorkingMap
 ) -> tuple[Table, Ints, Ints]:
     """Return `FOLLOWED` rows, yet to be judged. Those of sound j are order[starts[j] : starts[j + 1]]."""
-    placements, matches = working_map.placements[association.placements(working_map)], association.matches
+    placements, matches = (
+        rows_of(working_map.placements, association.placements(working_map)),
+        association.matches,
+    )
     time_s, azimuth_rad, _ = association.sigmas(working_map)
     rows = np.zeros(len(matches), FOLLOWED)
     rows["array_time_s"], rows["clock"] = association.reports["array_time_s"], matches["clock"]

@@ -4,6 +4,8 @@ Each timely report that it reads is settled once: as part of a sound, or as a st
 of its sound has had time to arrive. Until then it is associated again each round.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -14,21 +16,22 @@ from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import with_square_ends
-from soundfix.calibrate.state.sound_reservoir import SoundReservoir
+from soundfix.calibrate.state.sampling import newest_by_ground, with_square_ends
+from soundfix.calibrate.state.sound_reservoir import SoundReservoir, spot_weights
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.follow import follow
 from soundfix.calibrate.tracking.learn_noise import learn_noise
+from soundfix.calibrate.tracking.plain_sounds import PlainSounds, Tried
 from soundfix.calibrate.tracking.turns import Turns
-from soundfix.calibrate.tracking.watch import watch
-from soundfix.calibrate.tracking.weather import calm_part, without_chorus
+from soundfix.calibrate.tracking.watch import count_late, watch
+from soundfix.calibrate.tracking.weather import calm_part, swamped, without_chorus
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.batch import Sounds
 from soundfix.locate.sustained.handover import NO_RUNS
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import REPORT
-from soundfix.model.tables import joined
+from soundfix.model.tables import joined, recast
 
 _FLIGHT_SPREAD_S = 2.2  # from the first array that hears a sound to all but the last few
 _LEAST_RADIO_WAIT_S = 0.3  # however quick the radio, site time may be this far from the service's
@@ -36,6 +39,17 @@ _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this 
 _MOST_OWED_REPORTS = 400_000  # further behind, the oldest are passed over, or it might never catch up
 _LESSON_REPORTS_PER_ARRAY = 40
 _MAX_LESSON_REPORTS = 400_000
+_LOOK_BACK_REPORTS = 24  # for each array, which covers the sounds that the screen holds
+
+
+class Settled(NamedTuple):
+    """What the tracker has settled, stride by stride."""
+
+    whole: list[Association]
+    resting: list[Association]
+    """The trusted sounds of its rests, with only their own reports."""
+    tried: list[Tried]
+    """The plain sounds of the same strides."""
 
 
 class Tracker:
@@ -50,6 +64,7 @@ class Tracker:
         self._workers = workers
         self._filter_bank, self._joint_filter = FilterBank(working_map), JointClockFilter(working_map)
         self._turns = Turns(working_map, intake)
+        self._plain_sounds = PlainSounds(working_map)
         self._next_id = 0
         self._unsettled = np.zeros(0, REPORT)
         self._sounding = NO_RUNS
@@ -63,30 +78,45 @@ class Tracker:
         """How long after a report the rest of its sound has arrived."""
         return _FLIGHT_SPREAD_S + max(self._working_map.radio.slowest_s, _LEAST_RADIO_WAIT_S)
 
-    def advance(self, now_s: float, effort: Effort, is_alert: bool = False) -> list[Association]:
-        """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes.
-
-        What it hears of only a part of the map is not returned. It hears all while the checker `is_alert`.
-        """
-        working_map = self._working_map
-        followed = working_map.clock_states() > ClockState.FRESH
-        reports = self._intake.of(followed, self._next_id, _MOST_OWED_REPORTS)
+    def advance(self, now_s: float, effort: Effort, is_alert: bool = False) -> Settled:
+        """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes."""
+        reports = self._intake.of(self._followed(), self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
         if (first := self._turns.catch_up(reports["received_s"])) > 0:
             reports, self._unsettled, self._lesson = reports[first:], self._unsettled[:0], []
-        settled = []
+        settled = Settled([], [], [])
         while True:
             received_s = reports["received_s"]
             self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert)
             count = int(np.searchsorted(received_s, min(from_s + _LONGEST_STRIDE_S, self._turns.until_s)))
             until_s = float(received_s[count]) if count < len(reports) else now_s
-            if self._turns.is_resting:
-                self._rest(reports[:count], until_s, effort)
-            else:
-                settled.append(self._stride(reports[:count], until_s, effort))
-                self._learn(settled[-1], effort)
+            # A report that comes after its sound was settled could only be a stray, or make a twin.
+            live = (
+                self._intake.leads.are_held(reports[:count])
+                & self._intake.leads.live[reports["array"][:count]]
+            )
+            timely, late = read_receipts(reports[:count], self._working_map, 2 * self.wait_s, live)
+            count_late(late, self._working_map)
+            timely = joined(self._unsettled, timely)
+            if not (self._turns.is_resting and self._rest(timely, from_s, until_s, settled, effort)):
+                settled.whole.append(self._stride(timely, until_s, effort))
+                self._learn(settled.whole[-1], effort)
             if not len(reports := reports[count:]):
                 return settled
+
+    def wake(self, now_s: float, effort: Effort) -> Association | None:
+        """End the rest, if there is one that may be ended. Return its last stretch then, heard whole."""
+        since_s = self._turns.rested_s
+        if not (self._turns.is_resting and self._turns.wake(now_s)):
+            return None
+        reports = self._intake.of(self._followed(), self._intake.first_id_after(since_s), _MOST_OWED_REPORTS)
+        reports = newest_by_ground(reports, self._working_map, _LOOK_BACK_REPORTS)
+        delay_s = reports["received_s"] - self._working_map.read(reports)[1]
+        heard = self._associate(reports.compress(np.abs(delay_s) <= 2 * self.wait_s), effort)
+        return heard.part(heard.settled(now_s - self.wait_s) & ~heard.settled(since_s + _FLIGHT_SPREAD_S))
+
+    def _followed(self) -> Mask:
+        return np.asarray(self._working_map.clock_states() > ClockState.FRESH)
 
     def skip_to(self, first_id: int) -> None:
         """Pass over the reports before this id, which an earlier calibrator has followed."""
@@ -105,37 +135,71 @@ class Tracker:
     def _rows(self) -> tuple[Ints, Ints]:
         return self._working_map.clocks["id"].copy(), self._working_map.regions["frame"].copy()
 
-    def _rest(self, reports: Table, now_s: float, effort: Effort) -> None:
-        """Hear only the ground round the needy arrays. Rates of noise need an unbroken stretch."""
+    def _rest(self, reports: Table, from_s: float, now_s: float, settled: Settled, effort: Effort) -> bool:
+        """Follow the plain sounds of some reports, unless they are so few that the rest ends. Say which."""
+        working_map = self._working_map
+        effort.spend(Task.PLAIN_REPORT, len(reports))
+        heard = (plain := self._plain_sounds.find(reports)).heard
+        weights = spot_weights(landmarks := _places(heard, working_map), self._evidence.landmarks, landmarks)
+        span_s = now_s - from_s + self.wait_s * (len(self._unsettled) > 0)
+        if self._turns.are_few(weights @ heard.sounds["support"], span_s) and self._turns.wake(from_s):
+            return False
+        # Rates of noise need an unbroken stretch.
         if self._lesson:
             self._lesson = [with_square_ends(Association.joining(self._lesson))]
             self._conclude_lesson(effort)
-        needy, heard = self._turns.needy(now_s)
-        self._unsettled, self.newest = (
-            self._unsettled.compress(heard[self._unsettled["array"]]),
-            self.newest[:0],
-        )
-        if needy.any():
-            trusted = self._stride(reports.compress(heard[reports["array"]]), now_s, effort, needy).trusted()
-            self._working_map.gaps.confirm(trusted.reports["array"], trusted.matches["site_time_s"])
+        is_wet = np.bincount(reports["array"], swamped(heard, working_map), len(working_map.arrays)) > 0
+        settled.tried.append(plain.settled(now_s - self.wait_s, excused=is_wet))
+        heard = self._with_needy_ground(heard, now_s, effort)
+        trusted = self._settle(heard, heard.settled(now_s - self.wait_s)).trusted()
+        settled.resting.append(self._follow(trusted, now_s, effort))
+        return True
 
-    def _stride(self, reports: Table, now_s: float, effort: Effort, needy: Mask | None = None) -> Association:
+    def _with_needy_ground(self, plain: Association, now_s: float, effort: Effort) -> Association:
+        """Return some plain sounds, but all that there are near needy arrays."""
+        working_map, (needy, heard) = self._working_map, self._turns.needy(now_s)
+        if not needy.any():
+            return plain
+        tree = KDTree(working_map.placements["position_m"][working_map.arrays["placement"][needy], :2])
+
+        def are_near(found: Association) -> Mask:
+            reach_m = working_map.half_range_m
+            return np.asarray(
+                tree.query(found.sounds["position_m"][:, :2], distance_upper_bound=reach_m)[0] < np.inf
+            )
+
+        whole = self._associate(plain.reports.compress(is_heard := heard[plain.reports["array"]]), effort)
+        is_taken = is_heard.copy()
+        is_taken[is_heard] = np.append(are_near(whole), False)[whole.matches["sound"]]
+        return plain.replacing(are_near(plain), is_taken, whole.part(is_taken[is_heard]))
+
+    def _associate(self, reports: Table, effort: Effort) -> Association:
+        heard = Association.of(reports, self._working_map, effort, self._workers, self._sounding)
+        self._sounding = heard.sounding
+        return heard
+
+    def _stride(self, reports: Table, now_s: float, effort: Effort) -> Association:
+        heard = self._associate(reports, effort)
+        done = heard.settled(now_s - self.wait_s)
+        # The sounds at a rest's end may lack hearers, which would seem to have missed them.
+        if (is_cut := done & heard.settled(self._turns.woke_s - self.wait_s + _FLIGHT_SPREAD_S)).any():
+            self._evidence.weigh(landmarks := heard.part(is_cut).trusted().landmarks(self._working_map))
+            self._evidence.remember(landmarks, self._working_map)
+        settled = self._settle(heard, done)
+        settled = settled.part(~is_cut[done]) if is_cut.any() else settled
+        self._follow(settled.trusted(), now_s, effort, settled)
+        return settled
+
+    def _settle(self, heard: Association, done: Mask) -> Association:
+        self._unsettled = heard.reports.compress(~done)
+        self.newest = heard.part(~done).trusted().landmarks(self._working_map)
+        return heard.part(done)
+
+    def _follow(
+        self, trusted: Association, now_s: float, effort: Effort, whole: Association | None = None
+    ) -> Association:
+        """Follow some settled sounds, and return them. `whole` has all their stride's reports, in a turn."""
         working_map, evidence = self._working_map, self._evidence
-        # A report that comes after its sound was settled could only be a stray, or make a twin.
-        live = self._intake.leads.are_held(reports) & self._intake.leads.live[reports["array"]]
-        timely, late = read_receipts(reports, working_map, 2 * self.wait_s, live)
-        association = Association.of(
-            joined(self._unsettled, timely), working_map, effort, self._workers, self._sounding
-        )
-        self._sounding = association.sounding
-        done = association.settled(now_s - self.wait_s)
-        self._unsettled = association.reports[~done]
-        self.newest = association.part(~done).trusted().landmarks(working_map)
-        if (is_cut := done & self._are_cut_short(association, needy)).any():
-            evidence.weigh(landmarks := association.part(is_cut).trusted().landmarks(working_map))
-            evidence.remember(landmarks, working_map)
-        settled = association.part(done & ~is_cut)
-        trusted = settled.trusted()
         landmarks = trusted.landmarks(working_map)
         evidence.weigh(landmarks)
         self._turns.num_matched += int(landmarks["weight"] @ trusted.sounds["support"])
@@ -147,26 +211,14 @@ class Tracker:
             rows, moved = self._joint_filter.follow(trusted, landmarks)
         else:
             rows, moved = follow(trusted, landmarks, working_map), np.zeros((len(working_map.arrays), 2))
-        watch(settled, trusted, rows, late, working_map)
+        watch(whole, trusted, rows, working_map)
         for array, step_s in self._filter_bank.race(rows):
             evidence.forget_reports(
                 working_map.placements["id"][working_map.arrays["placement"][array]], step_s
             )
         self._filter_bank.carry(moved, now_s)
         evidence.remember(landmarks, working_map)
-        return settled
-
-    def _are_cut_short(self, heard: Association, needy: Mask | None) -> Mask:
-        """Return the reports whose sounds may lack hearers, at a rest's end or at the edge of what is heard.
-
-        Those sounds would seem to have been missed, so they serve only as landmarks.
-        """
-        if needy is None:
-            return heard.settled(self._turns.woke_s + _FLIGHT_SPREAD_S)
-        working_map = self._working_map
-        needy_m = working_map.placements["position_m"][working_map.arrays["placement"][needy], :2]
-        is_far = KDTree(needy_m).query(heard.sounds["position_m"][:, :2])[0] > working_map.half_range_m
-        return np.asarray(~needy[heard.reports["array"]] & np.append(is_far, True)[heard.matches["sound"]])
+        return trusted
 
     def _learn(self, settled: Association, effort: Effort) -> None:
         if len(settled.reports):
@@ -183,6 +235,13 @@ class Tracker:
     def _conclude_lesson(self, effort: Effort) -> None:
         lesson, self._lesson = calm_part(Association.joining(self._lesson), self._working_map), []
         learn(lesson, self._working_map, effort)
+
+
+def _places(heard: Association, working_map: WorkingMap) -> Table:
+    """Return `LANDMARK` rows that say only where some sounds were."""
+    places = recast(heard.sounds, LANDMARK)
+    places["frame"] = working_map.regions["frame"][heard.sounds["region"]]
+    return places
 
 
 def learn(association: Association, working_map: WorkingMap, effort: Effort) -> None:

@@ -1,8 +1,9 @@
 """Says when the tracker of a large, busy map hears all of it, and what it hears meanwhile.
 
-Such a map has several times the sounds that its clocks and its air need. So it is heard whole for a turn, and
-then rests. During a rest only the ground round needy arrays is heard: those that may have changed, and those
-of a quiet tract into which the map is still growing. Receipts show reboots and steps all the while.
+Plain sounds are enough for such a map's clocks and air, and show whether anything has changed. So it is heard
+whole only for a *turn*, which the checker and the noise laws need, and then *rests*. Each rest is longer than
+the last while all is well. It ends early if plain sounds grow few or show a fault. During a rest, only the
+ground round needy arrays is heard whole: those with no clock, and a quiet tract where the map still grows.
 """
 
 import numpy as np
@@ -11,73 +12,99 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import PlacementState, WorkingMap
-from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Mask
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.calibration import NO_ROW
 
 _RATE_S = 60.0  # Rates are taken over this long.
 _NEIGHBOURS = 16  # Their median rate is that of the ground, whatever one saw or bird adds.
-_SEARCH_REPORTS = 80  # An array that so many have not repaired can wait for the next turn.
-_ALARM_S = 90.0  # So can one whose run of strays has gone unexplained for this long.
+_SEARCH_REPORTS = 80  # An array that so many have not repaired is left to the plain sounds.
 _GROWING_SHARE = 0.03  # A map is still growing while this share of its arrays is not shown.
 _EARSHOT_HALF_RANGES = 1.2  # The arrays this near to a needy one locate the sounds that it hears.
+_RESTING_OWED = 3  # A rest can afford to catch up on so many times the reports of a turn.
 
 
 class Turns:
-    """Times are those of receipts."""
+    """Times are those of receipts. A map that was stored begins with the longest rest."""
 
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
-        self.is_resting = self._is_doubled = False
+        self._is_doubled = self._was_woken = False
+        self.is_resting = bool(working_map.frames())
         self.num_matched = 0
-        """The tracker adds the reports that it matches with sounds. A spot's repeats count for little."""
-        self.until_s = -np.inf
+        """The tracker adds the reports that it matches in a turn. A spot's repeats count for little."""
+        self.until_s = np.inf
         """When the turn or the rest ends."""
-        self.woke_s = -np.inf
-        """When the last rest ended."""
+        self.rested_s = self.woke_s = -np.inf
+        """When the last rest began, and when one last ended."""
+        self._rest_s = SAMPLING.longest_rest_s if self.is_resting else 0.0
+        self._firm_until_s = -np.inf
+        """Nothing ends the rest before this, so signs that prove nothing cannot keep the tracker awake."""
 
     def advance(self, now_s: float, is_alert: bool) -> None:
         """Move on to this time. A turn is doubled if the checker `is_alert` at its end."""
-        was_resting, arrays = self.is_resting, self._working_map.arrays
-        # An array that has been carried here may be anywhere.
-        is_adrift = (arrays["placement"] == NO_ROW) & (arrays["reason"] == Reason.MOVED) & self._are_sought()
-        if is_adrift.any() or not is_large(self._working_map):
+        if not is_large(self._working_map):
+            self.woke_s = now_s if self.is_resting and self.until_s < np.inf else self.woke_s
             self.is_resting, self.until_s = False, np.inf
-        elif now_s >= self.until_s or self.until_s == np.inf:
-            needed = SAMPLING.tracked_hz * SAMPLING.turn_s * max(np.sum(arrays["clock"] != NO_ROW), 1)
-            excess, self.num_matched = float(self.num_matched / needed) - 1, 0
-            self.is_resting = not was_resting and bool(np.isfinite(self.until_s)) and excess > 1 / 2
-            self._is_doubled = (
-                self.is_resting and is_alert and not self._is_doubled and not self._has_pass_due()
-            )
-            self.is_resting &= not self._is_doubled
-            rest_s = min(excess * SAMPLING.turn_s, SAMPLING.longest_rest_s)
-            self.until_s = now_s + (rest_s if self.is_resting else SAMPLING.turn_s)
-        if was_resting and not self.is_resting:
-            self.woke_s = now_s
+        elif self.until_s == np.inf:
+            self.until_s = now_s + (self._rest_s if self.is_resting else SAMPLING.turn_s)
+        elif now_s >= self.until_s and self.is_resting:
+            self._begin_turn(now_s, is_woken=False)
+        elif now_s >= self.until_s:
+            self._end_turn(now_s, is_alert)
+
+    def wake(self, now_s: float) -> bool:
+        """End the rest, unless it is firm. Return whether it has ended."""
+        if now_s >= self._firm_until_s and not self._has_pass_due():
+            self._begin_turn(now_s, is_woken=True)
+        return not self.is_resting
+
+    def are_few(self, num_matched: float, span_s: float) -> bool:
+        """Return whether so many matched reports in this time are too few for the clocks."""
+        return num_matched < self._needed(span_s)
+
+    def _needed(self, span_s: float) -> float:
+        return float(
+            SAMPLING.tracked_hz * span_s * max(np.sum(self._working_map.arrays["clock"] != NO_ROW), 1)
+        )
+
+    def _begin_turn(self, now_s: float, is_woken: bool) -> None:
+        self.is_resting, self._was_woken, self.num_matched = False, is_woken, 0
+        self.woke_s, self.until_s = now_s, now_s + SAMPLING.turn_s
+
+    def _end_turn(self, now_s: float, is_alert: bool) -> None:
+        excess, self.num_matched = self.num_matched / self._needed(SAMPLING.turn_s) - 1, 0
+        self._is_doubled = is_alert and not self._is_doubled and not self._has_pass_due()
+        if excess <= 1 / 2 or self._is_doubled:
+            self.until_s = now_s + SAMPLING.turn_s
+            return
+        # The turns alone then match enough reports.
+        affordable_s = min(excess * SAMPLING.turn_s, SAMPLING.first_rest_s)
+        longer_s = min(SAMPLING.rest_growth * self._rest_s, SAMPLING.longest_rest_s)
+        self._rest_s = affordable_s if is_alert else max(longer_s, affordable_s)
+        self._firm_until_s = now_s + affordable_s * self._was_woken
+        self.is_resting, self.rested_s, self.until_s = True, now_s, now_s + self._rest_s
 
     def catch_up(self, received_s: Floats) -> int:
-        """Given the receipts of the reports that are owed, return how many to pass over as a rest.
+        """Given the receipts of the reports that are owed, return how many to pass over.
 
         On a slow machine, each long round would otherwise leave more to hear in the next.
         """
         count = SAMPLING.growing_reports if self._has_pass_due() else SAMPLING.owed_reports
-        first = len(received_s) - count * len(self._working_map.arrays)
+        rests_on = self.is_resting and bool(np.all(received_s[-1:] < self.until_s))
+        first = len(received_s) - count * (_RESTING_OWED if rests_on else 1) * len(self._working_map.arrays)
         if first <= 0 or received_s[-1] - received_s[0] < SAMPLING.turn_s or not is_large(self._working_map):
             return 0
-        self.is_resting, self.num_matched = False, 0
-        self.woke_s, self.until_s = received_s[first], np.nextafter(received_s[-1], np.inf)
+        if not rests_on:
+            self._begin_turn(received_s[first], is_woken=False)
+            self.until_s = np.nextafter(received_s[-1], np.inf)
         return first
 
     def needy(self, now_s: float) -> tuple[Mask, Mask]:
         """Return the needy arrays, and all that are heard for their sake."""
         working_map, arrays = self._working_map, self._working_map.arrays
         states = working_map.placement_states()
-        # Most of the reports of an array that is not shown may be strays, whether or not it has changed.
-        is_alarmed = (arrays["misfit"] > MISFIT_ALARM) & (states > PlacementState.ROUGH)
-        is_alarmed &= arrays["since_id"] >= self._intake.first_id_after(now_s - _ALARM_S)
         placed = np.flatnonzero(is_placed := arrays["placement"] != NO_ROW)
-        needy = is_alarmed | (is_placed & (arrays["clock"] == NO_ROW) & self._are_sought())
+        needy = is_placed & (arrays["clock"] == NO_ROW) & self._are_sought()
         is_growing = np.mean(states[arrays["num_reports"] > 0] <= PlacementState.ROUGH) > _GROWING_SHARE
         # A pass that is due will hear the quiet ground anyway.
         if is_growing and not self._has_pass_due():

@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from soundfix.calibrate.state.association import Association
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import NUM_SYMPTOMS, WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -24,6 +25,7 @@ _STRAY_MEMORY = 200.0
 _SYMPTOM_FADING = 0.975  # for each matched report
 _MAX_SURPRISE = 3.5  # in sigmas; one wild report is no symptom
 _LATE_WEIGHT = 0.15  # an untimely report is a stray only if the clock has jumped far
+_LARGE_WEIGHT = 0.6  # With full weight, a large map would audit several well arrays a second.
 _SYMPTOM_PARTS = [0, 0, 1, 2, 2]  # which of time, bearing and elevation shows each
 TIME_SYMPTOMS = slice(2)
 DIRECTION_SYMPTOMS = slice(2, None)
@@ -31,9 +33,9 @@ _STRAY, _MATCHED, _UNSURE, _LATE = range(4)
 
 
 def watch(
-    settled: Association, trusted: Association, followed: Table, late: Table, working_map: WorkingMap
+    settled: Association | None, trusted: Association, followed: Table, working_map: WorkingMap
 ) -> None:
-    """Note what became of reports. `followed` goes with `trusted`'s."""
+    """Note what became of reports. `followed` goes with `trusted`'s. Only `settled` shows the strays."""
     # Elevation hardly moves a sound, so the tracker leaves it out and the associator's word is taken.
     upward, upward_sigma = trusted.matches["residual"][:, 2], trusted.matches["sigma"][:, 2]
     aimed = trusted.reports["reliability"] > 0
@@ -41,13 +43,16 @@ def watch(
     surprise = np.column_stack([followed["surprise"], np.where(aimed, upward, 0.0) * upward_root])
     roots = np.column_stack([np.sqrt(followed["precision"]), upward_root])
 
-    excused = settled.matches["lasting"] | swamped(settled, working_map)
-    outcome = np.where((settled.matches["sound"] == NO_ROW) & ~excused, _STRAY, _UNSURE)
-    fits = np.abs(surprise).max(axis=1, initial=0) < _MAX_SURPRISE
-    outcome[np.searchsorted(settled.reports["id"], trusted.reports["id"])] = np.where(fits, _MATCHED, _STRAY)
-    present = settled.matches["clock"] == working_map.arrays["clock"][settled.reports["array"]]
-    _count_strays(settled.reports[present], outcome[present], working_map.arrays)
-    _count_strays(late, np.full(len(late), _LATE), working_map.arrays)
+    if settled is not None:
+        excused = settled.matches["lasting"] | swamped(settled, working_map)
+        outcome = np.where((settled.matches["sound"] == NO_ROW) & ~excused, _STRAY, _UNSURE)
+        fits = np.abs(surprise).max(axis=1, initial=0) < _MAX_SURPRISE
+        outcome[np.searchsorted(settled.reports["id"], trusted.reports["id"])] = np.where(
+            fits, _MATCHED, _STRAY
+        )
+        present = settled.matches["clock"] == working_map.arrays["clock"][settled.reports["array"]]
+        weight = _LARGE_WEIGHT if is_large(working_map) else 1.0
+        _count_strays(settled.reports.compress(present), outcome[present], weight, working_map.arrays)
 
     slopes = np.column_stack([followed["toward"], np.ones(len(followed)), followed["toward"]])
     slopes *= roots[:, _SYMPTOM_PARTS] * followed["weight"][:, None]
@@ -57,13 +62,18 @@ def watch(
     _sum_symptoms(arrays, slopes[present], surprise[present], working_map.arrays)
 
 
+def count_late(late: Table, working_map: WorkingMap) -> None:
+    """Note `REPORT` rows that were too untimely to be associated."""
+    _count_strays(late, np.full(len(late), _LATE), _LATE_WEIGHT, working_map.arrays)
+
+
 def leaning(arrays: Table) -> Mask:
     """Return, for each array and each of `working_map.NUM_SYMPTOMS`, whether the residuals lean one way."""
     return np.asarray(arrays["symptoms"] ** 2 > _SYMPTOM_ALARM**2 * arrays["symptom_variances"])
 
 
 @compiled
-def _count_strays(reports: Table, outcome: Ints, arrays: Table) -> None:
+def _count_strays(reports: Table, outcome: Ints, weight: float, arrays: Table) -> None:
     for i in range(len(reports)):
         array = arrays[reports[i]["array"]]
         if outcome[i] == _UNSURE or array["clock"] == NO_ROW:
@@ -74,8 +84,8 @@ def _count_strays(reports: Table, outcome: Ints, arrays: Table) -> None:
         if outcome[i] == _MATCHED:
             gain = math.log((1 - _CHANGED_STRAY_SHARE) / (1 - usual))
         else:
-            gain = math.log(_CHANGED_STRAY_SHARE / usual) * (_LATE_WEIGHT if outcome[i] == _LATE else 1.0)
-        array["misfit"] = max(array["misfit"] + gain, 0.0)
+            gain = math.log(_CHANGED_STRAY_SHARE / usual)
+        array["misfit"] = max(array["misfit"] + weight * gain, 0.0)
         if outcome[i] != _LATE and array["misfit"] < MISFIT_ALARM:
             array["stray_share"] += ((outcome[i] == _STRAY) - array["stray_share"]) / _STRAY_MEMORY
 

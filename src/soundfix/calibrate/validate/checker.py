@@ -32,6 +32,7 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
+from soundfix.calibrate.tracking.plain_sounds import Tried
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.calibrate.validate.bending import Bending
 from soundfix.calibrate.validate.bodies import part, rigid_bodies
@@ -40,6 +41,7 @@ from soundfix.calibrate.validate.grouping import MIN_GROUP_ARRAYS
 from soundfix.calibrate.validate.hit_rate_cusum import HitRateCusum, Slump
 from soundfix.calibrate.validate.record import Record
 from soundfix.calibrate.validate.ridges import Verdict, examine
+from soundfix.calibrate.validate.screen import Screen
 from soundfix.calibrate.validate.second_opinion import Opinion, second_opinion
 from soundfix.calibrate.validate.suspicion import Suspicion
 from soundfix.calibrate.validate.trials import Window, apart_by_frame, hold_trials
@@ -102,6 +104,7 @@ class Checker:
         self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
         self._slumps, self._reshaped, self._suspicion = HitRateCusum(), True, Suspicion(working_map)
         self._bending, self._bent_m = Bending(working_map), np.zeros(0)
+        self.screened = Screen(working_map, intake)
         self.is_alert = False
         """Whether a fault is so likely that the next sounds should be heard without delay."""
         self._idle: dict[int, tuple[float, int, int]] = {}
@@ -113,8 +116,18 @@ class Checker:
         self._strained: dict[int, Ints] = {}
         """By frame: the ids of the placements round such groups and in deaf districts, until it is solved."""
 
+    def screen(self, tried: Sequence[Tried], effort: Effort) -> bool:
+        """Take the plain sounds of the tracker's rest. Return whether it should hear everything instead."""
+        for heard, misses in tried:
+            self._bending.note(heard)
+            self.screened.note(heard, misses)
+        if not any(len(heard.sounds) for heard, _ in tried):
+            return False
+        self._answer_bends()
+        return self.screened.shows_fault(self._judged_ids(), self._miss_weights(), effort)
+
     def note(self, associations: Sequence[Association], effort: Effort) -> None:
-        """Take what the tracker has settled."""
+        """Take what the tracker has settled in its turns."""
         for heard in associations:
             trusted = heard.trusted()
             self._add(trials := hold_trials(heard, trusted, self._working_map), effort)
@@ -198,17 +211,24 @@ class Checker:
         for window in (self._short, self._long):
             window.forget(self._working_map.placements["id"][rows])
 
-    def _look(self, window: Window, effort: Effort) -> Findings | None:
+    def _judged_ids(self) -> Ints:
         """An open seam looks just like a crack, so placements that a pass is about to move are left out."""
-        placements, frames = self._working_map.placements, self._working_map.frame_of_placements()
-        moving = np.isin(frames, unsettled_frames(self._working_map))
+        placements = self._working_map.placements
+        moving = np.isin(self._working_map.frame_of_placements(), unsettled_frames(self._working_map))
         moving &= placements["awaits_pass"] | placements["withheld"]
-        trials = window.trials(placements["id"][~moving & self._is_judged()])
+        return np.asarray(placements["id"][~moving & self._is_judged()])
+
+    def _miss_weights(self) -> Floats:
+        return np.asarray(
+            _RIDGE_WEIGHT ** self._record.entries["num_ridges"][self._working_map.placements["array"]]
+        )
+
+    def _look(self, window: Window, effort: Effort) -> Findings | None:
+        placements, trials = self._working_map.placements, window.trials(self._judged_ids())
         effort.spend(Task.TRIAL, len(trials))
         row = find_rows(placements["id"], trials["placement_id"])
-        places_m = apart_by_frame(placements["position_m"], frames)
-        weights = _RIDGE_WEIGHT ** self._record.entries["num_ridges"][placements["array"]]
-        return Findings(trials, row, places_m, weights) if len(trials) else None
+        places_m = apart_by_frame(placements["position_m"], self._working_map.frame_of_placements())
+        return Findings(trials, row, places_m, self._miss_weights()) if len(trials) else None
 
     def _find_bodies(self) -> None:
         """Take out of each frame the shown placements that the kept sounds do not hold to its main body."""

@@ -75,6 +75,14 @@ class Findings:
                 seen_m = np.vstack([seen_m, worst_m])
                 yield self._banks(one, other, worst_m)
 
+    def worst_conflict_nats(self) -> Floats:
+        """Return, by placement, the log odds on the worst conflict where it is at its worst; 0 elsewhere."""
+        nats = np.zeros(len(self.places_m))
+        if worst := next(self._grouping.conflicts(), None):
+            row = np.where(worst[0], self._nats_with(worst[1]), np.inf).argmin()
+            nats[row] = -min(stage.nats.min(initial=0.0) for stage in self._grouping.stages)
+        return nats
+
     def best_joint(self, one: Mask, other: Mask) -> Banks:
         """Return the place where two groups hear each other's sounds best."""
         return self._banks(one, other, self.places_m[np.where(one, self._nats_with(other), -np.inf).argmax()])

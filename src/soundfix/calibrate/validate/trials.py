@@ -96,11 +96,17 @@ def hold_trials(heard: Association, trusted: Association, working_map: WorkingMa
     )
     was_dead &= ~_point_at(heard.reports["doa"][clocked][last], working_map.placements, near, sounds[tested])
     missed &= ~(was_dead & (sent * dead_s > _OFTEN_DEAD_SHARE * 2 * _MOMENT_S))
+    return trials_of(trusted, tested[missed], near[missed], working_map)
 
+
+def trials_of(trusted: Association, missed: Ints, missers: Ints, working_map: WorkingMap) -> Table:
+    """Return a `TRIAL` for each report, and for each of some pairs of a sound and a placement's row."""
+    sounds, sound, hearer = trusted.sounds, trusted.matches["sound"], trusted.placements(working_map)
+    frame, reach_m = working_map.regions["frame"][sounds["region"]], trusted.mean(trusted.matches["range_m"])
     late_s, sigma_s = (trusted.matches[name][:, 0] for name in ("residual", "sigma"))
-    trials = np.zeros(len(sound) + missed.sum(), TRIAL)
-    trials["sound"] = np.append(sound, tested[missed])
-    trials["placement_id"] = working_map.placements["id"][np.append(hearer, near[missed])]
+    trials = np.zeros(len(sound) + len(missed), TRIAL)
+    trials["sound"] = np.append(sound, missed)
+    trials["placement_id"] = working_map.placements["id"][np.append(hearer, missers)]
     trials["heard"][: len(sound)], trials["near"] = True, True
     trials["fits"][: len(sound)] = np.abs(late_s) < _ON_TIME_SIGMAS * sigma_s
     trials["near"][: len(sound)] = trusted.matches["range_m"] < reach_m[sound]

@@ -79,7 +79,7 @@ class FilterBank:
     def race(self, followed: Table) -> list[tuple[int, float]]:
         """Take `FOLLOWED` rows, and split the clocks that stepped. Return their arrays and site times."""
         working_map, scores = self._working_map, np.zeros(_NUM_STEADY)
-        followed = followed[np.argsort(followed["array_time_s"], kind="stable")]
+        followed = followed.take(np.argsort(followed["array_time_s"], kind="stable"))
         count = _race(self._races, working_map.clocks, followed, self._level, scores)
         self._choose_wander(scores, count)
         self._hold()

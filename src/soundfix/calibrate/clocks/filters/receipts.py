@@ -33,7 +33,7 @@ def read_receipts(
     clocks, site_time_s = working_map.read(reports)
     covered = clocks != NO_ROW
     reports, delay_s, clocks = (
-        reports[covered],
+        reports.compress(covered),
         (reports["received_s"] - site_time_s)[covered],
         clocks[covered],
     )
@@ -49,7 +49,7 @@ def read_receipts(
     working_map.follow_links()
     present = clocks == working_map.arrays["clock"][reports["array"]]
     sharp = present & ~draining & (sigma_s < LEAST_LAG_S / 2)
-    radio.links.note(reports[sharp], delay_s[sharp])
+    radio.links.note(reports.compress(sharp), delay_s[sharp])
     late_s = delay_s - radio.usual_s
     vague = (sigma_s > _VAGUE_SIGMAS * radio.sigma_s) & (np.abs(late_s) < CLOCK_SIGMAS * sigma_s)
     vague &= (np.bincount(reports["array"])[reports["array"]] > 1) | (sigma_s > _LOST_SIGMAS * radio.sigma_s)
@@ -61,7 +61,7 @@ def read_receipts(
     if (read := live & (vague | wrong) & present).any():
         delay_s += reset_clocks(reports[read], working_map, lagging=True)[reports["array"]]
     timely = np.abs(delay_s) <= longest_s
-    return reports[timely], reports[~timely]
+    return reports.compress(timely), reports.compress(~timely)
 
 
 def receipt_sigma_s(clocks: Table, array_time_s: Floats) -> Floats:

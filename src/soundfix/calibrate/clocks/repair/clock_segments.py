@@ -49,6 +49,7 @@ from soundfix.calibrate.state.working_map import (
 )
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.report import REPORT
 from soundfix.model.tables import joined
 
 _LOOK_S = 15.0  # between two looks for runs
@@ -108,6 +109,8 @@ class PastRuns:
         self._working_map, self._intake = working_map, intake
         self._looked_s, self._retry_s, self._wait_s = -np.inf, -np.inf, _RETRY_S
         self._num_seen = self._num_tried = self._num_timed = self._num_tries = 0
+        self._others, self._sifted_by, self._sifted_id = np.zeros(0, REPORT), b"", 0
+        """The reports of other runs than the present ones, among those before that id."""
 
     def seek(self, now_s: float, effort: Effort) -> None:
         """Do whatever is due."""
@@ -136,16 +139,21 @@ class PastRuns:
         """Return the reports of placed arrays that no clock reads, and that no other search will serve."""
         working_map, watched = self._working_map, self._working_map.arrays
         # Older ones may only have outlived their clocks, which the epochs of their time still have.
-        reports = self._intake.since(self._intake.first_id_after(now_s - CLOCK_MEMORY_S))
+        oldest_id = self._intake.first_id_after(now_s - CLOCK_MEMORY_S)
         settled = working_map.placement_states() > PlacementState.ROUGH
         settled &= ~np.isin(working_map.clock_states(), (ClockState.FRESH, ClockState.UNANCHORED))
         # The reports before this id are of another run, though they may be of the present boot.
         first_ids = np.append(working_map.clocks["first_id"], 0)[watched["clock"]]
         first_ids[working_map.clocks["array"][ended_clocks(working_map)]] = 0
         first_ids[self._stalled(now_s)] = self._intake.last_id + 1
-        arrays = reports["array"]
-        other = (reports["boot"] != watched["boot"][arrays]) | (reports["id"] < first_ids[arrays])
-        reports = reports.compress(other & settled[arrays])
+        # An array that is given late brings reports with older ids, but it also brings its first boot.
+        if (runs := watched["boot"].tobytes() + first_ids.tobytes()) != self._sifted_by:
+            self._others, self._sifted_by, self._sifted_id = self._others[:0], runs, 0
+        new = self._intake.since(max(oldest_id, self._sifted_id))
+        other = (new["boot"] != watched["boot"][new["array"]]) | (new["id"] < first_ids[new["array"]])
+        self._others = joined(self._others.compress(self._others["id"] >= oldest_id), new.compress(other))
+        self._sifted_id = self._intake.last_id + 1
+        reports = self._others.compress(settled[self._others["array"]])
         return reports.compress(read_by_runs(reports, working_map.clocks)[0] == NO_ROW)
 
     def _stalled(self, now_s: float) -> Mask:

@@ -123,6 +123,8 @@ class StepFinder:
         self._whole_at_s = -np.inf
         """When the arrays first showed that the whole site had stepped, alike or not."""
         self._looked_s = -np.inf
+        self._undecided = np.zeros(0, np.int64)
+        """The arrays whose runs are firm, and are left to the tracker's sounds."""
 
     def find(self, effort: Effort) -> bool:
         """Return whether any clock was withdrawn."""
@@ -161,7 +163,7 @@ class StepFinder:
             stepped |= self._act(
                 stragglers, np.ones(len(stragglers), bool), self._vote(stragglers, effort), _Step()
             )
-        self._leave_to_audit(arrays[firm & (jumps.rows["score"][arrays] > 0)])
+        self._leave_undecided(arrays[firm & (jumps.rows["score"][arrays] > 0)])
         return stepped
 
     def take(self, reports: Table) -> None:
@@ -415,12 +417,25 @@ class StepFinder:
         needed = np.where(self._are_unusable(group), many, _ACQUITTING_VOTES)
         return _Votes(for_old, np.concatenate(steps_s), voters, needed)
 
-    def _leave_to_audit(self, suspects: Ints) -> None:
-        """Have each run examined once against the tracker's sounds. End the usable ones that have lasted."""
-        watched, jumps = self._working_map.arrays, self._intake.jumps
-        new = suspects[~jumps.rows["audited"][suspects] & (watched["misfit"][suspects] <= MISFIT_ALARM)]
-        self._working_map.suspect(new, 2 * MISFIT_ALARM, jumps.rows["first_id"][new])
-        jumps.rows["audited"][suspects] = True
+    def _leave_undecided(self, suspects: Ints) -> None:
+        """Leave some runs to the tracker's sounds, and end the usable ones that have lasted."""
+        jumps, self._undecided = self._intake.jumps, suspects
         span_s = jumps.rows["last_received_s"][suspects] - jumps.rows["first_received_s"][suspects]
         heard = jumps.are_slight(suspects) | (jumps.rows["num_sounded"][suspects] >= _VOTING_REPORTS)
-        jumps.accept(suspects[(span_s > _UNDECIDED_S) & heard & ~self._are_unusable(suspects)])
+        ended = (span_s > _UNDECIDED_S) & heard & ~self._are_unusable(suspects)
+        self._have_audited(suspects[ended])
+        jumps.accept(suspects[ended])
+
+    def call_for_audits(self) -> None:
+        """Have each undecided run examined once. Call it when the tracker has heard the newest sounds."""
+        self._have_audited(self._undecided[self._intake.jumps.rows["score"][self._undecided] > 0])
+
+    def _have_audited(self, suspects: Ints) -> None:
+        """A radio makes many slight runs, so one in which the old clock has matched a sound is spared."""
+        working_map, jumps = self._working_map, self._intake.jumps
+        is_borne_out = working_map.gaps.heard_s[suspects] > jumps.rows["first_received_s"][suspects]
+        suspects = suspects[~jumps.rows["audited"][suspects] & ~(is_borne_out & jumps.are_slight(suspects))]
+        watched = working_map.arrays[["misfit", "clock"]][suspects]
+        new = suspects[(watched["misfit"] <= MISFIT_ALARM) & (watched["clock"] != NO_ROW)]
+        working_map.suspect(new, 2 * MISFIT_ALARM, jumps.rows["first_id"][new])
+        jumps.rows["audited"][suspects] = True

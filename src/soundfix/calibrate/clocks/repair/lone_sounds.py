@@ -21,6 +21,7 @@ from soundfix.calibrate.resect.search import DRIFT_SIGMA, pile_sizes
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.working_map import TRACKED, WANDER, ClockState, PlacementState, WorkingMap
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
@@ -43,6 +44,7 @@ _LEAST_SPREAD = 2.5
 _LEAST_MISFIT_S = 0.08
 _CROWD_REPORTS = 100  # So many within one sound's reach and time are of five sounds or more.
 _TAIL_SHARE = 0.1  # Up to this share of a crowd are late through the radio's usual hold-ups.
+_BORNE_OUT_S = 60.0  # On busy ground every array matches several sounds in this time.
 _LEAST_PROMPT = 2  # of a sound's reports; one may have been matched by chance
 
 
@@ -102,6 +104,12 @@ class LoneSounds:
         mapped &= working_map.clock_states() != ClockState.FRESH
         # Only sounds can have shown so slow a link, and its reports are never to be read at their receipts.
         mapped &= working_map.radio.links.lags_s(np.arange(len(watched)), 0.0) < LONGEST_DELAY_S
+        if is_large(working_map) and mapped.any():
+            # Where sounds keep bearing every clock out, none of them is lone, and the tracker shows a step.
+            lately_s = watched["last_received_s"].max() - _BORNE_OUT_S
+            doubted = (working_map.gaps.heard_s < lately_s) | (watched["clock"] == NO_ROW)
+            doubted &= mapped & (watched["last_id"] >= reports["id"][:1].sum())
+            mapped &= working_map.arrays_near(np.flatnonzero(doubted), REACH_M)
         since_s = np.where(
             mapped, np.append(working_map.placements["from_s"], 0)[watched["placement"]], np.inf
         )

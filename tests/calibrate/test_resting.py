@@ -1,0 +1,102 @@
+"""A settled map rests on its plain sounds. The world is small, and is made to count as large."""
+
+import functools
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from bench.settled_calibrator import Fault, Judge, spoil, true_xy
+from soundfix.calibrate.mapping.refine import Refiner
+from soundfix.calibrate.stage_options import SAMPLING
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.tracking.plain_sounds import PlainSounds
+from soundfix.calibrate.tracking.tracker import Tracker
+from soundfix.model.calibration import NO_ROW
+from soundfix.simulator.truth import make_world, true_calibration
+from tests.support.calibrate.driving import Drive, calibrated, central
+
+FAULT_S = 70.0
+
+
+@pytest.fixture(autouse=True)
+def large(monkeypatch):
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 50)
+
+
+@functools.cache
+def site(scenario="fernmoor"):
+    world = make_world(scenario, 61, num_arrays=300, duration_s=220.0)
+    return world, true_calibration(world)
+
+
+def calls_of(monkeypatch, owner, name):
+    calls, work = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *args, **named: calls.append(args) or work(*args, **named))
+    return calls
+
+
+def with_fault(kind, arrays, moves_m=0j):
+    """Return a drive through a fault, and how long it took until that was noticed and mended."""
+    world, true = site()
+    fault = Fault(kind, FAULT_S, np.asarray(arrays), np.broadcast_to(moves_m, len(arrays)))
+    spoil(reports := world.reports.copy(), world, fault)
+    drive = Drive(world, reports, true).until(200)
+    return drive, *Judge(world, reports, [fault]).waits_s([(0.0, true), *drive.epochs], fault)
+
+
+@pytest.mark.parametrize("scenario", ["fernmoor", "saws", "rifles"])
+def test_plain_sounds_are_most_of_the_sounds_and_are_where_they_were_made(scenario):
+    world, true = site(scenario)
+    heard = PlainSounds(WorkingMap.resume(true)).find(world.reports).heard
+    used = heard.matches["sound"] != NO_ROW
+    pairs = np.column_stack([heard.matches["sound"], np.where(world.direct, world.origins["event"], NO_ROW)])
+    pairs, counts = np.unique(pairs[used], axis=0, return_counts=True)
+    sound, event = pairs[(2 * counts > heard.sounds["support"][pairs[:, 0]]) & (pairs[:, 1] != NO_ROW)].T
+    errors_m = np.hypot(*(heard.sounds["position_m"][sound] - world.events["position_m"][event])[:, :2].T)
+    assert len(sound) > 0.99 * len(heard.sounds) and np.quantile(errors_m, 0.9) < 12
+    assert len(np.unique(event)) > 0.9 * np.sum(world.bangs & (world.num_direct() >= 7))
+
+
+def test_a_stored_map_is_neither_heard_whole_nor_solved_and_its_clocks_and_air_are_followed(monkeypatch):
+    world, true = site()
+    heard, solved = calls_of(monkeypatch, Tracker, "_associate"), calls_of(monkeypatch, Refiner, "refine")
+    clocks, regions = true.clocks.copy(), true.regions.copy()
+    clocks["offset_s"] += np.random.default_rng(0).normal(0, 0.006, len(clocks))
+    clocks["offset_sigma_s"] = 0.006
+    regions["speed_mps"] += 1.5
+    regions["speed_sigma_mps"] = 1.5
+    start = replace(true, clocks=clocks, regions=regions)
+    last = (drive := Drive(world, previous=start, start_s=20.0).until(200)).last
+    assert not heard and not solved and len(calibrated(last)) == 300 and not len(last.changes)
+    before_s, after_s = (
+        np.nanmedian(Judge(world, world.reports, []).clocks(each, 200)[1]) for each in (start, last)
+    )
+    assert after_s < before_s / 2
+    vars(SAMPLING)["large_arrays"] = np.inf
+    awake = Drive(world, previous=start, start_s=20.0).until(100).last.regions
+    resting = [found for at_s, found in drive.epochs if at_s < 100][-1].regions
+    assert resting["speed_mps"] == pytest.approx(awake["speed_mps"], abs=0.4)
+    assert resting["wind_mps"] == pytest.approx(awake["wind_mps"], abs=0.4)
+
+
+def test_a_stored_map_whose_arrays_give_no_plain_sounds_is_heard_whole(monkeypatch):
+    world, true = site()
+    heard, reports = calls_of(monkeypatch, Tracker, "_stride"), world.reports.copy()
+    reports["reliability"], reports["doa"] = 0.0, 0.0
+    Drive(world, reports, true, start_s=5.0).until(6)
+    assert sum(len(call[1]) for call in heard) > 0.8 * np.sum(reports["received_s"] < world.header.start + 5)
+
+
+@pytest.mark.parametrize(("kind", "move_m"), [("move", 150.0), ("move", 40j), ("turn", 0j), ("step", 0j)])
+def test_an_array_that_changes_without_a_reboot_is_mended_within_two_minutes(kind, move_m):
+    drive, _, mended_s = with_fault(kind, array := central(site()[0], 1), move_m)
+    assert mended_s < 120 and set(drive.last.changes["array"]) == set(array)
+
+
+@pytest.mark.parametrize("is_smooth", [False, True])
+def test_a_district_that_is_bent_is_noticed_within_half_a_minute(is_smooth):
+    arrays = central(world := site()[0], 100 if is_smooth else 50)
+    arms_m = np.abs(true_xy(world)[arrays] - true_xy(world)[arrays[0]])
+    moves_m = 150.0 * (1 - (arms_m / arms_m.max()) ** 2) if is_smooth else 80.0
+    assert with_fault("shift", arrays, moves_m)[1] < 30
