@@ -7,7 +7,7 @@ import numpy as np
 
 from soundfix.calibrate.link.guess import DRAWS, search
 from soundfix.calibrate.link.jobs import MapJobs, run_jobs
-from soundfix.calibrate.link.link import HEADING, LAG, LINK, PAIR, RangeAndNoise, ends_of, gather
+from soundfix.calibrate.link.link import HEADING, LAG, LINK, PAIR, RangeAndNoise, ends_of, gather, half_turns
 from soundfix.calibrate.link.streams import Picks
 from soundfix.calibrate.link.weigh import refine
 from soundfix.model.arrays import Floats, Ints, Table
@@ -71,13 +71,16 @@ def _fit_job(job: _Job) -> tuple[Table, Table]:
     picks, links = job.picks, job.links.copy()
     draws = DRAWS if job.searching else DRAWS[:0]
     matches = np.zeros(0 if job.searching else np.diff(picks.starts)[job.runs].sum(), MATCH)
-    count = _fit_all(picks.rows, picks.starts, job.runs, links, job.association, draws, matches)
+    count = _fit_all(
+        picks.rows, half_turns(picks.rows), picks.starts, job.runs, links, job.association, draws, matches
+    )
     return links, matches[:count].copy()
 
 
 @compiled
 def _fit_all(
     picks: Table,
+    turns: Table,
     starts: Ints,
     runs: Ints,
     links: Table,
@@ -89,13 +92,14 @@ def _fit_all(
     room, count = np.empty(_MAX_PAIRS, PAIR), 0
     for k in range(len(links)):
         link, value = links[k], links[k]["value"]
-        first = picks[starts[runs[k, 0]] : starts[runs[k, 0] + 1]]
-        second = picks[starts[runs[k, 1]] : starts[runs[k, 1] + 1]]
+        one = slice(starts[runs[k, 0]], starts[runs[k, 0] + 1])
+        two = slice(starts[runs[k, 1]], starts[runs[k, 1] + 1])
+        first, second, halves = picks[one], picks[two], (turns[one], turns[two])
         if len(draws):
-            pairs = gather(first, second, value, _SEARCH_REACH * association.range_s, room)
+            pairs = gather(first, second, halves, value, _SEARCH_REACH * association.range_s, room)
             if not search(pairs, association, draws, value):
                 continue
-        pairs = gather(first, second, value, _REFINE_REACH * association.range_s, room)
+        pairs = gather(first, second, halves, value, _REFINE_REACH * association.range_s, room)
         refine(
             pairs, math.sqrt(_weight_within(first, second) * _weight_within(second, first)), association, link
         )

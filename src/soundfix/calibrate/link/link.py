@@ -75,6 +75,7 @@ ONSET_SIGMA_S = 0.018
 RANGE_SPREAD = 0.3
 # Beyond this the sound lies between the arrays, where the mean bearing says little.
 _MAX_PARALLAX_RAD = math.radians(130.0)
+_LEAST_HALF_COS = math.cos(_MAX_PARALLAX_RAD / 2)
 # Labels are wrong one time in ten or so. These are the odds that two agree or differ, against chance.
 _SAME_KIND = 2.2
 _OTHER_KIND = 0.3
@@ -119,13 +120,26 @@ def reread(links: Table, first: Ints, second: Ints) -> Table:
     return links
 
 
+def half_turns(picks: Table) -> Table:
+    """Return the unit complex number at half of each pick's bearing. No pair then needs a sine."""
+    half_rad = picks["bearing_rad"] / 2
+    return np.asarray(np.cos(half_rad) + 1j * np.sin(half_rad))
+
+
 @compiled
-def gather(first: Table, second: Table, value: Floats, reach_s: float, room: Table) -> Table:
-    """Return as many `PAIR` rows as fit in the room, within reach of the time that the value predicts."""
+def gather(
+    first: Table, second: Table, halves: tuple[Table, Table], value: Floats, reach_s: float, room: Table
+) -> Table:
+    """Return as many `PAIR` rows as fit in the room, within reach of the time that the value predicts.
+
+    `halves` has each node's `half_turns`.
+    """
+    half_heading = complex(math.cos(value[HEADING] / 2), math.sin(value[HEADING] / 2))
     widest_s = reach_s + math.hypot(value[BASE_X], value[BASE_Y])
     count, start = 0, 0
     for a in range(len(first)):
-        one = first[a]
+        one, own_half = first[a], np.complex128(halves[0][a])
+        back = half_heading * own_half.conjugate()
         due_s = one["time_s"] * (1 + value[DRIFT]) + value[LAG]
         while start < len(second) and second[start]["time_s"] < due_s - widest_s:
             start += 1
@@ -133,17 +147,16 @@ def gather(first: Table, second: Table, value: Floats, reach_s: float, room: Tab
             two = second[b]
             if two["time_s"] > due_s + widest_s or count == len(room):
                 break
-            parallax = wrap(two["bearing_rad"] + value[HEADING] - one["bearing_rad"])
-            if abs(parallax) > _MAX_PARALLAX_RAD:
+            # The half turns give half the parallax and the mean bearing, but for one sign that they share.
+            half, mean = halves[1][b] * back, halves[1][b] * own_half
+            half_cos, sign = abs(half.real), math.copysign(1.0, half.real)
+            toward_s = sign * (value[BASE_X] * mean.real + value[BASE_Y] * mean.imag)
+            is_timely = abs((two["time_s"] - due_s) * half_cos + toward_s) <= reach_s * half_cos
+            if not is_timely & (half_cos >= _LEAST_HALF_COS):
                 continue
             pair = room[count]
-            mean = one["bearing_rad"] + (parallax - value[HEADING]) / 2
-            pair["cos"], pair["sin"] = math.cos(mean), math.sin(mean)
-            pair["half_sin"] = math.sin(parallax / 2)
-            pair["half_cos"] = math.sqrt(1 - pair["half_sin"] ** 2)
-            toward_s = (value[BASE_X] * pair["cos"] + value[BASE_Y] * pair["sin"]) / pair["half_cos"]
-            if abs(two["time_s"] - due_s + toward_s) > reach_s:
-                continue
+            pair["cos"], pair["sin"] = sign * mean.real, sign * mean.imag
+            pair["half_cos"], pair["half_sin"] = half_cos, sign * half.imag
             pair["first"], pair["second"] = a, b
             pair["time_s"], pair["apart_s"] = one["time_s"], two["time_s"] - one["time_s"]
             pair["weight"] = math.sqrt(one["weight"] * two["weight"])

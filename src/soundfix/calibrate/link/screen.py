@@ -17,6 +17,7 @@ from soundfix.calibrate.link.jobs import MapJobs, run_jobs
 from soundfix.calibrate.link.link import CANDIDATE, candidates
 from soundfix.calibrate.link.streams import Picks, Singles
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.jit import compiled
 
 # A cell is one range of hearing long, which holds the delays between two neighbours. Kinds start a third of
 # the ring apart. A longer window goes round again: a slow site then has a busy one's chance meetings.
@@ -111,11 +112,23 @@ def _compare(tile: _Tile) -> tuple[Singles, Table, Table]:
     best, shifts, turns = (np.zeros(shape, kind) for kind in (np.float32, np.int16, np.complex64))
     for shift in range(-tile.most_shift, tile.most_shift + 1):
         turn = np.roll(bearings, shift, axis=1) @ other_bearings.T
-        likeness = np.abs(turn) + np.roll(counts, shift, axis=1) @ other_counts.T
-        better = likeness > best
-        for kept, new in ((best, likeness), (shifts, shift), (turns, turn)):
-            np.copyto(kept, new, where=better)
+        _keep_better(np.roll(counts, shift, axis=1) @ other_counts.T, turn, shift, best, shifts, turns)
     return best, shifts, turns
+
+
+@compiled
+def _keep_better(
+    counts: Singles, turn: Table, shift: int, best: Singles, shifts: Table, turns: Table
+) -> None:
+    """Update the last three wherever the products at this shift make a pair more alike."""
+    for row in range(len(best)):
+        for column in range(best.shape[1]):
+            product = turn[row, column]
+            likeness = counts[row, column] + np.sqrt(
+                product.real * product.real + product.imag * product.imag
+            )
+            if likeness > best[row, column]:
+                best[row, column], shifts[row, column], turns[row, column] = likeness, shift, product
 
 
 def cells_of(picks: Picks, cell_s: float) -> tuple[Ints, Floats]:

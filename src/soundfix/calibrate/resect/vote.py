@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy import fft
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.resect.case import Guess, RoughClock
@@ -67,9 +68,7 @@ class Atlas:
         np.add.at(sounded, tuple(np.rint(self._cells(xy_m)).astype(int).T), landmarks["weight"])
         steps = np.arange(-round(EARSHOT * _CELLS_A_RANGE), round(EARSHOT * _CELLS_A_RANGE) + 1)
         heard = heard_share(np.hypot(steps[:, None], steps) / _CELLS_A_RANGE)
-        from scipy.signal import fftconvolve  # takes most of a second, and few processes need it
-
-        self._audible = fftconvolve(sounded, heard, mode="same").astype(np.float32)
+        self._audible = _convolved(sounded, heard).astype(np.float32)
 
     def near(self, position_m: Floats) -> Table:
         """Return the landmarks that an array there could hear."""
@@ -135,6 +134,13 @@ class Atlas:
         xy_m = self._corner_m + self.cell_m * cell
         nearest = self._tree.query(xy_m, range(1, min(_HEIGHT_SOUNDS, len(self.landmarks)) + 1))[1]
         return np.append(xy_m, self.landmarks["position_m"][nearest, 2].mean())
+
+
+def _convolved(grid: Floats, square: Floats) -> Floats:
+    """Return a grid convolved with a square of odd size. `scipy.signal` would take a second to import."""
+    shape, half = [fft.next_fast_len(size + len(square) - 1, True) for size in grid.shape], len(square) // 2
+    whole = fft.irfft2(fft.rfft2(grid, shape) * fft.rfft2(square, shape), shape)
+    return np.asarray(whole[half : half + grid.shape[0], half : half + grid.shape[1]])
 
 
 @compiled
