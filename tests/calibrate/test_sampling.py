@@ -41,6 +41,23 @@ def test_so_does_a_small_map():
     assert all(np.abs(errors_m(world, each, scaled=True)).max() < 25 for each in shown[: whole + 1])
 
 
+def with_a_quiet_side(until_s):
+    """Return a world and its reports, where one side hears only a tenth of its sounds until some time."""
+    world = make_world("fernmoor", 4, num_arrays=240, duration_s=200.0)
+    x_m, event = world.events["position_m"][:, 0], world.origins["event"]
+    is_lost = (x_m > np.quantile(x_m, 0.6)) & (np.arange(len(x_m)) % 10 > 0)
+    is_lost &= world.events["time_s"] < world.header.start + until_s
+    return world, world.reports[(event < 0) | ~is_lost[event]]
+
+
+def test_a_large_map_is_linked_once_when_its_quiet_ground_has_heard_enough(large):
+    even, uneven = (Drive(*with_a_quiet_side(until_s)).until(200) for until_s in (0.0, 100.0))
+    assert even.epochs[0][0] < 100 < uneven.epochs[0][0]
+    for drive in (even, uneven):
+        assert len(drive.steps[0][1]) > 0.8 * 240
+        assert np.abs(errors_m(drive.world, drive.epochs[0][1], scaled=True)).max() < 30
+
+
 def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):
     world = grove()
     drive = Drive(world, world.reports.copy()).until(150)

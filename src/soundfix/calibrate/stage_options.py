@@ -62,9 +62,7 @@ class SamplingOptions(_Positive):
     later_reports: int = 70
     lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
-    # So it waits until nine arrays in ten have the first of these, or until half have the second.
-    quiet_reports: int = 24
-    most_wait_reports: int = 100
+    quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
     longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
     quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.

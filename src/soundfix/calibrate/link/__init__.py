@@ -5,7 +5,7 @@ streams -> screen -> fit (guess, weigh) -> network (sides, triangles, bind) -> s
 """
 
 from soundfix.calibrate.link.frame import LINKED, LinkedFrame
-from soundfix.calibrate.link.linker import link_arrays
+from soundfix.calibrate.link.linker import link_arrays, share_too_quiet
 from soundfix.calibrate.link.streams import MAX_SPAN_S
 
-__all__ = ["LINKED", "MAX_SPAN_S", "LinkedFrame", "link_arrays"]
+__all__ = ["LINKED", "MAX_SPAN_S", "LinkedFrame", "link_arrays", "share_too_quiet"]

@@ -64,6 +64,10 @@ _PILOT_PARTNERS = 3
 _MIN_STREAMS = 3
 # Sure links from which a site's range and noise are learned.
 _LINKS_TO_LEARN = 5
+_PROBED_STREAMS = 250  # So many tell the share that is too quiet to about a hundredth of the site.
+_PROBED_PARTNERS = 8
+_PROBED_NATS = 20.0  # Chance gives this to about one stream in a thousand.
+_PROBED_RATIO = 2.0  # A quiet array's neighbours seldom send over this many times the median count.
 
 
 def link_arrays(
@@ -92,6 +96,24 @@ def link_arrays(
         for solved in survey(picks, links, sketch(links, earlier), association, map_jobs)
     ]
     return sorted(frames, key=lambda frame: -len(frame.arrays))
+
+
+def share_too_quiet(reports: Table, leads_s: Floats | None = None) -> float:
+    """Return about what share of some `REPORT` rows' arrays have heard too little to be linked yet.
+
+    A count of reports cannot tell that, since most of a quiet array's are false. So a sample of the quieter
+    half is tried, at about a twentieth of the cost of linking.
+    """
+    counts = np.bincount(reports["array"])
+    usual = np.median(counts[counts > 0])
+    streams, picks = make_streams(reports[counts[reports["array"]] <= _PROBED_RATIO * usual], map, leads_s)
+    if len(streams) < _MIN_STREAMS:
+        return 1.0
+    quiet = np.argsort(counts[streams["array"]], kind="stable")[: np.count_nonzero(counts) // 2]
+    nodes, association = 2 * np.sort(quiet[:: len(quiet) // _PROBED_STREAMS + 1]), _pilot(picks, map)
+    found, _ = screen(picks, nodes, association.range_s, _CENTRED_LAG_S, _PROBED_PARTNERS, map)
+    links = fit_links(picks, found, association, map)
+    return (1 - len(np.unique(links["first"][links["evidence"] > _PROBED_NATS])) / len(nodes)) / 2
 
 
 def _pilot(picks: Picks, map_jobs: MapJobs) -> RangeAndNoise:

@@ -12,7 +12,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.site_time.site_clock import anchor
-from soundfix.calibrate.link import MAX_SPAN_S, link_arrays
+from soundfix.calibrate.link import MAX_SPAN_S, link_arrays, share_too_quiet
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
 from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay, rough_air
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
@@ -66,6 +66,11 @@ _BORROWED_S = 7200.0
 # An array has stayed if the link puts it within this much, and so many sigmas, of its place among the others.
 _STAYED_M = 20.0
 _STAYED_SIGMAS = 3.0
+# The share of arrays that have heard too little falls no faster than with the fourth power of the time. So
+# they are tried again no sooner than that allows, and when the time has grown by this factor at least.
+_PROBE_POWER = 1 / 4
+_PROBE_GROWTH = 1.15
+_PROBE_COST = 0.05  # of linking
 
 
 class Initializer:
@@ -79,6 +84,8 @@ class Initializer:
         """By array: its number of reports when linking was last tried."""
         self._num_live = 0
         """How many of the wanting arrays then delivered live."""
+        self._probed_s = self._next_probe_s = 0.0
+        """How long they had waited when the quiet ones were last tried, and will have at the next try."""
         self.tied_start = TiedStart(working_map, intake)
 
     def register(self, now_s: float, effort: Effort) -> list[Step]:
@@ -127,6 +134,8 @@ class Initializer:
             self._tried_at = self._tried_at[:0]
         if (most_fragments := self._fragments_due(wanting, waited_s)) == 0:
             return []
+        if self._awaits_quiet_ground(wanting, first_id, waited_s, effort):
+            return []
         self._tried_at, self._num_live = arrays["num_reports"].copy(), num_live
         reports = self._intake.of_present_runs(wanting | whole, first_id)
         speed_mps, scale_sigma = self._speed(now_s)
@@ -161,16 +170,6 @@ class Initializer:
         sent, tried = (
             (count - arrays["since_reports"])[wanting].clip(0) for count in (arrays["num_reports"], tried_at)
         )
-        is_first = (
-            is_large(self._working_map)
-            and not self._working_map.frames()
-            and waited_s < SAMPLING.longest_wait_s
-        )
-        if (
-            is_first
-            and (np.quantile(sent, [0.1, 0.5]) < (SAMPLING.quiet_reports, SAMPLING.most_wait_reports)).all()
-        ):
-            return 0
         _charge(cost := Effort(len(arrays)), len(sent))
         meanwhile = np.median(sent) * max(cost.spent_s - _ROUND_S, 0.0) / max(waited_s, _ROUND_S)
         if np.median(sent) >= max(_FIRST_REPORTS + round(meanwhile), _next_try(np.median(tried), _PATIENCE)):
@@ -180,6 +179,19 @@ class Initializer:
             return 0
         due = _usual(sent) >= _SEED_REPORTS and sent.mean() >= _next_try(tried.mean(), _SEED_PATIENCE)
         return _SEED_FRAGMENTS if due else 0
+
+    def _awaits_quiet_ground(self, wanting: Mask, first_id: int, waited_s: float, effort: Effort) -> bool:
+        """Return whether a large site's first try should wait, since it would leave many arrays out."""
+        working_map = self._working_map
+        if working_map.frames() or not is_large(working_map) or waited_s >= SAMPLING.longest_wait_s:
+            return False
+        if self._probed_s <= waited_s < self._next_probe_s:
+            return True
+        effort.spend(Task.LINK_ARRAY, _PROBE_COST * wanting.sum())
+        reports, leads = self._intake.of_present_runs(wanting, first_id), self._intake.leads
+        excess = share_too_quiet(reports, leads.leads_s(leads.live)) / SAMPLING.quiet_share
+        self._probed_s, self._next_probe_s = waited_s, waited_s * max(excess**_PROBE_POWER, _PROBE_GROWTH)
+        return excess > 1
 
     def _least_frame(self, largest: int, may_be_small: bool, wanting: Mask) -> float:
         """Return how many arrays a new frame needs, beside the largest from the same try."""
