@@ -27,7 +27,7 @@ _PR_SET_PDEATHSIG = 1
 # How often a child is checked for having ended: at first, and once it has shown that it is in no hurry.
 _POLL_S, _SLOWEST_POLL_S = 0.02, 0.25
 
-_programs: WeakKeyDictionary[subprocess.Popen[bytes], str] = WeakKeyDictionary()
+_commands: WeakKeyDictionary[subprocess.Popen[bytes], str] = WeakKeyDictionary()
 
 
 def spawn(
@@ -39,7 +39,7 @@ def spawn(
     """
     tie = [sys.executable, "-I", "-S", "-c", _TIE_TO_PARENT, str(os.getpid()), str(int(orphaned))]
     child = subprocess.Popen([*tie, str(timer_slack_ns), *argv], **options)
-    _programs[child] = os.path.basename(argv[0])
+    _commands[child] = os.path.basename(argv[argv.index("-m") + 1] if "-m" in argv else argv[0])
     return child
 
 
@@ -48,13 +48,15 @@ def die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
 
 
-def cpu_s(program: str) -> float:
-    """Returns the CPU time that the running children of this name have taken."""
-    pids = [
-        child.pid for child, name in list(_programs.items()) if name == program and child.returncode is None
-    ]
+def pids(word: str) -> list[int]:
+    """Returns those of the running children whose program or Python module has this in its name."""
+    return [child.pid for child, name in list(_commands.items()) if word in name and child.returncode is None]
+
+
+def cpu_s(word: str) -> float:
+    """Returns the CPU time that those children have taken."""
     total_ns = 0
-    for pid in pids:
+    for pid in pids(word):
         with contextlib.suppress(OSError):  # It has just ended.
             total_ns += cpu_ns(pid)
     return total_ns / 1e9

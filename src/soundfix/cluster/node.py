@@ -39,6 +39,7 @@ from soundfix.cluster.quorum.interface import Backing
 from soundfix.cluster.quorum.superseded import LeftOut
 from soundfix.cluster.quorum.voter import BeginLog
 from soundfix.cluster.replaced_histories import hand_in, take_reports
+from soundfix.cluster.roles.spare_cpus import SpareCpus
 from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service
@@ -106,7 +107,7 @@ async def _run_in_folder(
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         check_trial(settings, node)
         port = Port(listener, _client_tls(settings.http))
-        async with front.running(), head_start() as start_worker:
+        async with running(SpareCpus().run()), front.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),

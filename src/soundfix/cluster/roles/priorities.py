@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from soundfix.cluster.children import lower_priority
+from soundfix.cluster.roles.spare_cpus import keep_to_spare_cpus
 
 _CORE_NICENESS = 4  # A node then gets two and a half times a core's share of a processor.
 _DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
@@ -36,6 +37,7 @@ def use_spare_time() -> None:
     is used only if the process may leave it again, which takes a privilege or a `LimitNICE`.
     """
     lower_priority(0, _DISTRICT_NICENESS)
+    keep_to_spare_cpus()
     threading.Thread(target=_keep_from_starving, daemon=True).start()
 
 

@@ -1,0 +1,54 @@
+"""Background work gives up processors while the cores wait for one, and gets them back."""
+
+import os
+import time
+
+from soundfix.cluster.helpers import Stream
+from soundfix.cluster.roles import spare_cpus
+from soundfix.cluster.roles.spare_cpus import Allowance, SpareCpus, keep_to_spare_cpus
+
+
+def allowed(allowance, ran, waited, num_looks):
+    found = []
+    for _ in range(num_looks):
+        allowance.look(1.0, ran, waited)
+        found.append(allowance.num_cpus)
+    return found
+
+
+def test_it_gives_up_one_processor_after_another_and_then_pauses():
+    allowance = Allowance(4)
+    assert allowed(allowance, 1.5, 0.6, 5) == [3, 2, 1, 1, 1]
+    assert allowed(allowance, 1.5, 1.5, 2) == [0, 0]
+    assert allowed(allowance, 1.5, 0.2, 2) == [1, 1]
+    assert allowed(allowance, 1.5, 0.1, 45)[13::15] == [1, 2, 3] and allowance.num_cpus == 4
+
+
+def test_the_waits_of_light_cores_take_nothing_from_a_cold_start():
+    assert set(allowed(Allowance(4), 0.2, 1.0, 10)) == {4}
+
+
+def test_a_large_machine_that_other_programs_fill_keeps_most_of_its_processors():
+    assert min(allowed(Allowance(32), 2.0, 4.0, 50)) == 28
+
+
+def affinities():
+    keep_to_spare_cpus()
+    last = None
+    while True:
+        if (cpus := os.sched_getaffinity(0)) != last:
+            yield (last := cpus)
+        time.sleep(0.02)
+
+
+def test_a_child_process_follows_its_node(monkeypatch):
+    monkeypatch.setenv(spare_cpus._VARIABLE, "")
+    node, cpus = SpareCpus(), os.sched_getaffinity(0)
+    stream = Stream(4, affinities)
+    try:
+        assert next(stream) == cpus
+        for left, wanted in ((spare_cpus._PAUSE, {max(cpus)}), (0, cpus)) if len(cpus) > 1 else ():
+            os.pwrite(node._file, bytes([left]), 0)
+            assert next(stream) == wanted
+    finally:
+        stream.close()
