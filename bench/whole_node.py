@@ -211,7 +211,7 @@ def route_to_cores(options, service):
             None if part == 2 else 1,
         )
         core._follower.follow(core._read)
-        service._replica.after_entry.insert(0, core.offer_news)
+        service._replica.cadence.tellers.insert(0, core.offer_news)
 
 
 async def serve(options, settings, folder, pipe):
@@ -229,7 +229,7 @@ async def serve(options, settings, folder, pipe):
             start_worker=lambda _: contextlib.nullcontext(idle),
         )
         service = thin_log.Service("thin", log, folder / "thin" / "archive.sqlite", given)
-        service._seats._may_claim = lambda _: False
+        service._seats._may_claim, service._replica.cadence.is_spaced = lambda _: False, True
         await stack.enter_async_context((radios := Radios("thin", folder, [])).running())
         await stack.enter_async_context(running(service.run()))
         listener, tls = (

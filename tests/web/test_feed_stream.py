@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import socket
 import threading
@@ -236,3 +237,16 @@ def test_clients_of_areas_share_each_read_of_the_archive_and_get_just_their_line
     for listener, (start, width) in zip(listeners, wishes, strict=True):
         assert listener.cursors_until(lines[-1]) == cursors(at for at in lines[start + 1 :] if at.x < width)
     assert len(reads) == len(set(reads)) > 6
+
+
+def test_lines_that_wait_to_be_handed_on_reach_every_stream_once(node):
+    before = node.publish(*(node.line() for _ in range(3)))
+    with contextlib.closing((live := node.follow()).response):
+        node.service._replica.cadence.tellers.remove(node.service._feed.tell_lines)
+        node.decide(waiting := [node.line() for _ in range(3)])
+        wait_for(lambda: node.service._state.cursor == node.cursor)
+        assert node.service.cursor == int(before[-1].cursor)
+        resumed = node.follow(f"after={waiting[1].cursor}")
+        assert resumed.cursors_until(waiting[-1]) == cursors(waiting[2:])
+        assert live.cursors_until(waiting[-1]) == cursors(waiting)
+        resumed.response.close()

@@ -65,6 +65,7 @@ class HistoryDesk:
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node may have answered with."""
         await self._replica.barrier()
+        self._feed.tell_lines()
 
     async def event(self, event: str) -> Line | None:
         """Return an event's newest revision, by the epoch in force. So is all the history below."""

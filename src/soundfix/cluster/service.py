@@ -101,7 +101,7 @@ class Service(SendersDesk, HistoryDesk):
         gap_bounds_s = GAP_BOUNDS_S if options.num_replicas > 1 else (0.0, 0.0)
         bundler = Bundler(log, gap_bounds_s, max(len(options.nodes), 1))
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
-        replica.passed_over = options.passed_over
+        replica.passed_over, replica.cadence.is_spaced = options.passed_over, options.num_replicas > 1
         self._presence = presence = Presence(
             name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
         )
@@ -140,7 +140,12 @@ class Service(SendersDesk, HistoryDesk):
     async def run(self) -> None:
         """Serve until cancelled. Raises `Trimmed` or `ArchiveDamaged` if the archive must be refilled."""
         parts = [self._replica.run, self._archiver.run, self._presence.run, self._core.run, self.intake.run]
-        parts += [self.census.run, self.census.keep_reading_ahead, self._calibrator.run]
+        parts += [
+            self._replica.cadence.run,
+            self.census.run,
+            self.census.keep_reading_ahead,
+            self._calibrator.run,
+        ]
         parts += [Housekeeping(self._archiver, self._replica.ledger).run, self.retention.keep_measuring]
         parts += [self._seats.run, lambda: mark_vacancies(self._replica, self._presence)]
         parts += [lambda: keep_running(self._compare_histories)]
@@ -205,7 +210,7 @@ class Service(SendersDesk, HistoryDesk):
     @property
     def cursor(self) -> int:
         """The last line given to listeners."""
-        return self._state.cursor
+        return self._feed.cursor
 
     @property
     def floor_cursor(self) -> int:

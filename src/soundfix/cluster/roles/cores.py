@@ -89,7 +89,7 @@ class CoreRole:
         )
         node.census.on_change.append(self._send_exclusions)
         node.replica.observers.append(self._observe)
-        node.replica.after_entry.append(self._offer_news)
+        node.replica.cadence.tellers.append(self._offer_news)
         node.replica.archiver.on_stored.append(self._note_stored)
 
     def able(self, seat: SeatName) -> bool:

@@ -9,8 +9,8 @@ import math
 import time
 from collections import deque
 
-from soundfix.cluster.serving.bundler import RATE_MEMORY_S, spacing_s
 from soundfix.cluster.serving.presence import Presence
+from soundfix.cluster.serving.rates import Rate
 from soundfix.cluster.serving.replica import Replica
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import LEADER, Beat, Record, seat_kind
@@ -43,22 +43,6 @@ _MOST_FALL_PER_S = 3.0  # One lag, as in an election, then costs a backlog only 
 _BACKLOG_ENDS_S = 5.0  # After so long without a record, the next begins a new backlog.
 
 
-class Rate:
-    """An exponential mean of how many things happen a second."""
-
-    def __init__(self, over_s: float) -> None:
-        self._over_s, self._hz, self._noted_s = over_s, 0.0, -math.inf
-
-    @property
-    def hz(self) -> float:
-        """As of now."""
-        return self._hz * math.exp((self._noted_s - time.monotonic()) / self._over_s)
-
-    def add(self, count: int) -> None:
-        """Note that so many have just happened."""
-        self._hz, self._noted_s = self.hz + count / self._over_s, time.monotonic()
-
-
 class Congestion:
     """One node's view, which it takes from the beats in the log."""
 
@@ -67,7 +51,6 @@ class Congestion:
         """How long after an entry has been applied a record can be made, and still be in the next."""
         self._replica, self._presence = replica, presence
         self._usual, self._present = Rate(_USUAL_OVER_S), Rate(_PRESENT_OVER_S)
-        self._log_bytes = Rate(RATE_MEMORY_S)
         self._round_trips_s = deque[float](maxlen=_TIMED_BEATS)
         self._quickest_s = 0.0
         self._applied = deque[tuple[int, float]](maxlen=_TIMED_ENTRIES)
@@ -98,7 +81,7 @@ class Congestion:
 
     def note_commit(self, took_s: float) -> None:
         """Take the time that a record of live reports took to come back, and move `slack_s` by it."""
-        apart_s = spacing_s(self._log_bytes.hz)
+        apart_s = self._replica.cadence.spacing_s
         has_missed = self.slack_s + took_s > 1.5 * apart_s  # It came back with the second entry, or later.
         slack_s = self.slack_s + (-_SOONER_S if has_missed else _LATER_S)
         self.slack_s = min(max(slack_s, 0.0), _MOST_SLACK * apart_s)
@@ -119,7 +102,6 @@ class Congestion:
         return num_reports / self._backlog_hz
 
     def _note_entry(self) -> None:
-        self._log_bytes.add(self._replica.entry_bytes)
         self._applied.append((self._replica.ledger.state.position, time.monotonic()))
 
     def _observe(self, beat: Record, _: Outcome) -> None:

@@ -67,12 +67,18 @@ class FeedTail:
         """It keeps all but one of these reads out of the queue of the archive's other readers."""
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._untold: list[PackedLines] = []
-        """Those of the entry that is being applied."""
+        """They wait to be handed on together, since a stretch costs far more than its lines do."""
         replica.observers.append(self._observe)
-        replica.after_entry.append(self._tell_lines)
+        replica.cadence.tellers.append(self.tell_lines)
+
+    @property
+    def cursor(self) -> int:
+        """The last line that listeners have been given. No reader is given a later one."""
+        return untold[0].heads["cursor"].item(0) - 1 if (untold := self._untold) else self._state.cursor
 
     def resolve(self, text: str) -> int:
         """Return the place in the feed that a client's cursor names."""
+        self.tell_lines()
         state = self._state
         if not _CURSOR.fullmatch(text):
             raise CursorGone("the cursor is not one that this service gave")
@@ -89,6 +95,7 @@ class FeedTail:
 
     async def lines_after(self, cursor: int, limit: int) -> Stretch:
         """Return the next lines; none only if there are none yet."""
+        self.tell_lines()
         last = self._state.cursor
         for start, stop in self._state.holes:
             if start <= cursor < stop:
@@ -131,7 +138,7 @@ class FeedTail:
     def _observe(self, record: Record, outcome: Outcome) -> None:
         is_token = isinstance(record, Put) and record.key.startswith(TOKEN_PREFIX)
         if is_token or outcome.regions is not None:
-            self._tell_lines()
+            self.tell_lines()
             self.num_token_changes += is_token
         if outcome.regions is not None:
             for listener in list(self.listeners):
@@ -139,8 +146,8 @@ class FeedTail:
         if outcome.lines:
             self._untold.append(outcome.lines)
 
-    def _tell_lines(self) -> None:
-        """Hand on an entry's lines together, since a stretch costs far more than its lines do."""
+    def tell_lines(self) -> None:
+        """Hand on the lines that have been applied since the last call."""
         if not (untold := self._untold):
             return
         first, last = (untold[end].heads["cursor"].item(end) for end in (0, -1))
@@ -149,8 +156,10 @@ class FeedTail:
         for listener in list(self.listeners):
             try:
                 listener.lines(stretch)
-            except Unavailable:
-                listener.cut_off()  # Its clients resume from their cursors, once the segment has come.
+            except Exception as error:
+                listener.cut_off()  # Its clients resume from their cursors, as once a segment has come.
+                if not isinstance(error, Unavailable):
+                    raise
         if self._presence.ready:
             self._metrics.delivery.observe(self._presence.now_s() - lines.heads["published_s"].item(0))
         for status in set(statuses):

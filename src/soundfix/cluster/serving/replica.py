@@ -16,6 +16,7 @@ from typing import TypeVar
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.serving.bundler import Bundler
+from soundfix.cluster.serving.cadence import Cadence
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.inapplicable import WHOLE_ENTRY, Inapplicable, RecordId, is_defect
@@ -63,9 +64,8 @@ class Replica:
         self.origin = 1 + secrets.randbits(62)
         self.observers: list[Callable[[Record, Outcome], None]] = []
         self.after_entry: list[Callable[[], None]] = []
+        self.cadence = Cadence()
         self.passed_over: Collection[RecordId] = ()
-        self.entry_bytes = 0
-        """The size of the last entry."""
         self.round_trip_s = 0.0
         """How long a write has lately taken, as the node's beats find."""
         self._name = name
@@ -189,9 +189,9 @@ class Replica:
             writer = self._writers.get(record.ticket) if record.origin == self.origin else None
             if writer is not None and not writer.done():
                 writer.set_result(outcome)
-        self.entry_bytes = len(data)
         for tell in self.after_entry:
             tell()
+        self.cadence.note_entry(len(data))
 
     def _step(
         self, step: Callable[..., _Result], position: int, given: object, entry: bytes, place: int
