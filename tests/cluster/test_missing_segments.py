@@ -5,6 +5,7 @@ import contextlib
 import errno
 import fcntl
 import io
+import os
 import shutil
 import time
 from pathlib import Path
@@ -24,8 +25,15 @@ from soundfix.store.disk import holding_lock
 from soundfix.store.feed.recent import RecentLines
 from soundfix.store.ledger import Ledger
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.segments.directory import DAY_S
-from soundfix.store.segments.files import SegmentAwaited, folder_of, make_folder, names_in, wanted_folder
+from soundfix.store.segments.directory import DAY_S, Series
+from soundfix.store.segments.files import (
+    SegmentAwaited,
+    folder_of,
+    make_folder,
+    names_in,
+    wanted_folder,
+    write_segment,
+)
 from tests.support.cluster.fetching import add_sealed_days
 from tests.support.cluster.folders import writing
 from tests.support.store.ledgers import START_S, report
@@ -113,3 +121,43 @@ def test_a_revision_s_past_is_asked_for_but_not_waited_for(tmp_path, monkeypatch
         with pytest.raises(SegmentAwaited):
             RecentLines(archive, last).with_earlier(lines)
     assert names_in(wanted) == {missing.name}
+
+
+@pytest.mark.parametrize("is_fetched_again", [False, True])
+def test_a_read_that_has_begun_outlasts_the_eviction_of_its_segment(tmp_path, is_fetched_again):
+    path = add_sealed_days(tmp_path, range(3))
+    file = segment_file(path, "reports", 0)
+    with fresh(path) as archive:
+        directory, read = next(archive.blocks.segments(Series.REPORTS, lambda each: each.between(0, 1)))
+        blocks = list(map(read, units := sorted(directory.chosen())))
+        file.unlink()
+        if is_fetched_again:  # Another node has cut the same rows into other blocks.
+            entries = directory.entries.copy()
+            entries["crc"] ^= 1
+            write_segment(file, entries, [bytes(len(block)) for block in blocks])
+        assert list(map(read, units)) == blocks
+        del read
+        assert not archive.blocks.files._held
+
+
+def test_a_worker_keeps_the_segments_that_are_still_in_use_while_it_has_some_room(
+    check, tmp_path, monkeypatch
+):
+    async def test(cluster):
+        own = folder_of(add_sealed_days(tmp_path / "worker", range(6)))
+        for name in ("n1", "n2"):
+            shutil.copytree(own, cluster.folder(name) / own.name)
+        disk, before = SimpleNamespace(free=15 << 30, total=100 << 30), names_in(own)
+        monkeypatch.setattr(
+            "soundfix.cluster.quorum.fetching.shutil", SimpleNamespace(disk_usage=lambda _: disk)
+        )
+        for name in before:
+            os.utime(own / name, (time.time() - 100,) * 2)
+        os.utime(old := segment_file(own.parent / ARCHIVE_FILE, "reports", 0), (time.time() - DAY_S,) * 2)
+        worker = msgspec.structs.replace(cluster.settings.node("n3"), replica=False)
+        await asyncio.to_thread(
+            Fetcher(cluster.settings, worker, NodeFolder(own.parent, has_peers=True))._evict
+        )
+        assert names_in(own) == before - {old.name}
+
+    check(test)

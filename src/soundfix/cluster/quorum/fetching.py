@@ -12,6 +12,7 @@ import fcntl
 import http.client
 import itertools
 import logging
+import math
 import shutil
 import sqlite3
 import ssl
@@ -47,6 +48,8 @@ _SILENCE_S = 2.0  # A node that is silent for so long goes to the end of the que
 _LEAST_FREE_SHARE = 0.2  # Of its disk, which a node that is no replica keeps free if it can.
 _EVICT_EVERY_S = 10.0
 _LEAST_KEPT_S = 10.0  # A file that came more lately may still be read, so it goes only to make way.
+# Backfills and calibrators read so far back. Such files stay while over half of that share is free.
+_USUALLY_KEPT_S = 1800.0
 _ENOUGH_FREE_BYTES = 2**30  # It fetches nothing that would leave less than both this and half of that share.
 _NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
 
@@ -206,14 +209,15 @@ class Fetcher:
         """A node that is no replica deletes the files that it has had longest, until it has room."""
         if self._node.replica or self._has_room(coming_bytes):
             return
-        replicas = list(self._settings.replicas)
+        replicas, disk = list(self._settings.replicas), shutil.disk_usage(self._folder.path)
+        is_pressed = disk.free - coming_bytes <= _LEAST_FREE_SHARE / 2 * disk.total
+        kept_s = _USUALLY_KEPT_S if not is_pressed else -math.inf if coming_bytes else _LEAST_KEPT_S
         by_series = itertools.groupby(
             sorted(names_in(self._files), key=span_of), lambda name: span_of(name)[0]
         )
         older = [name for _, names in by_series for name in list(names)[:-_NEEDED_TO_START]]
         for since_s, name in sorted(((self._files / name).stat().st_mtime, name) for name in older):
-            is_kept = not coming_bytes and since_s > time.time() - _LEAST_KEPT_S
-            if self._has_room(coming_bytes) or self._stopping.is_set() or is_kept:
+            if self._has_room(coming_bytes) or self._stopping.is_set() or since_s > time.time() - kept_s:
                 return
             if self._num_copies(replicas, name) >= majority(len(self._settings.replicas)):
                 with holding_lock(self._files, fcntl.LOCK_EX | fcntl.LOCK_NB):

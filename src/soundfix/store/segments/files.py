@@ -20,6 +20,7 @@ import re
 import shutil
 import struct
 import time
+import weakref
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -50,6 +51,7 @@ NOWHERE = b"nowhere"
 _DAMAGE_CODES = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _LOOK_EVERY_S = 0.02  # A segment takes ten times as long to fetch.
 _KEPT_REBUILT = 2
+_MOST_HELD = 16  # By one reader. Nearly all reads take one segment after another.
 
 _Result = TypeVar("_Result")
 
@@ -171,12 +173,21 @@ def delete_segment(path: Path) -> None:
     path.unlink(missing_ok=True)
 
 
+class HeldFile:
+    """An open file, which is closed once nobody has this. It stays readable if it is deleted or replaced."""
+
+    def __init__(self, path: Path) -> None:
+        self.file: IO[bytes] = path.open("rb")
+        weakref.finalize(self, self.file.close)
+
+
 class SegmentFiles:
     """One reader's way to the files. It waits up to `patience_s` for one to be fetched."""
 
     def __init__(self, archive: Path, patience_s: float) -> None:
         self._archive, self._patience_s = archive, patience_s
         self._open_files = contextlib.ExitStack()
+        self._held = weakref.WeakSet[HeldFile]()
         self._rebuilt: LRUCache[str, bytes] = LRUCache(_KEPT_REBUILT)
 
     def close(self) -> None:
@@ -216,6 +227,16 @@ class SegmentFiles:
             if not (self._rebuild(name) or (self._patience_s and self._ask_for(name))):
                 raise
         return self._use(name, work)
+
+    def hold(self, name: str) -> "HeldFile | None":
+        """Keep a segment's present file readable for as long as the result lives, where that can be done."""
+        if self.carriers or name in self._rebuilt or len(self._held) >= _MOST_HELD:
+            return None
+        try:
+            self._held.add(held := HeldFile(folder_of(self._archive) / name))
+        except OSError:
+            return None
+        return held
 
     def read_whole(self, name: str) -> bytes:
         """Return a segment's file, checked."""

@@ -5,9 +5,10 @@ the table `directories`. A row of `tallies` has the sum of all their words, whic
 directory has changed and that it is damaged.
 """
 
+import contextlib
 import functools
 from collections.abc import Callable, Hashable, Iterator
-from typing import IO, NamedTuple
+from typing import IO, NamedTuple, TypeVar
 
 import numpy as np
 from cachetools import LRUCache
@@ -35,6 +36,8 @@ _KEPT_DIRECTORIES = 64  # A full segment's takes 200 kB.
 _KEPT_TABLE_BYTES = (
     16 * 2**20
 )  # That is a second of the largest site's reports, or five minutes of 800 arrays'.
+
+_Result = TypeVar("_Result")
 
 Test = Callable[[Directory], Mask]
 """Says which units may have what is sought. It is put to the catalogue, and then to each segment's blocks."""
@@ -113,7 +116,7 @@ class BlockReader:
 
     def sealed_segment(self, series: Series, whole: Unit) -> Segment:
         """Return a segment of the catalogue. Another node's file of it has the same rows in other blocks."""
-        name = name_of(series, whole)
+        held = self.files.hold(name := name_of(series, whole))
 
         def look(file: IO[bytes]) -> tuple[object, Directory]:
             if (trailer := read_trailer(file)) != self._sealed.get(name, (None,))[0]:
@@ -125,8 +128,18 @@ class BlockReader:
                 raise SegmentAwaited(f"the segment {name} was replaced while it was being read")
             return read_block(file, unit)
 
-        trailer, directory = self.files.use(name, look)
-        return Segment(directory, lambda unit: self.files.use(name, functools.partial(read, unit)))
+        def use(work: Callable[[IO[bytes]], _Result]) -> _Result:
+            # The file may be evicted meanwhile, and the one that is then fetched would have other blocks.
+            nonlocal held
+            if held is not None:
+                with contextlib.suppress(OSError, ArchiveDamaged):
+                    return work(held.file)
+            result = self.files.use(name, work)
+            held = self.files.hold(name)
+            return result
+
+        trailer, directory = use(look)
+        return Segment(directory, lambda unit: use(functools.partial(read, unit)))
 
     def segments(self, series: Series, test: Test) -> Iterator[Segment]:
         """Yield the sealed segments that pass a test, in order, and then the open blocks."""
