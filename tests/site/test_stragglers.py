@@ -91,7 +91,7 @@ def test_a_busy_part_looks_at_each_moment_s_stragglers_once_and_a_takeover_loses
 def test_a_busy_part_seeks_the_copies_of_many_lines_at_once(monkeypatch):
     run, sought = Run(make_world("fernmoor", 17, num_arrays=400, duration_s=70)), []
     monkeypatch.setattr(backfill, "_BUSY_HZ", 100.0)
-    monkeypatch.setattr(copies, "find_copies", lambda *arguments: sought.append(arguments[-1]) or [])
+    monkeypatch.setattr(copies, "find_copies", lambda *arguments: sought.append(arguments[4]) or [])
     site, ids = run.start(), set()
     for time_s in range(35, 55):
         run.until(time_s)

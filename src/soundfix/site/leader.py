@@ -130,7 +130,7 @@ class Leader:
             self._dealer.is_idle
             and self.backfill.settled
             and self.narrowing.settled
-            and not self._invalidations.is_reading
+            and self._invalidations.settled
             and not (self._lone_pairs.pending or self._feed_writer.repeats.pending)
             and not (self._unsettled.pending or self._unplaced.pending)
         )

@@ -204,6 +204,10 @@ class Backfill:
         reports = reports.compress(reports["array"] < UNNUMBERED)
         self._debtors.owe(reports["array"], reports["id"], reports["id"])
 
+    def owe_looks(self, reports: Table, time_s: Floats) -> None:
+        """Owe a second look to just these `REPORT` rows, of these site times, and to none between them."""
+        self._stragglers.add(reports, time_s)
+
     def seek_copies(self, lines: list[Revision]) -> None:
         """Compare some events with their neighbours, though none of their reports is owed a look."""
         if len(self._stragglers.rows):
@@ -321,8 +325,8 @@ class Backfill:
             since_s, until_s = site_time_s[rows][0] - BEFORE_S, site_time_s[rows][-1] + AFTER_S
             missed, near = ids[rows], slice(*np.searchsorted(site_time_s, [since_s, until_s]))
             # At the edge of the margin, a released array's reports could pass for another sound.
-            missed = missed[spans["last_id"][arrays[rows]] >= 0]
-            window = Window(missed, ids[near], since_s, until_s)
+            missed = missed[is_owed := spans["last_id"][arrays[rows]] >= 0]
+            window = Window(missed, ids[near], since_s, until_s, np.unique(arrays[rows][is_owed]))
             if len(missed) and not (yield from self._sweep_window(window, spans, runs)):
                 debtors.put_off(spans, int(missed.min()), int(missed.max()), self._now_s)
         yield from self._copies.merge(waiting=True)
@@ -332,7 +336,7 @@ class Backfill:
         """Nothing says that their clocks were wrong, so no copies are sought."""
         ids, time_s, runs = due["first_id"].copy(), due["time_s"], list[_Found]()
         spans = as_spans(dict.fromkeys(due["array"].tolist(), (ends := (int(ids.min()), int(ids.max())))))
-        window = Window(ids, ids, time_s.min() - BEFORE_S, time_s.max() + AFTER_S)
+        window = Window(ids, ids, time_s.min() - BEFORE_S, time_s.max() + AFTER_S, np.unique(due["array"]))
         if not (yield from self._sweep_window(window, spans, runs, seeks_copies=False)):
             self._debtors.put_off(spans, *ends, self._now_s)
         yield from self._offer_runs(runs)
@@ -359,7 +363,7 @@ class Backfill:
         before = self._misreadings.num_gross, self._num_releases, spans
         if not (looked := (yield from self._look(window, shunned))):
             return False
-        ((parcels, may_have_copies), epoch), offered_ids, divided = looked, set[int](), list[_Found]()
+        ((parcels, may_have_copies, arrays), epoch), offered_ids, divided = looked, set[int](), list[_Found]()
         for sounds, used in map(open_parcel, parcels):
             runs += [
                 _Found([each], used[np.isin(used["id"], each.report_ids)], epoch, *before)
@@ -375,7 +379,8 @@ class Backfill:
         for found in divided:
             yield from self._offer(found)
         if seeks_copies and may_have_copies:
-            self._copies.note(window.since_s, window.until_s, offered_ids or set(window.missed_ids.tolist()))
+            ids = offered_ids or set(window.missed_ids.tolist())
+            self._copies.note(window.since_s, window.until_s, ids, arrays)
             yield from self._copies.merge(waiting=False)
         return not shunned.any()
 

@@ -11,7 +11,7 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.report import REPORT
 from soundfix.model.tables import counterparts, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import reading_error_s
-from soundfix.site.backfill.seams import joined_seams, mended_seams
+from soundfix.site.backfill.seams import GROSS_STRAIN_M, SLIGHT_STRAIN_M, joined_seams, mended_seams
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History
@@ -34,6 +34,8 @@ class Invalidated(NamedTuple):
     """How far out their times were, if the events that hold them must be checked."""
     lingers: bool = False
     """Whether the locators will go on missing these arrays' sounds for a while."""
+    is_slight: bool = False
+    """Whether their sounds may only have been doubled."""
 
 
 def spoiled_since(
@@ -51,8 +53,12 @@ def spoiled_since(
     if earlier is epoch:
         return spoiled
     recent_id = first_recent_id(epoch, stop_id, share)
-    if len(arrays := np.union1d(joined_seams(earlier, epoch), mended_seams(earlier, epoch))):
+    slight = mended_seams(earlier, epoch, SLIGHT_STRAIN_M)
+    gross = mended_seams(earlier, epoch, GROSS_STRAIN_M) if len(slight) else slight
+    if len(arrays := np.union1d(joined_seams(earlier, epoch), gross)):
         spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
+    if len(np.setdiff1d(slight, arrays)):
+        spoiled.append(Invalidated(slight.tolist(), recent_id, stop_id, is_slight=True))
     if len(arrays := _straightened(earlier, epoch)):
         spoiled.append(Invalidated(arrays.tolist(), recent_id, stop_id))
     # Until a wrong map or heading was noticed, sounds came out double, misplaced or not at all.

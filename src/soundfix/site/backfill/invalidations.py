@@ -12,6 +12,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.backfill.invalidated import Invalidated, first_recent_id, spoiled_since
 from soundfix.site.backfill.misreadings import Misreadings
+from soundfix.site.backfill.seam_twins import SeamTwins
 from soundfix.site.backfill.seams import widened_seams
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.jobs import Jobs, Opener, Steps
@@ -50,6 +51,7 @@ class Invalidations:
         """`Ground.share`, which the caller keeps."""
         self._aftermaths: list[_Aftermath] = []
         self._missed: list[_Missed] = []
+        self._twins = SeamTwins(jobs, backfill, owns)
         self._reading: Iterator[bool] | None = None
         self._now_s, self._retry_s = jobs.history.head().published_s, -math.inf
 
@@ -58,7 +60,7 @@ class Invalidations:
         """`Checkpoint.epoch` and `Checkpoint.last_change`."""
         epoch = self._jobs.epoch
         numbers = [epoch.number, *(each.epoch for each in self._aftermaths)]
-        numbers += [each.epoch for each in self._missed]
+        numbers += [*(each.epoch for each in self._missed), *self._twins.epochs]
         return min(numbers), min([_last_change(epoch), *(each.last_change for each in self._missed)])
 
     @property
@@ -69,9 +71,13 @@ class Invalidations:
     @property
     def idle_until_s(self) -> float:
         """A time before which it will owe nothing, unless an epoch comes."""
-        return min(
-            [self._retry_s if self._missed else math.inf, *(each.faded_s for each in self._aftermaths)]
-        )
+        retry_s = self._retry_s if self._missed else math.inf
+        return min([retry_s, self._twins.due_s, *(each.faded_s for each in self._aftermaths)])
+
+    @property
+    def settled(self) -> bool:
+        """Whether it has no epochs to read, and no seam to search."""
+        return not (self.is_reading or self._twins.epochs)
 
     def enter(self, earlier: Epoch, now_s: float) -> None:
         """Owe what the present epoch shows of the one before it."""
@@ -102,8 +108,9 @@ class Invalidations:
         self._aftermaths = [each for each in self._aftermaths if each.faded_s > now_s]
 
     def work(self, now_s: float) -> None:
-        """Take one small step of reading the epochs that former owners missed."""
+        """Take one small step of reading the epochs that former owners missed, and of searching seams."""
         self._now_s = now_s
+        self._twins.work(now_s)
         if self.is_reading:
             self._reading = self._reading or self._read_missed()
             if next(self._reading, None) is None:
@@ -122,8 +129,13 @@ class Invalidations:
                     self._owe(spoiled, _among(arrays[self._owns(arrays)]), earlier)
 
     def _owe(self, spoiled: list[Invalidated], owns: Callable[[Ints], Mask], earlier: int) -> None:
-        for listed, first_id, stop_id, misread_s, lingers in spoiled:
+        for listed, first_id, stop_id, misread_s, lingers, is_slight in spoiled:
             arrays = np.array(listed, np.int64)
+            if is_slight:
+                # Of two twins, one may be wholly of a neighbour's arrays.
+                if owns(arrays).any():
+                    self._twins.add(arrays, first_id, stop_id, self._now_s, earlier)
+                continue
             self._backfill.owe(arrays := arrays[owns(arrays)], first_id, stop_id)
             if lingers and len(arrays):
                 self._aftermaths.append(_Aftermath(self._now_s + _AFTERMATH_S, arrays, stop_id, earlier))

@@ -18,7 +18,7 @@ from soundfix.model.tables import rows_of
 from soundfix.site.backfill.listeners import silent_listeners
 from soundfix.site.backfill.mixtures import is_elsewhere, without_mixtures
 from soundfix.site.backfill.past_calibration import as_of, postdated
-from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, Window, heard_around
+from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, Window, arrays_round, heard_around
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.storage.history import History, Revision
 
@@ -35,6 +35,9 @@ _WHOLE_WINDOW_SHARE = 0.6  # with more missed, finding the few reports far from 
 _VAGUE_S = 0.03  # A clock read back to a time at which it is this unsure cannot tell a volley's shots apart.
 _VAGUER_FACTOR = 1.5  # an event whose own clocks were so much less sure is no better than a new look
 _WHOLE_SHARE = 0.7  # of an event's reports; a sound that takes so many, or all but one, is the same one
+# Cells of a grid are numbered round and round, so far ones may share a number.
+_NUM_CELLS, _CELL_STRIDES = 1 << 18, np.array([1, 1 << 6, 1 << 12])
+_NEIGHBOURING_CELLS = (np.indices((3, 3, 3)).reshape(3, -1).T - 1) @ _CELL_STRIDES
 # All the evidence is in and this is its last chance, so a sound need only be likelier than not.
 _OPTIONS = LocatorOptions(publish_odds=0.0, closing_odds=0.0)
 
@@ -52,11 +55,16 @@ class Past:
     ) -> None:
         epoch = Epoch(0, as_of(history, calibration, (window.since_s + window.until_s) / 2))
         self._history, self.epoch, self.window, self._workers = history, epoch, window, workers
-        reports, calibration = heard_around(history, window, epoch), epoch.calibration
+        self.arrays = arrays_round(window, epoch)
+        """Those that it has read for, or None for all."""
+        self._near = history if self.arrays is None else history.of(self.arrays)
+        reports, calibration = heard_around(self._near, window, epoch, self.arrays), epoch.calibration
         clocks, time_s = epoch.clock_index.read(reports)
         kept = (window.since_s <= time_s) & (time_s <= window.until_s)
         kept |= np.isin(reports["id"], window.missed_ids)
         kept &= (clocks != NO_ROW) & ~shunned.take(reports["array"], mode="clip")
+        if self.arrays is not None:
+            kept &= np.isin(reports["array"], self.arrays, kind="table")
         kept &= ~postdated(reports, calibration.clocks, clocks, time_s, history)
         order = np.argsort(reports["id"], kind="stable")
         order = order[kept[order]]
@@ -73,7 +81,7 @@ class Past:
     @cached_property
     def located(self) -> list[Revision]:
         """The events that have a position."""
-        events = self._history.events_between(self.window.since_s - BEFORE_S, self.window.until_s)
+        events = self._near.events_between(self.window.since_s - BEFORE_S, self.window.until_s)
         return [event for event in events if event.location.status == "located"]
 
     @cached_property
@@ -190,14 +198,23 @@ def ids_of(proposals: list[Proposal]) -> list[int]:
 
 def pairs(ones: Floats, others: Floats, box: Box) -> tuple[Ints, Ints]:
     """Return the rows of all pairs of points (n, 3) of which each lies in the box round the other."""
-    found = _tree(ones / box).sparse_distance_matrix(_tree(others / box), 1.0, np.inf, "ndarray")
-    return found["i"], found["j"]
+    rows = _in_cells_round(others := others / box, ones := ones / box)
+    found = _tree(ones).sparse_distance_matrix(_tree(others[rows]), 1.0, np.inf, "ndarray")
+    return found["i"], rows[found["j"]]
 
 
 def near(points: Floats, centres: Floats, box: Box) -> Mask:
     """Return which points (n, 3) lie in the box round any centre."""
-    apart, _ = _tree(centres / box).query(points / box, p=np.inf, distance_upper_bound=1.0)
-    return np.asarray(np.isfinite(apart))
+    found, rows = np.zeros(len(points), np.bool_), _in_cells_round(points := points / box, centres / box)
+    found[rows] = np.isfinite(_tree(centres / box).query(points[rows], p=np.inf, distance_upper_bound=1.0)[0])
+    return found
+
+
+def _in_cells_round(points: Floats, centres: Floats) -> Ints:
+    """Return the rows of the points that are within 1 of a centre on each axis, and of some others."""
+    own, marks = np.floor(centres).astype(np.int64) @ _CELL_STRIDES, np.zeros(_NUM_CELLS, np.bool_)
+    marks[(np.unique(own)[:, None] + _NEIGHBOURING_CELLS) % _NUM_CELLS] = True
+    return np.flatnonzero(marks[np.floor(points).astype(np.int64) @ _CELL_STRIDES % _NUM_CELLS])
 
 
 def _tree(points: Floats) -> KDTree:

@@ -48,9 +48,10 @@ def screen(past: Past, missed: Mask) -> tuple[Mask, Mask]:
     """Return the reports that the full look must associate, and the missed ones that are worth it."""
     sources, free = _sources(past), missed & ~past.held
     unfit = free & ~_fit_events(past, free, sources)
-    held = missed & _held_since_a_change(past) | _held_amiss(past, missed & past.held, sources)
+    misread, amiss = missed & _held_since_a_change(past), _held_amiss(past, missed & past.held, sources)
     new = past.of_sounds(past.sounds_with(_free_round(past, unfit), unfit))
-    return past.round_about(held) | past.round_about(new, _PARENT_BOX), held | unfit & new
+    known = new | np.isin(past.holders, past.holders[amiss])
+    return past.round_about(misread) | past.round_about(known, _PARENT_BOX), misread | amiss | unfit & new
 
 
 def _fit_events(past: Past, free: Mask, sources: _Sources) -> Mask:

@@ -15,7 +15,8 @@ _REACH_HALF_RANGES = 2.0  # A sound that both sides locate has an array on each 
 # Any full margin is wider than this, so a border that moves across sound ground closes no seam.
 _THIN_MARGIN_HALF_RANGES = 1.1
 _NUM_NEIGHBOURS = 16  # About so many arrays hear one sound.
-_STRAIN_M = 10.0  # Paths that are out by less hardly ever double a sound.
+SLIGHT_STRAIN_M, GROSS_STRAIN_M = 12.0, 40.0
+"""Paths that are out by less than the first double no sound. By less than the second, they lose none."""
 _FEWEST_ARRAYS = 3  # Fewer on one side could locate no sound of their own.
 
 
@@ -36,18 +37,18 @@ def joined_seams(earlier: Epoch, epoch: Epoch) -> Ints:
     return np.asarray(epoch.placed[beside])
 
 
-def mended_seams(earlier: Epoch, epoch: Epoch) -> Ints:
-    """Return the arrays whose distances from several of their neighbours in one frame have been restated."""
+def mended_seams(earlier: Epoch, epoch: Epoch, least_m: float) -> Ints:
+    """Return the arrays whose distances from several of their neighbours in one frame changed so much."""
     arrays = np.intersect1d(epoch.placed, earlier.placed, assume_unique=True)
     (then_m, then_s), (now_m, now_s) = _places(earlier, arrays), _places(epoch, arrays)
     arrays, then_m, now_m = (each[then_s == now_s] for each in (arrays, then_m, now_m))
-    moved = np.flatnonzero(np.abs(now_m - then_m) > _STRAIN_M / 2)
+    moved = np.flatnonzero(np.abs(now_m - then_m) > least_m / 2)
     if len(moved) < _FEWEST_ARRAYS:
         return epoch.placed[:0]
     xy_m, frames = epoch.ground_m[epoch.calibration.arrays["placement"][arrays]], earlier.frames_of(arrays)
     near = KDTree(xy_m, balanced_tree=False).query(xy_m[moved], min(_NUM_NEIGHBOURS, len(arrays)))[1]
     strain_m = np.abs(now_m[near] - now_m[moved, None]) - np.abs(then_m[near] - then_m[moved, None])
-    strained: Mask = (np.abs(strain_m) > _STRAIN_M) & (frames[near] == frames[moved, None])
+    strained: Mask = (np.abs(strain_m) > least_m) & (frames[near] == frames[moved, None])
     ends = np.unique(np.sort([np.repeat(moved, strained.sum(axis=1)), near[strained]], axis=0), axis=1)
     beside = arrays[np.bincount(ends.ravel(), minlength=len(arrays)) >= _FEWEST_ARRAYS]
     return np.asarray(beside if len(beside) >= _FEWEST_ARRAYS else beside[:0])

@@ -12,7 +12,7 @@ import numpy as np
 
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal, Sort
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import Ellipse
 from soundfix.model.report import HEARTBEAT_KIND
@@ -40,6 +40,8 @@ class Looked(NamedTuple):
     """Of the sounds that hold a missed report."""
     may_have_copies: bool
     """Whether any event, new or old, may hold one."""
+    arrays: Ints | None = None
+    """`Past.arrays`."""
 
 
 def look_again(
@@ -58,7 +60,7 @@ def look_again(
         wanted_ids = past.ids[wanted & past.of_sounds(sounds)]
         past = Past(opener(), calibration, with_lead_in(window), shunned, workers)
         sounds = sounds_in_noise(past, np.isin(past.ids, wanted_ids), sounds)
-    return Looked(_parcels(sounds, past.reports), may_have_copies)
+    return Looked(_parcels(sounds, past.reports), may_have_copies, past.arrays)
 
 
 def _is_lone(history: History, window: Window, calibration: Calibration) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from soundfix.locate.locator import Locator
 from soundfix.model.arrays import Floats, Ints, Table
@@ -24,6 +25,7 @@ WINDOW_S = 30.0
 # The margins are then associated twice for nothing, so a window is longer.
 _THICK_HZ, _THICK_SHARE, _THICK_WINDOW_S = 300, 0.25, 120.0
 _FRINGE_S = 3  # A thick stretch thins out over this long at each end.
+_REACH_HALF_RANGES = 4.0  # from an array to the others that hear its sound, and to those of any rival sound
 # Late reports are filed by their array's clock, which history is searched this far round.
 _CLOCK_SLACK_S = 4.0
 
@@ -36,6 +38,8 @@ class Window(NamedTuple):
     """All the owed reports of the stretch. History may file them elsewhere, by a clock that was wrong."""
     since_s: float
     until_s: float
+    arrays: Ints | None = None
+    """Those of the missed reports, if they are known."""
 
 
 def cut_windows(site_time_s: Floats) -> Iterator[slice]:
@@ -51,10 +55,27 @@ def cut_windows(site_time_s: Floats) -> Iterator[slice]:
             start = window.stop
 
 
-def heard_around(history: History, window: Window, epoch: Epoch) -> Table:
-    """Return the reports of a window, and some others. Any that came after its known ones may be missing."""
+def arrays_round(window: Window, epoch: Epoch) -> Ints | None:
+    """Return the only arrays that a look needs, if they are few. On a quiet site it needs the weather."""
+    calibration = epoch.calibration
+    if window.arrays is None or any(frame.by_receipts for frame in calibration.frames):
+        return None
+    arrays, reach_m = (
+        calibration.placements["array"],
+        _REACH_HALF_RANGES * calibration.noise.half_range_m.max(),
+    )
+    own = KDTree(epoch.ground_m[np.isin(arrays, window.arrays)])
+    is_near = own.query(epoch.ground_m, p=np.inf, distance_upper_bound=reach_m)[0] < np.inf
+    return np.union1d(arrays[is_near], window.arrays) if is_near.sum() < len(arrays) / 2 else None
+
+
+def heard_around(history: History, window: Window, epoch: Epoch, arrays: Ints | None = None) -> Table:
+    """Return the reports of a window, and some others. Any that came after its known ones may be missing.
+
+    If the history is a view `of` some arrays, give them.
+    """
     reports = history.reports_around(window.since_s - _CLOCK_SLACK_S, window.until_s + SETTLE_S)
-    if len(spans_s := _shown_by_absent(reports, window, epoch)):
+    if len(spans_s := _shown_by_absent(reports, window, epoch, arrays)):
         stop_id = int(window.known_ids.max()) + 1
         late = history.reports_showing(spans_s, history.first_id_since(window.since_s, stop_id), stop_id)
         reports = joined(reports, late.compress(~np.isin(late["id"], reports["id"])))
@@ -63,12 +84,14 @@ def heard_around(history: History, window: Window, epoch: Epoch) -> Table:
     return reports
 
 
-def _shown_by_absent(reports: Table, window: Window, epoch: Epoch) -> Floats:
+def _shown_by_absent(reports: Table, window: Window, epoch: Epoch, arrays: Ints | None) -> Floats:
     """Return (n, 2): what far-off clocks showed in a window, if their arrays may have had a backlog."""
     clocks, (rows, time_s) = epoch.calibration.clocks, epoch.clock_index.read(reports)
     since_s, until_s = shown_at(clocks, window.since_s), shown_at(clocks, window.until_s)
     absent = np.abs(since_s - window.since_s) > _CLOCK_SLACK_S
     absent &= (since_s < clocks["until_array_time_s"]) & (until_s >= clocks["from_array_time_s"])
+    if arrays is not None:
+        absent &= np.isin(clocks["array"], arrays)
     # A radio that was delivering at both ends of the window had no outage worth the name within it.
     early, late = (np.abs(time_s - at_s) < AFTER_S for at_s in (window.since_s, window.until_s))
     absent[np.intersect1d(rows[early], rows[late])] = False
