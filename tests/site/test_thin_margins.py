@@ -1,13 +1,10 @@
 """Parts that read too little of each other double the sounds between them, until their margins widen."""
 
-from collections import Counter
-
 import pytest
 
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.backfill import invalidations
-from tests.support.site.feed_rules import check_order
-from tests.support.site.parted import Parted, begun, tiles
+from tests.support.site.parted import Parted, begun, count_twins, events_by_sound, tiles
 
 WIDENED_S, END_S = 40, 130
 
@@ -22,20 +19,6 @@ def whole(world):
     run = begun(world)
     run.until(END_S)
     return run
-
-
-def events_by_sound(run):
-    found = Counter()
-    for line in check_order(run.feed).values():
-        if line.location.status == "located":
-            (sound, count), *_ = Counter(run.true_events[line.report_ids].tolist()).most_common()
-            if sound >= 0 and 2 * count > len(line.report_ids):
-                found[sound] += 1
-    return found
-
-
-def count_twins(run):
-    return sum(count > 1 for count in events_by_sound(run).values())
 
 
 @pytest.mark.parametrize("change", ["none", "new cores", "parts swap ground", "parts merge"])

@@ -231,3 +231,12 @@ def test_a_core_that_gains_an_array_knows_its_events_as_they_now_stand(store, is
     assert reader.owners() == {4: name_of("e", BASE + 2)}
     reader.follow(1)
     assert reader.owners() == {}
+
+
+def test_lines_that_were_sifted_for_some_arrays_serve_fewer_and_are_sifted_again_for_others(store):
+    write(store, 0, line(1, 1), line(2, 2), line(3, 3))
+    store.flush()
+    lines = GroundLines(store.archive)
+    for arrays in ([1, 2], [2], [1, 2], [2, 3], [1]):
+        found = lines.events_between(START_S - 60, START_S + 60, BASE + 9, np.isin(np.arange(9), arrays))
+        assert [each.report_ids[0] for each in found] == arrays

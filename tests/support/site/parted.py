@@ -10,6 +10,7 @@ from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
 from soundfix.site.storage.history import merged_regions
+from tests.support.site.feed_rules import check_order
 from tests.support.site.site import STEP_S, Run
 
 
@@ -119,6 +120,20 @@ def count_doubled(run):
     for sound, line in sounds_of_lines(run):
         events[sound].add(line.event)
     return sum(len(ids) > 1 for ids in events.values())
+
+
+def events_by_sound(run):
+    found = Counter()
+    for line in check_order(run.feed).values():
+        if line.location.status == "located":
+            (sound, count), *_ = Counter(run.true_events[line.report_ids].tolist()).most_common()
+            if sound >= 0 and 2 * count > len(line.report_ids):
+                found[sound] += 1
+    return found
+
+
+def count_twins(run):
+    return sum(count > 1 for count in events_by_sound(run).values())
 
 
 def share_held_up(run, whole, by_s):

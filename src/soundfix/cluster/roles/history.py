@@ -242,7 +242,15 @@ def _reopen(
     history = ArchiveHistory(path, _lasting_archive(run, path), recent.start, masked_id=0, tail=tail)
     history.reports.next_id = recent.stop
     history.withdrawals = withdrawals
-    return history if arrays is None else history.of(arrays)
+    history = history if arrays is None else history.of(arrays)
+    history._lines, history._epochs = _lasting_caches(run, path, None if arrays is None else arrays.tobytes())
+    return history
+
+
+@lru_cache(1)
+def _lasting_caches(run: UUID, path: Path, _: bytes | None) -> tuple[GroundLines, LRUCache[int, Calibration]]:
+    """The jobs of one ground read the same lines and epochs again and again."""
+    return GroundLines(_lasting_archive(run, path)), LRUCache(_CACHED_EPOCHS)
 
 
 @lru_cache(1)

@@ -24,7 +24,10 @@ class GroundLines:
         self._archive = archive
         self._arrays: Mask | None = None
         self._chunks = LRUCache[int, tuple[int, PackedLines]](_KEPT_CHUNKS)
-        """By chunk of the feed: the last cursor that was sifted, and the lines that concern the arrays."""
+        """By chunk of the feed: the last cursor that was sifted, and the lines that concern the arrays.
+
+        It also serves a reader of only some of them.
+        """
 
     def events_between(
         self, since_s: float, until_s: float, cursor: int, arrays: Mask | None
@@ -54,7 +57,7 @@ class GroundLines:
 
     def _sifted(self, cursors: Ints, arrays: Mask) -> PackedLines:
         """Return the lines that concern the arrays, among at least those with these cursors."""
-        if arrays is not self._arrays:
+        if self._arrays is None or not _is_within(arrays, self._arrays):
             self._arrays = arrays
             self._chunks.clear()
         cursors = np.sort(cursors)
@@ -63,6 +66,14 @@ class GroundLines:
             if (kept := self._chunks.get(last // CHUNK_LINES)) and kept[0] >= last:
                 found[last] = kept[1]
         for last, lines in self._archive.chunks_of([last for last in lasts if last not in found]):
-            found[last] = lines.concerning(arrays)
+            found[last] = lines.concerning(self._arrays)
             self._chunks[last // CHUNK_LINES] = int(lines.heads["cursor"][-1]), found[last]
-        return PackedLines.join([found[last] for last in lasts])
+        sifted = PackedLines.join([found[last] for last in lasts])
+        return sifted if arrays is self._arrays else sifted.concerning(arrays)
+
+
+def _is_within(arrays: Mask, others: Mask) -> bool:
+    if arrays is others:
+        return True
+    numbers = np.arange(max(len(arrays), len(others)))
+    return not (arrays.take(numbers, mode="clip") & ~others.take(numbers, mode="clip")).any()
