@@ -43,6 +43,15 @@ class Helper:
         with self._watched(math.inf):
             self.pipe.send_bytes(data)
 
+    def send_large(self, message: object) -> None:
+        """Like `send`, for `receive_large`. NumPy's arrays are not copied while Python's lock is held."""
+        buffers: list[pickle.PickleBuffer] = []
+        data = pickle.dumps(message, protocol=5, buffer_callback=buffers.append)
+        with self._watched(math.inf):
+            self.pipe.send((data, [buffer.raw().nbytes for buffer in buffers]))
+            for buffer in buffers:
+                self.pipe.send_bytes(buffer.raw())
+
     def receive(self, patience_s: float = math.inf) -> Any:
         """Raises EOFError or OSError if the process has ended or stalled, or has worked for too long."""
         with self._watched(patience_s):
@@ -95,6 +104,14 @@ class Stream(Helper, Generic[_Item]):
             self._ended = True
             raise item
         return item
+
+
+def receive_large(pipe: Connection) -> Any:
+    """In a helper, return what `Helper.send_large` was given."""
+    data, sizes = pipe.recv()
+    for buffer in (buffers := [bytearray(size) for size in sizes]):
+        pipe.recv_bytes_into(buffer)
+    return pickle.loads(data, buffers=buffers)
 
 
 def _live(serve: Callable[..., None], *arguments: object) -> None:

@@ -67,6 +67,12 @@ class RecentReports(AllReports):
         self._ring.write(self.first_id, rows)
         return True
 
+    def view(self, first_id: int, stop_id: int) -> Table:
+        """Do as `by_id`, but mostly with no copy. The result must not be changed, or kept past a change."""
+        start = first_id % len(rows := self._ring.rows)
+        is_in_place = self.first_id <= first_id <= stop_id <= min(self.next_id, first_id + len(rows) - start)
+        return rows[start : start + stop_id - first_id] if is_in_place else self.by_id(first_id, stop_id)
+
     def by_id(self, first_id: int, stop_id: int) -> Table:
         recent = np.frombuffer(
             self._ring.read(max(first_id, self.first_id), min(stop_id, self.next_id)), REPORT

@@ -14,7 +14,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import join
-from soundfix.store.recent import AllReports
+from soundfix.store.recent import AllReports, RecentReports
 
 # The file's first page has the lowest id that is still in the file. The rows follow, each at its id.
 _ID_BYTES = 8
@@ -25,7 +25,7 @@ _WRITES_KEPT = 4
 class Tail:
     """The node's end: a sparse file in memory, which its children open by `path`."""
 
-    def __init__(self, reports: AllReports, first_id: int) -> None:
+    def __init__(self, reports: RecentReports, first_id: int) -> None:
         self._reports, self._next_id = reports, first_id
         self._file = os.memfd_create("soundfix-reports")
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
@@ -37,7 +37,7 @@ class Tail:
     def catch_up(self) -> None:
         """Take the ledger's new reports. Call it before a child is told of them."""
         if self._next_id < (stop_id := self._reports.next_id):
-            os.pwrite(self._file, self._reports.by_id(self._next_id, stop_id).data, _offset(self._next_id))
+            os.pwrite(self._file, self._reports.view(self._next_id, stop_id).data, _offset(self._next_id))
             self._next_id = stop_id
 
     def note_archived(self, stop_id: int) -> None:

@@ -366,7 +366,7 @@ class Core:
         if not (feed := self._feed_news()) and stop_id <= self._sent_id:
             return
         self._node.tail.catch_up()
-        rows = self._ledger.reports.by_id(self._sent_id, stop_id)
+        rows = self._ledger.reports.view(self._sent_id, stop_id)
         if waits and census.withdrawals:
             rows = before_awaited(rows, census.withdrawals, census.awaited_since_s(_COPY_WAIT_S))
         if len(rows):

@@ -14,7 +14,7 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 from weakref import WeakSet
 
 from soundfix.cluster import children
-from soundfix.cluster.helpers import Helper
+from soundfix.cluster.helpers import Helper, receive_large
 from soundfix.cluster.vitals import LOOK_EVERY_S
 
 
@@ -91,7 +91,7 @@ class Offloaded(Generic[_Resource]):
                 self._helper = Helper(_serve, *self._start, look_every_s=self._terms.look_every_s)
             if self._helper is not None and (self._helper_is_up or self._helper.pipe.poll()):
                 self._helper_is_up = self._helper_is_up or self._helper.receive()
-                self._helper.send(question)
+                self._helper.send_large(question)
                 reply: tuple[Any, float] = self._helper.receive()
                 return reply
         except (EOFError, OSError):
@@ -130,5 +130,5 @@ def _serve(
         warm_up()
         pipe.send(True)
         while True:
-            work, arguments = pipe.recv()
+            work, arguments = receive_large(pipe)
             pipe.send(_timed(work, resource, arguments))

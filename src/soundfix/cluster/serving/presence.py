@@ -346,4 +346,7 @@ def _wakes(record: Record, outcome: Outcome) -> bool:
             return False
         case Claim() | Resign() | Fenced():
             return True
-    return outcome.reports is not None and bool((outcome.reports["kind"] != HEARTBEAT_KIND).any())
+    if outcome.reports is None or not len(kinds := outcome.reports["kind"]):
+        return False
+    # On a busy site the first report nearly always settles it.
+    return bool(kinds.item(0) != HEARTBEAT_KIND or (kinds != HEARTBEAT_KIND).any())

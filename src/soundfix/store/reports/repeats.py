@@ -29,7 +29,8 @@ _KEPT = 64
 _BLOCK_ARRAYS = 256
 _AHEAD = 6  # So many rows take about as long as one miss of the cache.
 _KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
-_ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8")])
+_ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8"), ("highs", "i8")])
+"""`highs` has a bit for each kept report, from the newest back: whether no earlier one had a later time."""
 
 
 class Repeats:
@@ -107,12 +108,15 @@ def _sift(
                     is_own = report["sender"] == 0 or report["sender"] == key["sender"]
                     verdicts[i] = REPEAT if is_own else COPIED
                     break
+                if key["array_time_s"] < time_s and own["highs"] >> back & 1:
+                    break  # Each further key would miss the cache, and none can have this time.
         if remember and (verdicts[i] == NEW or verdicts[i] == UNSURE):
             key = kept[block, num_noted % _KEPT, column]
             if num_noted >= _KEPT:
                 _raise_mark(own["forgotten"], key["boot"], key["array_time_s"])
             key["array_time_s"], key["boot"], key["seq"], key["sender"] = time_s, boot, seq, report["sender"]
-            own["num_noted"] += 1
+            is_high = own["everything"]["count"] == 0 or time_s >= own["everything"]["time_s"]
+            own["num_noted"], own["highs"] = num_noted + 1, own["highs"] << 1 | int(is_high)
             _raise_mark(own["everything"], boot, time_s)
 
 
