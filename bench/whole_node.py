@@ -11,6 +11,7 @@ With --slow 2 everything runs at half speed and the CPU figures are doubled, whi
 import argparse
 import asyncio
 import contextlib
+import math
 import multiprocessing
 import os
 import ssl
@@ -34,7 +35,7 @@ from soundfix.cluster.files.tls import server_context
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Pulse, frame
-from soundfix.cluster.serving import bundler
+from soundfix.cluster.serving import archive_work, bundler
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.tables import rows_of
@@ -216,6 +217,12 @@ def route_to_cores(options, service):
 
 async def serve(options, settings, folder, pipe):
     bundler._BUSY_SPACING_S = SPACING_S * options.slow
+    for name in ("_ARCHIVIST", "_SEALER"):
+        terms = getattr(archive_work, name)
+        free_cores = {"auto": terms.free_cores / options.slow, "always": 0.0, "never": math.inf}[
+            options.helpers
+        ]
+        setattr(archive_work, name, terms._replace(worth_s=terms.worth_s / 4, free_cores=free_cores))
     own = identity_of(settings.keys, "n1")
     async with thin_log.connect(settings, own) as members, contextlib.AsyncExitStack() as stack:
         live = await thin_log.find_majority(list(members.values()), 5.0)
@@ -290,6 +297,9 @@ def parse_arguments():
     parser.add_argument("--clients", type=int, help="of areas; by default an even share of 2,000")
     parser.add_argument("--whole", type=int, default=0, help="clients of the whole feed")
     parser.add_argument("--role", choices=("admin", "viewer"), default="admin", help="that of all clients")
+    parser.add_argument(
+        "--helpers", choices=("auto", "always", "never"), default="auto", help="the archive's"
+    )
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--slow", type=float, default=1.0)
     parser.add_argument("--warm-up", type=float, default=15.0)
