@@ -138,6 +138,8 @@ class Doubts:
 
     def _may_be_thunder(self, line: Revision) -> bool:
         """Return whether a line is of a bang in a storm, and is not called thunder."""
+        if not self.storms.has_peals:
+            return False
         kind, time_s = line.location.kind, line.location.time or 0.0
         is_bang = not line.location.sort and kind != MayBe.THUNDER
         return is_bang and self.storms.may_be_thunder(

@@ -36,6 +36,7 @@ PROMISE_S = 2.0
 """An event first located longer than this after its sound is marked `delayed`."""
 _WIDE_S = 10.0  # closer bounds on a time are not worth a revision of their own
 _MOST_WIDE = 20_000  # lines that wait to be narrowed, at 3 kB each
+_DOUBTING_REASONS = (RegionReason.DEAFENED, RegionReason.UNLOCATED)
 
 Box = tuple[float, float, float, float]
 
@@ -97,6 +98,8 @@ class FeedWriter:
                 continue
             if old.location.status != "located":
                 deals.first_fixes.append(row)
+            if old.report_ids == line.report_ids[: len(old.report_ids)]:
+                continue
             if freed := set(old.report_ids).difference(line.report_ids):
                 deals.freed[row] = sorted(freed)
                 force_setattr(
@@ -125,8 +128,8 @@ class FeedWriter:
         if fix is None:
             box_m, box = region_boxes(solved).get(proposal.region, (None, None))
         else:
-            # Adding zero makes 0.0 of -0.0, which a whole number of centimetres cannot hold.
-            x_m, y_m, z_m = round(fix.x_m, 2) + 0.0, round(fix.y_m, 2) + 0.0, round(fix.z_m, 2) + 0.0
+            # Rounding to a whole number is five times as quick as to decimals, and never gives -0.0.
+            x_m, y_m, z_m = round(fix.x_m * 100) / 100, round(fix.y_m * 100) / 100, round(fix.z_m * 100) / 100
             lat, lon, north_deg = geolocate(frame, fix.x_m, fix.y_m)
             ellipse = Ellipse.from_covariance(*fix.covariance_m2, north_deg)
             if old and old.status == "located":
@@ -144,7 +147,7 @@ class FeedWriter:
         is_doubted = fix and (
             frame.ties_unchecked
             or is_wide
-            or reason in (RegionReason.DEAFENED, RegionReason.UNLOCATED)
+            or reason in _DOUBTING_REASONS
             or (frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"]))
         )
         location = Location(

@@ -54,6 +54,8 @@ class Repeats:
         """The first lines that shared no array with the sound before them, oldest first."""
         self._recent = LRUCache[str | None, deque[list[str]]](_RECENT_INCIDENTS)
         """By incident: its newest sounds, each as the events that may be of it."""
+        self._unlabelled: tuple[Revision | None, set[int]] = None, set()
+        """The last line whose arrays had to be looked up, and those. A new one is asked about many times."""
 
     @property
     def pending(self) -> bool:
@@ -99,7 +101,8 @@ class Repeats:
     def _has_twin(self, new: Revision, beside: str) -> bool:
         """Note a line, and return whether it shares no array with one of its incident's recent sounds."""
         line = new.location
-        sounds = self._recent.setdefault(line.incident, deque([[beside]], _RECENT_SOUNDS))
+        if (sounds := self._recent.get(line.incident)) is None:
+            sounds = self._recent[line.incident] = deque([[beside]], _RECENT_SOUNDS)
         if own := next((names for names in sounds if line.event in names), None):
             return self._is_twin(new, own[: own.index(line.event)])
         twins = next((names for names in reversed(sounds) if self._is_twin(new, names)), None)
@@ -114,7 +117,7 @@ class Repeats:
         # A sound whose copies have been merged already lacks some of its arrays, as if it had another.
         if not (others and len(others) == len(names) and _may_be_one(new, others[0])):
             return False
-        return self._arrays(new).isdisjoint(set().union(*map(self._arrays, others)))
+        return all(self._arrays(new).isdisjoint(self._arrays(other)) for other in others)
 
     def _may_be_retriggers(self, new: Revision) -> bool:
         """A quiet site's arrays have had no time to show their habits, so each pair of events is judged."""
@@ -136,7 +139,11 @@ class Repeats:
         return len(gaps_s) >= _FEWEST_GAPS and np.median(np.abs(gaps_s - np.median(gaps_s))) > _ROUGH_GAP_S
 
     def _arrays(self, line: Revision) -> set[int]:
-        return set(line.arrays if line.labels else self._labels.arrays(line.report_ids).tolist())
+        if line.labels:
+            return line.arrays
+        if line is not self._unlabelled[0]:
+            self._unlabelled = line, set(self._labels.arrays(line.report_ids).tolist())
+        return self._unlabelled[1]
 
 
 def _may_be_one(new: Revision, other: Revision) -> bool:

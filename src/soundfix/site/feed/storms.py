@@ -81,6 +81,11 @@ class Storms:
         self.going_on: list[PastPeal] = []
         """The last peals of each cell whose storm is not over."""
 
+    @property
+    def has_peals(self) -> bool:
+        """Whether it knows of any, however old."""
+        return bool(self._peals)
+
     def inherit(self, peals: list[PastPeal]) -> None:
         """Take over a former owner's `going_on`."""
         for each in peals:
@@ -204,7 +209,8 @@ def _peaks(signs: Table, cells: Ints, first: int, stop: int) -> list[tuple[int, 
     if len(signs) < _LEAST_HEARERS or stop <= first:
         return []
     sizes = np.bincount(cells)
-    steps, arrays = np.divmod(np.unique((signs["step"] - first) * len(cells) + signs["array"]), len(cells))
+    has_sign = np.bincount((signs["step"] - first) * len(cells) + signs["array"]) > 0
+    steps, arrays = np.divmod(np.flatnonzero(has_sign), len(cells))
     counts = np.bincount(steps * len(sizes) + cells[arrays], minlength=(stop - first) * len(sizes))
     counts, peaks = counts.reshape(-1, len(sizes)), []
     for step, cell in np.argwhere(counts[:-1] >= _least_hearers(sizes)).tolist():

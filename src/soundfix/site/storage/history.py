@@ -40,7 +40,7 @@ class Revision(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def arrays(self) -> set[int]:
         """The arrays among its `labels`."""
-        return set(arrays_listed([self]).tolist())
+        return set(memoryview(self.labels).cast("q")[:: LABEL_BYTES // 8])
 
 
 class Deals(msgspec.Struct, array_like=True, frozen=True, gc=False):
