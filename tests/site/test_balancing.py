@@ -43,6 +43,16 @@ def test_a_province_is_cut_into_compact_parts_of_whole_districts_with_no_look_at
     assert ground.plan is plan
 
 
+def test_a_part_reads_the_whole_margin_of_a_district_that_is_not_yet_mapped():
+    ground = Ground(30_000)
+    ground.is_placed = ground.draw.random(ground.count) < 0.8
+    ground.settle()
+    assert len(ground.plan.districts) > 1
+    for district in ground.districts.districts:
+        part = ground.plan.home[ground.districts.own(district, ground.count)[0]]
+        assert np.isin(ground.districts.margins[district], ground.plan.read(part, ground.count)).all()
+
+
 def test_an_uncut_site_is_divided_by_regions_and_is_whole_again_once_it_has_long_been_quiet():
     ground = Ground(12_000, is_cut=False)
     ground.loads_hz = 2.5 * ground.uneven_hz()

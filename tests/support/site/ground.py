@@ -6,12 +6,13 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.bisection import across_shortest_cut, bisected
 from soundfix.districts.cutting.places import around
+from soundfix.districts.overview import BRIEF, Overview
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibration, Frame
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.balancing.planning import Survey, steps_to, wanted_plan
 
-MARGIN_M, DISTRICT_MARGIN_M = 1300.0, 1400.0
+MARGIN_M, WIDEST_MARGIN_M, DISTRICT_MARGIN_M = 780.0, 1000.0, 1400.0
 PEAK_HZ = 0.75
 _ARRAYS_A_M2 = 13.3e-6
 
@@ -61,6 +62,11 @@ class Ground:
 
     peak_arrays = np.inf
 
+    def overview(self):
+        rows = np.zeros(len(self.points_m), BRIEF)
+        rows["frame"], rows["position_m"] = np.where(self.is_placed, 0, NO_ROW), self.points_m
+        return Overview(1, (Frame("f1"),), rows)
+
     def look(self, may_merge=True, may_recut=False):
         """Count the load for a few seconds, and follow the plan that is wanted through both its steps."""
         counted_hz = np.column_stack(
@@ -75,6 +81,7 @@ class Ground:
             may_merge=may_merge,
             may_recut=may_recut,
             peak_arrays=self.peak_arrays,
+            places=self.overview(),
         )
         for plan in steps_to(self.plan, wanted_plan(survey, self.districts, self.calibration_of)):
             self._enter(plan)
@@ -110,5 +117,5 @@ class Ground:
             tree = KDTree(self.points_m[own[self.is_placed[own]]])
             is_near = np.isfinite(tree.query(self.points_m, distance_upper_bound=MARGIN_M - 1)[0])
             assert np.isin(np.flatnonzero(is_near & self.is_placed), read).all()
-            widest_m = MARGIN_M if self.districts is WHOLE_SITE else DISTRICT_MARGIN_M
+            widest_m = WIDEST_MARGIN_M if self.is_placed.all() else DISTRICT_MARGIN_M
             assert tree.query(self.points_m[self.plan.margins[part]])[0].max() < widest_m + 1

@@ -201,5 +201,6 @@ async def _commit(tenure: Tenure, parts: list[int], block: bytes) -> None:
 def _packed_steps(archive: Archive, survey: Survey) -> list[tuple[list[int], bytes]]:
     """Return the plans that lead to the one that is wanted, each with its parts."""
     epoch, reader = archive.state().stored_epoch, archive.districts
+    survey = replace(survey, places=reader.overview(epoch))
     wanted = wanted_plan(survey, reader.plan(), lambda arrays: reader.for_arrays(epoch, arrays))
     return [(plan.districts, Chain(Plan).pack(plan)) for plan in steps_to(survey.parts, wanted)]

@@ -3,20 +3,28 @@
 The *fullness* of some blocks is what a part made of them would read, over what a part is meant to.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
+from scipy.spatial import KDTree
 
 from soundfix.districts.cutting.graph import NO_LABEL
 from soundfix.districts.cutting.places import around, mapped_points_m
 from soundfix.districts.cutting.site_map import SiteMap
+from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW, Calibration
+from soundfix.model.noise import Noise
 
-# In half ranges: from a sound's first array to nearly all that hear it, or whose silence counts.
-_MARGIN = 2.0
+# In half ranges. The least reaches from a sound's first array to all that add much to its fix, and must stay
+# above what `seams.py` takes for thin. The most reaches nearly all that hear it.
+_LEAST_MARGIN, _MOST_MARGIN = 1.2, 2.0
+_MARGIN_NEIGHBOURS = 28  # Where arrays are sparse each one counts, so a margin takes in about so many.
+_MARGIN_STEP_M = 100.0  # A margin that followed every change of the half range would need many plans.
+_MAPPED_SHARE = 0.95  # A district keeps its own margin until so many of its arrays are in one frame.
 
 
 class Block(NamedTuple):
@@ -34,12 +42,38 @@ def regions_of(district: Block, calibration: Calibration) -> list[Block]:
     region[np.flatnonzero(rows != NO_ROW)] = calibration.placements["region"][rows[rows != NO_ROW]]
     placed, points_m = np.flatnonzero(region != NO_LABEL), mapped_points_m(SiteMap.of(calibration), len(read))
     region[np.isin(read, district.margin)] = NO_LABEL
-    blocks = []
+    blocks, reach_m = [], _margin_m(points_m[placed], calibration.noise)
     for number in np.setdiff1d(region, NO_LABEL):
         own = np.flatnonzero(region == number)
-        near, _ = around(points_m, own, placed, _MARGIN * float(calibration.noise.half_range_m.max()))
+        near, _ = around(points_m, own, placed, reach_m)
         blocks.append(Block(read[own], read[np.setdiff1d(near, own)]))
     return blocks
+
+
+def trimmed(district: Block, places: Overview) -> Block:
+    """Return a district without the arrays of its margin that the map shows to be too far off to matter.
+
+    A district's margin is for calibrating, which needs every hearer. A part's need not be so wide.
+    """
+    read = np.concatenate(district)
+    frames, num_own = np.full(len(read), NO_ROW), len(district.own)
+    frames[read < len(places.arrays)] = places.arrays["frame"][read[read < len(places.arrays)]]
+    frame = np.bincount(frames[:num_own] - NO_ROW, minlength=1).argmax() + NO_ROW
+    if frame == NO_ROW or np.mean(frames[:num_own] == frame) < _MAPPED_SHARE:
+        return district
+    points_m = np.zeros((len(read), 2))
+    points_m[frames == frame] = places.arrays["position_m"][read[frames == frame], :2]
+    own, others = np.split(rows := np.flatnonzero(frames == frame), [rows.searchsorted(num_own)])
+    near, _ = around(points_m, own, others, _margin_m(points_m[rows], places.noise))
+    return Block(district.own, np.setdiff1d(district.margin, read[np.setdiff1d(others, near)]))
+
+
+def _margin_m(points_m: Floats, noise: Noise) -> float:
+    """Return the width of a margin among arrays at these points."""
+    half_range_m, sample_m = float(noise.half_range_m.max()), points_m[:: 1 + len(points_m) // 200]
+    reach_m = np.median(KDTree(points_m).query(sample_m, [_MARGIN_NEIGHBOURS])[0]) if len(points_m) else 0.0
+    reach_m = min(max(reach_m, _LEAST_MARGIN * half_range_m), _MOST_MARGIN * half_range_m)
+    return _MARGIN_STEP_M * math.ceil(reach_m / _MARGIN_STEP_M)
 
 
 class Blocks:

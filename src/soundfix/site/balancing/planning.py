@@ -10,15 +10,16 @@ as at the cold start of a large site. They then have no part.
 
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from soundfix.districts.cutting.redrawing import members
+from soundfix.districts.overview import Overview
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import Calibration
-from soundfix.site.balancing.blocks import Block, Blocks, regions_of
+from soundfix.site.balancing.blocks import Block, Blocks, regions_of, trimmed
 from soundfix.site.balancing.grouping import NO_PART, OVERFULL, ROOMY, regrouped
 from soundfix.site.balancing.loads import PartOptions
 
@@ -53,6 +54,8 @@ class Survey:
     """A part is also meant for no more arrays than it could follow at a peak, if the machines have room."""
     may_recut: bool = False
     """Whether to try a fresh cut of the whole site, which takes seconds and moves many arrays."""
+    places: Overview = field(default_factory=Overview)
+    """The newest map. Without it, a part reads the whole margins of its districts."""
 
 
 def is_small(num_arrays: int, load_hz: float, options: PartOptions) -> bool:
@@ -88,7 +91,7 @@ def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) 
             if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
                 blocks += regions
                 continue
-        blocks.append(whole)
+        blocks.append(trimmed(whole, survey.places))
     before = np.array([_commonest(homes[block.own]) for block in blocks], np.int64)
     most_parts = max(survey.num_cores, math.ceil(OVERFULL * shares[:, -1].sum()), 1)
     after = regrouped(
