@@ -2,6 +2,7 @@
 
 import math
 
+from soundfix.locate.kernels.reference import as_argument
 from soundfix.locate.proposal import RUN_DOUBTS, Fix, Proposal, Sort
 from soundfix.locate.state.memory import NOBODY, Memory
 from soundfix.locate.state.scene import Scene
@@ -22,11 +23,12 @@ def drive(
 ) -> list[Proposal]:
     """Take the reports, let time run to `now_s`, and return what was proposed."""
     scratch, proposals, taken = memory.scratch, list[Proposal](), 0
+    arguments = as_argument(scene), as_argument(memory)
     while taken <= len(reports):
-        taken = advance(scene, memory, reports, clock_rows, times_s, taken, now_s)
+        taken = advance(*arguments, reports, clock_rows, times_s, taken, now_s)
         proposals += _take_proposals(memory)
         while taken <= len(reports) and scratch["sweep_s"] <= scratch["now_s"]:
-            sweep(scene, memory, workspace.work, workspace.drafts)
+            sweep(*arguments, workspace.work, workspace.drafts)
             proposals += _take_proposals(memory)
     return proposals
 

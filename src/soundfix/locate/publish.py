@@ -181,6 +181,7 @@ def publish(scene: Scene, memory: Memory, track: Record, prompted: bool) -> None
     doubt = weigh_readings(scene, memory, line)
     for place in range(3):
         track["crack_spread"][place] = line["crack_spread"][place]
+    track["crack_odds"] = line["crack_odds"]
     if patient and doubt > scene.options["patient_doubt"]:
         return
     # A line that is sure only of other reports than the last would give the name to another sound.

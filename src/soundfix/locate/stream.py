@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
-from soundfix.locate.associate.drafts import gain_by_joining, window_s
+from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.events import expire
-from soundfix.locate.associate.evidence import place_of_array
+from soundfix.locate.associate.evidence import place_of_array, window_s
 from soundfix.locate.associate.following import take_told
 from soundfix.locate.associate.intake import admit, read
 from soundfix.locate.associate.search import search

@@ -26,11 +26,12 @@ _MANY_STRAYS_HZ = 0.25
 # A fix from the reports of several sounds of a camp lies within this distance of it.
 _MIXED_M = 200.0
 # The log odds more that a first line needs for each unit of crowding. A mixture is seldom surer than that.
-# Where the wait would make the sound late, only the second is asked, which stops the likeliest mixtures.
-_FIRST_ODDS, _HURRIED_ODDS = 5.0, 2.0
+# The second is asked after a short wait. The last stops only the likeliest mixtures, and is asked where the
+# wait would make the sound late.
+_FIRST_ODDS, _CHECKED_ODDS, _HURRIED_ODDS = 5.0, 3.0, 2.0
 _OVERLAP_S = 0.25  # Two sounds that reach the arrays within this time of each other can trade reports.
 # By this age most true tracks have another report, and most mixtures have lost theirs to the true sounds.
-_LONGEST_WAIT_S = 0.23  # It is just before a track's second check.
+_SHORT_WAIT_S, _LONGEST_WAIT_S = 0.11, 0.23  # They end just before a track's first check, and its second.
 # A sound is promised within 2 s. This leaves room for the error of its time, and for the way to the feed.
 _IN_TIME_S, _LATE_S = 1.95, 2.0
 
@@ -82,9 +83,17 @@ def is_hurried(memory: Memory, track: Record) -> bool:
 @kernel
 def may_be_mixture(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a young track may well be made of several sounds, and should wait for more reports."""
-    if not memory.scratch["streaming"] or memory.scratch["now_s"] - track["born_s"] >= _LONGEST_WAIT_S:
+    age_s = memory.scratch["now_s"] - track["born_s"]
+    if not memory.scratch["streaming"] or age_s >= _LONGEST_WAIT_S:
         return False
-    more = (_HURRIED_ODDS if is_hurried(memory, track) else _FIRST_ODDS) * _mixing(scene, memory, track)
+    more = (
+        _HURRIED_ODDS
+        if is_hurried(memory, track)
+        else _FIRST_ODDS
+        if age_s < _SHORT_WAIT_S
+        else _CHECKED_ODDS
+    )
+    more *= _mixing(scene, memory, track)
     return bool(more and track["odds"] < scene.options["publish_odds"] + more)
 
 

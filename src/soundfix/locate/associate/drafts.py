@@ -1,15 +1,14 @@
 """Drafts: would-be tracks, which are fitted and judged without changing any track or report."""
 
-import math
-
 from soundfix.locate.associate.evidence import (
     agreement,
     count_aimed,
-    find_witnesses,
+    find_due_witnesses,
     neighbours,
     pass_verdict,
     place_of_array,
     shared_members,
+    window_s,
 )
 from soundfix.locate.fit.fuse import fit, fit_roughly, fold_in, remove_member, start, weigh_members
 from soundfix.locate.fit.measure import arrival, compare, foreseen, log_odds
@@ -29,8 +28,6 @@ from soundfix.locate.state.scene import Scene
 
 YOUNG = 4
 """A track with no more members than this may still be a mistake, so all its reports are open to rivals."""
-WIDEST_WINDOW_S = 5.0
-"""Far beyond any clock that is still of use."""
 # A triple whose own agreement is this far short of a birth is not worth gathering for. Times alone say
 # little until there are more than three, so each report without a direction earns it more patience.
 _HOPE, _HOPE_PER_BLIND = 1.0, 4.0
@@ -40,22 +37,11 @@ _STEAL_MARGIN = 1.5
 _UNION_FAVOUR = 0.5
 # Two views of one sound, each from a few reports of which one is wrong, lie within this of each other.
 _TWIN_M, _TWIN_S, _TWIN_SIGMAS = 100.0, 0.3, 3
-# A report is considered this far from its predicted time, which leaves room for late onsets.
-_WINDOW_S, _WINDOW_SIGMAS = 0.2, 4
 
 
 @kernel
 def is_readable(heard: Record, serial: int, frame: int) -> bool:
     return bool((heard["serial"] == serial) & heard["usable"] & (heard["frame"] == frame))
-
-
-@kernel
-def window_s(track: Record, listener: Record) -> float:
-    """Return how far from its predicted time an array's report of this track can lie."""
-    covariance = track["covariance"]
-    place_var = (covariance[0, 0] + covariance[1, 1]) / track["speed_mps"] ** 2
-    time_var = track["onset_var"] + listener["clock_sigma_s"] ** 2 + covariance[3, 3] + place_var
-    return min(_WINDOW_S + _WINDOW_SIGMAS * math.sqrt(time_var), WIDEST_WINDOW_S)
 
 
 @kernel
@@ -101,7 +87,7 @@ def develop(scene: Scene, memory: Memory, draft: Record, x_m: float, y_m: float)
     hope = _HOPE + _HOPE_PER_BLIND * (draft["count"] - count_aimed(memory, draft))
     if not agreement(scene, memory, draft) - _price(memory, draft) > options["birth_odds"] - hope:
         return 0.0
-    find_witnesses(scene, memory, draft)
+    find_due_witnesses(scene, memory, draft)
     for index in range(memory.scratch["num_near"]):
         serial, gain = best_report(scene, memory, draft, scene.posts[memory.scratch["near"][index]])
         if serial != NOBODY:
@@ -201,7 +187,7 @@ def _unite(scene: Scene, memory: Memory, base: Record, rest: Record) -> bool:
     _prune(scene, memory, union)
     if 2 * _common(union, base) < base["count"] or 2 * _common(union, rest) < rest["count"]:
         return False
-    find_witnesses(scene, memory, union)
+    find_due_witnesses(scene, memory, union)
     pass_verdict(scene, memory, union, agreement(scene, memory, union))
     return True
 

@@ -6,6 +6,9 @@ delivered a report by now and have not.
 
 import math
 
+import numpy as np
+
+from soundfix.compiler.simd import from_index, put, total, where
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.volleys import is_shot_among_arrays
 from soundfix.locate.clutter.rain import count_missing, is_in_rain
@@ -14,6 +17,7 @@ from soundfix.locate.fit.compared import compared
 from soundfix.locate.fit.fuse import ground_row
 from soundfix.locate.fit.measure import Row, arrival, cue_density, detection, log_odds, spread
 from soundfix.locate.kernels.ahead import fetch_rings, fetch_tracks
+from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.revs import revs_hz_per_m2
 from soundfix.locate.state.memory import (
@@ -57,7 +61,7 @@ _BOUT_SOUNDS, _BOUT_S = 0.4, 20.0
 _SPOT_VAR_M2 = 4.0**2
 # This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
 _CAMP_SHARE, _CAMP_M = 0.5, 30.0
-# A sound this far off, in radii of a camp and sigmas of the fits, adds next to nothing to the rate.
+# A sound this far off, in radii of a camp and sigmas of two such fits, adds next to nothing to the rate.
 _FAR_SIGMAS = 10
 ECHO_WINDOW_S = 2.0
 # The images of each kind that a sound has, counting only those that several arrays report.
@@ -77,6 +81,12 @@ _KNOWN_REPORTS, _KNOWN_ODDS = 5, 4.0
 _MOST_NEIGHBOURS = 64
 # A witness that is less likely than this to have delivered yet is not worth asking.
 _LEAST_DUE = 0.01
+_CARRIES = np.array(CARRIES)
+_FOLLOWING_WIND = 1.03  # A stiff breeze brings a sound so much farther.
+WIDEST_WINDOW_S = 5.0
+"""Far beyond any clock that is still of use."""
+# A report is considered this far from its predicted time, which leaves room for late onsets.
+_WINDOW_S, _WINDOW_SIGMAS = 0.2, 4
 
 
 @kernel
@@ -103,8 +113,30 @@ def echo_hz(laws: Record, relative_range: float, delay_s: float) -> float:
 @kernel
 def find_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
     """Put the posts about the track's source in `scratch`."""
-    radii_m = (LAST_HEARD * track["half_range_m"], REACH * track["half_range_m"])
-    scratch = memory.scratch
+    _find_within(scene, memory, track, math.inf)
+
+
+@kernel
+def find_due_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
+    """Do the same with only those that can have delivered a report of it by now. At first they are few."""
+    lasted_s = memory.scratch["now_s"] - memory.scratch["least_delay_s"] - track["source"][3]
+    lasted_s += window_s(track, nearest_listener(scene, memory, track))
+    _find_within(scene, memory, track, _FOLLOWING_WIND * track["speed_mps"] * max(lasted_s, 0.0))
+
+
+@kernel
+def window_s(track: Record, listener: Record) -> float:
+    """Return how far from its predicted time an array's report of this track can lie."""
+    covariance = track["covariance"]
+    place_var = (covariance[0, 0] + covariance[1, 1]) / track["speed_mps"] ** 2
+    time_var = track["onset_var"] + listener["clock_sigma_s"] ** 2 + covariance[3, 3] + place_var
+    return min(_WINDOW_S + _WINDOW_SIGMAS * math.sqrt(time_var), WIDEST_WINDOW_S)
+
+
+@kernel
+def _find_within(scene: Scene, memory: Memory, track: Record, reached_m: float) -> None:
+    scratch, half_range_m = memory.scratch, track["half_range_m"]
+    radii_m = (LAST_HEARD * half_range_m, min(REACH * half_range_m, reached_m))
     scratch["num_near"] = find_near(
         scene, track["frame"], track["source"], _WITNESSES, radii_m, scratch["near"]
     )
@@ -195,7 +227,8 @@ def neighbours(
     places = expected_between(listener, time_s - before_s, time_s + after_s)
     middle = expected_between(listener, time_s, time_s).stop
     places = range(max(places.start, middle - _MOST_NEIGHBOURS), min(places.stop, middle + _MOST_NEIGHBOURS))
-    fetch_tracks(memory, listener, places)
+    for place in places:
+        fetch(at(memory.tracks, listener["expected"][place % AWAITED]), 1)
     return listener["expected"], places
 
 
@@ -224,6 +257,7 @@ def _images_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     rate, source, covariance = 0.0, track["source"], track["covariance"]
     place_var = covariance[0, 0] + covariance[1, 1]
     serials, places = neighbours(scene, memory, track, 2 * ECHO_WINDOW_S, _IMAGE_LEAD_S)
+    fetch_tracks(memory, nearest_listener(scene, memory, track), places)
     for place in places:
         serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
@@ -284,18 +318,19 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
     raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     known_s = _BOUT_WINDOW_S if raining else _KNOWN_FOR_S
+    far_m2 = _FAR_SIGMAS**2 * (2 * (covariance[0, 0] + covariance[1, 1] + _SPOT_VAR_M2) + _CAMP_M**2)
     serials, places = neighbours(scene, memory, track, known_s, _KNOWN_FOR_S)
     for place in places:
         serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
-        if other["serial"] != serial or serial == track["serial"] or not _vouches(memory, other, track):
-            continue
         x_m, y_m = source[0] - other["source"][0], source[1] - other["source"][1]
+        if not (x_m**2 + y_m**2 < far_m2) & (other["serial"] == serial) & (serial != track["serial"]):
+            continue
+        if not _vouches(memory, other, track):
+            continue
         xx = covariance[0, 0] + other["covariance"][0, 0] + _SPOT_VAR_M2
         xy = covariance[0, 1] + other["covariance"][0, 1]
         yy = covariance[1, 1] + other["covariance"][1, 1] + _SPOT_VAR_M2
-        if x_m**2 + y_m**2 > _FAR_SIGMAS**2 * (xx + yy + _CAMP_M**2):
-            continue
         determinant = xx * yy - xy * xy
         q = (yy * x_m * x_m - 2 * xy * x_m * y_m + xx * y_m * y_m) / determinant
         density = (1 + q / 4) ** -3 / (2 * math.pi * math.sqrt(determinant))
@@ -322,26 +357,21 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
 
     It is averaged over how far the sound may have carried. The chance of each carry is left in `scratch`.
     """
-    laws, chances, carry = (
-        scene.laws,
-        memory.scratch["carry_chances"],
-        nearest_listener(scene, memory, track)["carry"],
-    )
-    raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
-    for c in range(len(CARRIES)):
-        chances[c] = carry[c]
+    laws, each = scene.laws, from_index(0)
+    chances = where(each < len(CARRIES), nearest_listener(scene, memory, track)["carry"][each], 0.0)
+    raining, per_carry = is_in_rain(memory, at(memory.heard, track["members"][0])), 1 / _CARRIES[each]
+    sieve = 0  # A bit for each member's array, which spares most witnesses the search among the members.
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])
+        sieve |= 1 << (heard["array"] & 63)
         relative_range = arrival(track, heard)[0] / (track["half_range_m"] * heard["range_scale"])
-        in_gain = detection(laws, relative_range / heard["reach"])
-        for c in range(len(CARRIES)):
-            chances[c] *= detection(laws, relative_range / CARRIES[c]) / in_gain
+        chances *= detection(laws, relative_range * per_carry) / detection(
+            laws, relative_range / heard["reach"]
+        )
         if raining:
             # A sound that carries less far than the rain explains is faint, and all its cues should say so.
-            in_gain = cue_density(laws, heard, relative_range)
-            for c in range(len(CARRIES)):
-                faintness = CALM_CARRY * heard["reach"] / CARRIES[c]
-                chances[c] *= cue_density(laws, heard, relative_range * faintness) / in_gain
+            seeming = relative_range * CALM_CARRY * heard["reach"] * per_carry
+            chances *= cue_density(laws, heard, seeming) / cue_density(laws, heard, relative_range)
     for index in range(memory.scratch["num_near"]):
         post = scene.posts[memory.scratch["near"][index]]
         range_m, arrival_s = arrival(track, post)
@@ -349,7 +379,11 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
         if due < _LEAST_DUE:
             continue
         listener = memory.listeners[post["array"]]
-        if not is_listening(listener) or place_of_array(memory, track, post["array"]) < track["count"]:
+        is_member = (
+            sieve >> (post["array"] & 63) & 1
+            and place_of_array(memory, track, post["array"]) < track["count"]
+        )
+        if is_member or not is_listening(listener):
             continue
         factor, most = 1.0, _MOST_DETECTION
         if raining:
@@ -360,14 +394,10 @@ def weigh_silence(scene: Scene, memory: Memory, track: Record) -> float:
                 due *= _BROKEN_WEIGHT
         due *= _awake(listener, arrival_s, track["onset_var"])
         relative_range = range_m / (track["half_range_m"] * post["range_scale"])
-        for c in range(len(CARRIES)):
-            chances[c] *= 1 - due * min(factor * detection(laws, relative_range / CARRIES[c]), most)
-    total = 1e-300
-    for c in range(len(CARRIES)):
-        total += chances[c]
-    for c in range(len(CARRIES)):
-        chances[c] /= total
-    return math.log(total)
+        chances *= 1 - due * min(factor * detection(laws, relative_range * per_carry), most)
+    chance = total(chances) + 1e-300
+    put(memory.scratch["carry_chances"], 0, chances / chance)
+    return math.log(chance)
 
 
 @kernel

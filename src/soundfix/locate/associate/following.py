@@ -6,7 +6,7 @@ it join a track, and learns from the tracks that close. So it can go on by itsel
 
 from soundfix.locate.associate.drafts import is_readable
 from soundfix.locate.associate.events import abandon, inheritance, name, retract, revise
-from soundfix.locate.associate.evidence import agreement, find_witnesses, pass_verdict
+from soundfix.locate.associate.evidence import agreement, find_due_witnesses, pass_verdict
 from soundfix.locate.associate.tracks import adopt, dissolve, gather, take_from_any
 from soundfix.locate.clutter.clutter_rates import clear_strays
 from soundfix.locate.fit.fuse import fit, start, weigh_members
@@ -80,7 +80,7 @@ def _find_track(scene: Scene, memory: Memory, line: Record, told: Record) -> int
     start(scene, memory, line, told["x_m"], told["y_m"])
     fit(scene, memory, line)
     weigh_members(scene, memory, line)
-    find_witnesses(scene, memory, line)
+    find_due_witnesses(scene, memory, line)
     pass_verdict(scene, memory, line, agreement(scene, memory, line))
     serial = memory.scratch["last_track"] + 1
     adopt(scene, memory, line)

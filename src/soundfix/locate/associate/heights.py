@@ -2,8 +2,10 @@
 
 import math
 
+from soundfix.compiler.simd import where
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.ground import HEIGHT_SIGMA_M
+from soundfix.model.jit import inlined
 from soundfix.model.measurement import Sensing
 
 # On gentler slopes than this a usual path is under 2 m longer than on the map, so heights are ignored.
@@ -20,7 +22,7 @@ def pair_slant_var_m2(laws: Record) -> float:
     return float((_SLANT_SHARE * laws["ground_slope"] ** 2 * laws["typical_half_range_m"] / 2) ** 2)
 
 
-@kernel
+@inlined
 def guess_height(
     laws: Record, triple: tuple[Record, Record, Record], x_m: float, y_m: float
 ) -> tuple[float, float]:
@@ -36,8 +38,8 @@ def guess_height(
         range_m2, rise = (x_m - heard["x_m"]) ** 2 + (y_m - heard["y_m"]) ** 2, heard["toward_z"]
         weight = 1 / (HEIGHT_SIGMA_M**2 + slope**2 * range_m2)
         total, height_m = total + weight, height_m + weight * heard["z_m"]
-        if heard["aimed"] and heard["sensing"] == Sensing.FULL and abs(rise) < _STEEPEST:
-            weight = 1 / (HEIGHT_SIGMA_M**2 + (heard["elevation_var"] + heard["tilt_var"]) * range_m2)
-            ray_m = heard["z_m"] + rise * math.sqrt(range_m2 / (1 - rise**2))
-            total, height_m = total + weight, height_m + weight * ray_m
+        has_rise = heard["aimed"] & (heard["sensing"] == Sensing.FULL.value) & (abs(rise) < _STEEPEST)
+        weight = has_rise / (HEIGHT_SIGMA_M**2 + (heard["elevation_var"] + heard["tilt_var"]) * range_m2)
+        ray_m = where(has_rise, heard["z_m"] + rise * math.sqrt(range_m2 / (1 - rise**2)), 0.0)
+        total, height_m = total + weight, height_m + weight * ray_m
     return float(height_m / total), float(slope**2 / total)

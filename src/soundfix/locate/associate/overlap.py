@@ -10,7 +10,7 @@ import math
 from soundfix.locate.associate.drafts import gain_by_joining
 from soundfix.locate.associate.evidence import (
     agreement,
-    find_witnesses,
+    find_due_witnesses,
     neighbours,
     pass_verdict,
     place_of_array,
@@ -21,6 +21,7 @@ from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import AWAITED, BEST_DEAL, DEAL, MAX_MEMBERS, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.model.vectors import level_length
 
 # An array reports the sound that reaches it first, so two sounds tend to have a side of the ground each.
 # A deal starts from one of this many lines through the source, or from the tracks as they are.
@@ -49,7 +50,7 @@ def find_overlap(scene: Scene, memory: Memory, track: Record) -> int:
         other = at(memory.tracks, serial)
         if other["serial"] != serial or serial == track["serial"] or other["count"] < _LEAST_SIDE:
             continue
-        apart_m = math.hypot(other["source"][0] - source[0], other["source"][1] - source[1])
+        apart_m = level_length(other["source"][0] - source[0], other["source"][1] - source[1])
         apart_s = apart_m / track["speed_mps"] + abs(other["source"][3] - source[3])
         if apart_s < least_s and (
             _covets(scene, memory, track, other) or _covets(scene, memory, other, track)
@@ -121,7 +122,7 @@ def deal_anew(scene: Scene, memory: Memory, track: Record, other: Record) -> boo
 
 @kernel
 def _support(scene: Scene, memory: Memory, draft: Record, agreed: float) -> float:
-    find_witnesses(scene, memory, draft)
+    find_due_witnesses(scene, memory, draft)
     pass_verdict(scene, memory, draft, agreed)
     return float(draft["support"])
 

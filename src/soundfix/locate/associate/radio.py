@@ -16,6 +16,7 @@ _KEEP = 0.99
 _DOUBT = 8.0
 # The few reports that are resent after seconds should not hold up every final revision.
 _USUAL_SHARE = 0.93
+_EARLY_SHARE = 0.003  # So few reports may come sooner than the least delay.
 
 
 @kernel
@@ -31,6 +32,8 @@ def note_delay(scratch: Record, delay_s: float) -> None:
     within = 0.0
     for index in range(DELAY_BINS):
         scratch["delivered"][index] = within / (total + _DOUBT)
+        if within < _EARLY_SHARE * total:
+            scratch["least_delay_s"] = _EARLIEST_S + index * _BIN_S
         if within < total / 2:
             scratch["median_delay_s"] = _EARLIEST_S + (index + 1) * _BIN_S
         if within < _USUAL_SHARE * total:

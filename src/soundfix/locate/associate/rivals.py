@@ -10,7 +10,7 @@ import math
 
 from soundfix.locate.associate.crowds import is_hurried
 from soundfix.locate.associate.drafts import YOUNG, is_readable
-from soundfix.locate.associate.evidence import agreement, find_witnesses, pass_verdict
+from soundfix.locate.associate.evidence import agreement, find_due_witnesses, pass_verdict
 from soundfix.locate.associate.merit import weigh_pair
 from soundfix.locate.associate.starts import (
     count_astray,
@@ -49,7 +49,7 @@ def is_contested(scene: Scene, memory: Memory, track: Record) -> bool:
         return False
     if scratch["now_s"] - track["born_s"] >= _LONGEST_WAIT_S or is_hurried(memory, track):
         return False
-    find_witnesses(scene, memory, track)
+    find_due_witnesses(scene, memory, track)
     doubt, enough = 0.0, max(track["odds"] - scene.options["publish_odds"], _LEAST_DOUBT)
     for k in range(track["count"]):
         heard = at(memory.heard, track["members"][k])

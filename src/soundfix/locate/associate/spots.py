@@ -5,8 +5,6 @@ Times from one side hardly fix a range, so one or two echoes can draw most of a 
 show where else to start from.
 """
 
-import math
-
 from soundfix.locate.associate.drafts import YOUNG, develop
 from soundfix.locate.associate.evidence import count_aimed, neighbours
 from soundfix.locate.fit.fuse import remove_member
@@ -15,6 +13,7 @@ from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.onsets import FEWEST_AIMED
 from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.model.vectors import level_length
 
 # A volley lasts about this long.
 _VOLLEY_S = 5.0
@@ -36,7 +35,7 @@ def start_at_known_spots(scene: Scene, memory: Memory, track: Record) -> bool:
         serial = serials[place % AWAITED]
         other = at(memory.tracks, serial)
         x_m, y_m = other["source"][0], other["source"][1]
-        apart_m = math.hypot(x_m - track["source"][0], y_m - track["source"][1])
+        apart_m = level_length(x_m - track["source"][0], y_m - track["source"][1])
         known = other["serial"] == serial and other["count"] > YOUNG and other["frame"] == track["frame"]
         if not (known and _NEAREST_M < apart_m < _FARTHEST_M and tried < _MOST_SPOTS):
             continue

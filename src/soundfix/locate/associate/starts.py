@@ -1,7 +1,11 @@
-"""Where a sound might be, from two or three reports and no iteration. Heights are mostly ignored."""
+"""Where a sound might be, from two or three reports and no iteration. Heights are mostly ignored.
+
+These kernels have no branches, so they serve for vectors of reports too.
+"""
 
 import math
 
+from soundfix.compiler.simd import where
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.jit import inlined
 
@@ -49,6 +53,12 @@ def directions_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> b
     return bool(converge & (error_m**2 <= _GATE_SIGMAS**2 * error_var))
 
 
+@inlined
+def may_agree(a: Record, b: Record, var_m2: float, speed_mps: float) -> bool:
+    """Do the same for any two reports."""
+    return bool(where(a["aimed"] & b["aimed"], directions_agree(a, b, var_m2, speed_mps), True))
+
+
 @kernel
 def mismatch(a: Record, b: Record, var_m2: float, speed_mps: float) -> tuple[float, float]:
     """Return the squared sigmas by which two aimed reports' times miss their rays, and a sigma in metres."""
@@ -74,16 +84,15 @@ def _disagreement(a: Record, b: Record, var_m2: float, speed_mps: float) -> tupl
     return error_m, error_var, opening
 
 
-@kernel
+@inlined
 def cross_rays(a: Record, b: Record, c: Record, usual_range_m: float) -> tuple[float, float]:
     """Return the point nearest to the rays of those reports that are aimed. Two may be the same."""
     xx, xy, yy, x_sum, y_sum = 0.0, 0.0, 0.0, 0.0, 0.0
     for heard in (a, b, c):
-        if not heard["aimed"]:
-            continue
-        east, north = heard["east"], heard["north"]
+        east, north, weight = heard["east"], heard["north"], where(heard["aimed"], 1.0, 0.0)
         x_m, y_m = heard["x_m"] + usual_range_m * east, heard["y_m"] + usual_range_m * north
         ray_xx, ray_xy, ray_yy = north * north + _PARALLEL, -east * north, east * east + _PARALLEL
+        ray_xx, ray_xy, ray_yy = weight * ray_xx, weight * ray_xy, weight * ray_yy
         xx, xy, yy = xx + ray_xx, xy + ray_xy, yy + ray_yy
         x_sum, y_sum = x_sum + ray_xx * x_m + ray_xy * y_m, y_sum + ray_xy * x_m + ray_yy * y_m
     determinant = xx * yy - xy * xy
@@ -104,12 +113,12 @@ def count_astray(
         ahead_m = heard["east"] * east_m + heard["north"] * north_m
         range_m2 = east_m**2 + north_m**2
         wide_m2 = range_m2 - max(ahead_m, 0.0) ** 2
-        astray += 3 * (not range_m2 <= reach_m**2)
+        astray += where(range_m2 <= reach_m**2, 0, 3)
         astray += heard["aimed"] & (wide_m2 > _ASTRAY_SIGMAS**2 * (heard["bearing_var"] * range_m2 + var_m2))
     return min(astray, 3)
 
 
-@kernel
+@inlined
 def cross_times(a: Record, b: Record, c: Record, speed_mps: float) -> tuple[Point, Point]:
     """Return the two points that three reports' times fit exactly. Either may be NaN.
 
@@ -127,6 +136,6 @@ def cross_times(a: Record, b: Record, c: Record, speed_mps: float) -> tuple[Poin
     one_m, other_m = (root - linear) * per_square, (-root - linear) * per_square
     least_m, x_m, y_m = max(0.0, max(-b_lag_m, -c_lag_m)), a["x_m"] + x_m, a["y_m"] + y_m
     # Noise can push two close roots off the real line, and the point between them is then the best guess.
-    one_m = one_m if one_m >= least_m else math.nan
-    other_m = other_m if other_m >= least_m and discriminant >= 0 else math.nan
+    one_m = where(one_m >= least_m, one_m, math.nan)
+    other_m = where((other_m >= least_m) & (discriminant >= 0), other_m, math.nan)
     return (x_m + one_m * x_slope, y_m + one_m * y_slope), (x_m + other_m * x_slope, y_m + other_m * y_slope)

@@ -14,6 +14,7 @@ from soundfix.locate.associate.evidence import (
     ECHO_WINDOW_S,
     agreement,
     echo_hz,
+    find_due_witnesses,
     find_witnesses,
     pass_verdict,
     place_of_array,
@@ -41,7 +42,7 @@ from soundfix.locate.publish import (
     publish,
     would_list,
 )
-from soundfix.locate.sources.cracks import has_rifles, is_crack, note_shot, trace_bullet
+from soundfix.locate.sources.cracks import has_rifles, is_crack, is_worth_tracing, note_shot, trace_bullet
 from soundfix.locate.sources.flights import seek_flight
 from soundfix.locate.sources.mimics import give_way
 from soundfix.locate.sources.readings import weigh_readings
@@ -62,8 +63,10 @@ from soundfix.locate.state.scene import Scene
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
-# Odds that no silence could undo, so they need not be worked out again while the reports are many.
-_CERTAIN_ODDS = 60.0
+# Odds that no silence could undo, so they need not be worked out again once a fourth report has come.
+_CERTAIN_ODDS = 18.0
+# A live track with this many reports gains nothing from the few that it has missed. A calibrator does.
+_WELL_HEARD = 9
 # With these log odds on a bullet, the members that it shows to be cracks leave their track.
 _FLIGHT_ODDS = 3.0
 # A locator that follows another seeks a bullet for one sound in so many, which shows where there are rifles.
@@ -93,6 +96,7 @@ def adopt(scene: Scene, memory: Memory, draft: Record) -> None:
     track["serial"] = scratch["last_track"] = serial
     track["number"], track["born_s"] = NOBODY, scratch["now_s"]
     track["crack_spread"][0] = track["crack_spread"][1] = track["crack_spread"][2] = 0.0
+    track["crack_odds"] = math.inf
     track["fading_s"] = heard_out_s(track, _FADING) + scratch["median_delay_s"]
     _claim_members(memory, track)
     _announce(scene, memory, track)
@@ -254,8 +258,8 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
             break
         _release(memory, track, weakest)
     _claim_members(memory, track)
-    if not (track["odds"] > _CERTAIN_ODDS and track["count"] > 2 * YOUNG):
-        find_witnesses(scene, memory, track)
+    if not (track["odds"] > _CERTAIN_ODDS and track["count"] >= YOUNG):
+        find_due_witnesses(scene, memory, track)
         pass_verdict(scene, memory, track, agreement(scene, memory, track))
 
 
@@ -271,14 +275,15 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         return
     if closing:
         fetch_members(memory, track)
-        gather(scene, memory, track)
+        if track["count"] < _WELL_HEARD or not scratch["streaming"]:
+            gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)
         _try_known_spots(scene, memory, track)
         if track["serial"] != NOBODY and give_way(scene, memory, track):
             dissolve(memory, track)
         if track["serial"] != NOBODY and _survives(scene, memory, track, options["closing_odds"]):
-            if track["count"] > YOUNG:
+            if track["count"] > YOUNG and is_worth_tracing(scene, scratch, track):
                 _seek_bullet(scene, memory, track)
             if not scratch["streaming"]:
                 weigh_readings(scene, memory, track)

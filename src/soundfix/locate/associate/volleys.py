@@ -98,7 +98,7 @@ def is_other_round(new: Record, other: Record) -> bool:
     """Return whether another array's report is a round of automatic fire that a new one is not of."""
     if new["gap_s"] == _UNJUDGED:
         return False
-    return bool(other["is_round"] and abs(other["burst_s"] - new["burst_s"]) > FASTEST_FIRE_S)
+    return bool(other["is_round"] & (abs(other["burst_s"] - new["burst_s"]) > FASTEST_FIRE_S))
 
 
 @kernel

@@ -38,6 +38,7 @@ _BUSY_FACTOR = 1.3
 _LINGERING_SHARE = 0.25
 # A district is pooled again after this long: for a stray, for any report in a surge, and for any at all.
 _STRAY_STALE_S, _SURGE_STALE_S, _STALE_S = 0.15, 0.5, 5.0
+_TELLING_STRAY = 0.5  # A stray that counts for less is likelier an echo, and no sign of a surge.
 # When an array's rate rises by this factor, its reports of this long before are weighed again.
 _RISE, _REWEIGHED_S = 1.3, 2.5
 # However fast it reports, an array is taken to be listening for this share of the time.
@@ -97,7 +98,10 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
     listener, clutter_hz = memory.listeners[heard["array"]], heard["clutter_hz"]
     heard["stray"] = clutter_hz / (clutter_hz + heard["echo_hz"] + heard["lasting_hz"])
     _count(memory, heard, heard["stray"])
-    if not memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S:
+    if (
+        heard["stray"] > _TELLING_STRAY
+        and not memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S
+    ):
         _pool(scene, memory, heard)
         for place in heard_between(listener, heard["time_s"] - _REWEIGHED_S, math.inf):
             serial = listener["heard"][place % RECENT]

@@ -38,6 +38,7 @@ _SETTLED_S = 5.0
 _CHANCE_HZ = 1.0
 # Among thousands of busy arrays, a few prove a window by chance. They are far fewer than this share.
 _LEAST_PROVEN_SHARE = 0.03
+_MOST_ASKED = 7  # A shot's first few arrays show whether a second shot followed it.
 _SEEN_KEPT = 0.998  # That share is of about the last 500 reports.
 _NEVER_ZERO = 1e-30  # A count that faded for ever would reach the tiniest floats, which are slow.
 
@@ -78,7 +79,7 @@ def _has_unshared_gap(laws: Record, memory: Memory, track: Record, heard: Record
     if gap_s == math.inf:
         return False
     onset_var, num_sharing, num_others = compare(laws, track, heard).time.variance, 0, 0
-    for k in range(track["count"]):
+    for k in range(min(track["count"], _MOST_ASKED)):
         other = at(memory.heard, track["members"][k])
         if other["serial"] == track["members"][k] != heard["serial"]:
             slack_s = gap_slack_s(onset_var, compare(laws, track, other).time.variance)

@@ -10,6 +10,7 @@ ray, which needs no fit, and holds where two rays are nearly parallel and a line
 
 import math
 
+from soundfix.compiler.simd import WIDTH, from_index, total
 from soundfix.locate.clutter.singers import MOST_HEARERS, chorus, may_be_waking
 from soundfix.locate.fit.measure import WILD_DIRECTION_SHARE, bearing_odds, cue_density, detection
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -19,7 +20,7 @@ from soundfix.locate.state.scene import Scene
 # Detectors disagree by about this much on when a song or a call begins.
 _ONSET_SIGMA_S = 0.045
 # A song's half range is about this share of other sounds'. A ray is followed for two, in this many steps.
-_CARRY, _RAY_HALF_RANGES, _STEPS = 0.35, 2.0, 16
+_CARRY, _RAY_HALF_RANGES, _STEPS = 0.35, 2.0, 2 * WIDTH
 # A few rays are followed, because any one of them may be wild.
 _MOST_RAYS = 3
 # Among more reports than this, a stranger is outvoted.
@@ -74,29 +75,31 @@ def _weigh_song(laws: Record, memory: Memory, line: Record, left_out: int) -> tu
     """
     half_range_m = _CARRY * laws["typical_half_range_m"]
     step_m = _RAY_HALF_RANGES * half_range_m / _STEPS
-    num_rays, total, xx, xy, yy = 0, 0.0, 0.0, 0.0, 0.0
+    num_rays, summed, xx, xy, yy = 0, 0.0, 0.0, 0.0, 0.0
     for k in range(line["count"]):
         first = at(memory.heard, line["members"][k])
         if k == left_out or not first["aimed"] or num_rays == _MOST_RAYS:
             continue
         num_rays, own_range_m = num_rays + 1, half_range_m * first["range_scale"]
         heard_area = 0.0
-        for step in range(_STEPS):
-            heard_area += (step + 0.5) * detection(laws, (step + 0.5) * step_m / own_range_m)
-        for step in range(_STEPS):
-            range_m = (step + 0.5) * step_m
-            odds = (step + 0.5) / heard_area * _faintness_odds(laws, first, range_m / own_range_m)
+        for step in range(0, _STEPS, WIDTH):
+            steps = from_index(step) + 0.5
+            heard_area += total(steps * detection(laws, steps * step_m / own_range_m))
+        for step in range(0, _STEPS, WIDTH):
+            steps = from_index(step) + 0.5
+            range_m = steps * step_m
+            odds = steps / heard_area * _faintness_odds(laws, first, range_m / own_range_m)
             for place in range(line["count"]):
                 if place != k and place != left_out:
                     other = at(memory.heard, line["members"][place])
                     odds *= _odds_of_hearing(laws, line, first, other, range_m, step_m)
             x_m = first["x_m"] + range_m * first["east"] - line["source"][0]
             y_m = first["y_m"] + range_m * first["north"] - line["source"][1]
-            total += odds
-            xx, xy, yy = xx + odds * x_m * x_m, xy + odds * x_m * y_m, yy + odds * y_m * y_m
-    if not total > 0:
+            summed += total(odds)
+            xx, xy, yy = xx + total(odds * x_m**2), xy + total(odds * x_m * y_m), yy + total(odds * y_m**2)
+    if not summed > 0:
         return 0.0, (0.0, 0.0, 0.0)
-    return total / num_rays, (xx / total, xy / total, yy / total)
+    return summed / num_rays, (xx / summed, xy / summed, yy / summed)
 
 
 @kernel

@@ -11,6 +11,7 @@ from soundfix.locate.fit.ellipse import map_covariance
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.model.vectors import level_length
 
 # More reports than this are seldom all from one side of a sound, and outvote each other's blur.
 _FEW = 5
@@ -34,10 +35,10 @@ def allow_for_distance(
         return covariance
     for k in range(count):
         heard = at(memory.heard, line["members"][k])
-        range_m += math.hypot(line["source"][0] - heard["x_m"], line["source"][1] - heard["y_m"]) / count
+        range_m += level_length(line["source"][0] - heard["x_m"], line["source"][1] - heard["y_m"]) / count
         if heard["aimed"]:
             east, north = east + heard["east"] / count, north + heard["north"] / count
-    resultant = math.hypot(east, north)
+    resultant = level_length(east, north)
     if not resultant > _RESULTANTS[0]:
         return covariance
     x, y, (xx, xy, yy) = east / resultant, north / resultant, covariance

@@ -6,6 +6,7 @@ A residual is what was reported less what is predicted. The predictions are thos
 import math
 from typing import NamedTuple
 
+from soundfix.compiler.simd import where
 from soundfix.locate.associate.volleys import gap_odds
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.scene import by_range, label_odds
@@ -242,10 +243,9 @@ def cue_density(laws: Record, heard: Record, relative_range: float) -> float:
         if math.isnan(heard["cues"][cue]):
             continue
         means, sigmas = laws["cue_mean"][cue], laws["cue_sigma"][cue]
-        mean, sigma = means[-1], sigmas[-1]
-        if not math.isnan(relative_range):
-            seeming = relative_range * heard["cue_stretch"][cue]
-            mean, sigma = by_range(means, seeming), by_range(sigmas, seeming)
+        seeming, by_chance = relative_range * heard["cue_stretch"][cue], math.isnan(relative_range)
+        mean = where(by_chance, means[-1], by_range(means, seeming))
+        sigma = where(by_chance, sigmas[-1], by_range(sigmas, seeming))
         # A Student-t law with five degrees of freedom, since a loud or a faint sound moves all its cues.
         above *= 125 * sigma**5
         below *= (5 * sigma**2 + (heard["cues"][cue] - mean) ** 2) ** 3

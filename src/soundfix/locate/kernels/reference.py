@@ -5,8 +5,9 @@ are a hundred words, and pushing them for each triple of a search takes as long 
 A reference lives on the stack of the function that made it, and must not be returned from there.
 """
 
-from typing import Any
+from typing import Any, TypeVar
 
+import numpy as np
 from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AttributeTemplate
@@ -18,6 +19,8 @@ from numba.extending import (
     register_model,
     type_callable,
 )
+
+_Tuple = TypeVar("_Tuple", bound=tuple[Any, ...])
 
 
 class _Reference(types.Type):  # type: ignore[misc]
@@ -32,21 +35,38 @@ class _Pointer(models.PrimitiveModel):  # type: ignore[misc]
         super().__init__(manager, reference, manager.lookup(reference.target).get_value_type().as_pointer())
 
 
+def _holds_record(field: Any) -> bool:
+    return isinstance(field, types.Array) and field.ndim == 0
+
+
 @infer_getattr
 class _Attributes(AttributeTemplate):  # type: ignore[misc]
     key = _Reference
 
     def generic_resolve(self, reference: _Reference, name: str) -> Any:
-        return reference.target[reference.target.fields.index(name)]
+        field = reference.target[reference.target.fields.index(name)]
+        return field.dtype if _holds_record(field) else field
 
 
 @lower_getattr_generic(_Reference)  # type: ignore[untyped-decorator]
 def _load(context: Any, builder: Any, reference: _Reference, pointer: Any, name: str) -> Any:
     index = reference.target.fields.index(name)
     value = builder.load(cgutils.gep_inbounds(builder, pointer, 0, index))
+    if _holds_record(field := reference.target[index]):
+        data = context.make_array(field)(context, builder, value).data
+        return builder.bitcast(data, context.get_value_type(field.dtype))
     if context.enable_nrt:
         context.nrt.incref(builder, reference.target[index], value)
     return value
+
+
+def as_argument(target: _Tuple) -> _Tuple:
+    """Return a named tuple for an entry point to take `by_reference`, with each record as an array of one.
+
+    NumPy describes every field of a bare record whenever Numba asks for its address, which takes 40 µs.
+    """
+    fields = [np.asarray(each) if type(each) is np.void else each for each in target]
+    return tuple.__new__(type(target), fields)
 
 
 def by_reference(target: Any) -> Any:

@@ -53,7 +53,7 @@ _UNHINTED_S = 2.0
 @kernel
 def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bool) -> float:
     """Return the log odds that a track needs: those that an unknown aircraft made some of its members."""
-    best = -math.inf
+    best, num_rays, num_arrays = -math.inf, -1, 0
     # A chorus is full of steady sources, and hides any hint of one.
     least = _CHORUS_MARGIN * chorus(scene, memory, track)
     for k in range(min(track["count"], _MOST_ANCHORS)):
@@ -62,7 +62,9 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
             continue
         if young and anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
             return math.inf
-        num_rays, num_arrays = _gather_rays(scene, memory, track, anchor)
+        if num_rays < 0:
+            # The members are neighbours, so one's district serves for all.
+            num_rays, num_arrays = _gather_rays(scene, memory, track, anchor)
         least_m = _BEYOND * arrival(track, anchor)[0]
         for range_m in _RANGES_M:
             place_m = (

@@ -25,6 +25,7 @@ from soundfix.locate.state.memory import (
 )
 from soundfix.locate.state.scene import Scene
 from soundfix.model.arrays import Floats
+from soundfix.model.report import GUNSHOT_KIND
 
 MOST_CRACKS = 10
 """No more cracks than this agree on one point."""
@@ -52,6 +53,7 @@ _SHOTS_BEFORE_RIFLE = 10.0
 _BULLET_ODDS, _NOTICED_SHARE = 4.5, 0.5
 # A site with a smaller share of bullets has no rifles.
 _LEAST_SHARE = 0.02
+_CLEARED_A_TRACE = 8  # One in so many sounds with a cleared label is searched for a bullet.
 # A member stays only if it is a blast by these log odds, since a crack bends the fit without showing.
 _BLAST_ODDS = 1.0
 
@@ -66,6 +68,23 @@ def bullet_share(scratch: Record, family: int) -> float:
 @kernel
 def has_rifles(scratch: Record, family: int) -> bool:
     return bullet_share(scratch, family) > _LEAST_SHARE
+
+
+@kernel
+def may_be_rifle(scene: Scene, scratch: Record, kind: int) -> bool:
+    """Return whether a sound with this label may have a bullet.
+
+    Where detectors do call some sounds shots, another label is cleared once a dozen sounds have had none.
+    """
+    families = scene.laws["family"]
+    names_shots = scratch["shots_seen"][families[GUNSHOT_KIND]] > 0
+    return bool(kind == GUNSHOT_KIND or not names_shots or has_rifles(scratch, families[kind]))
+
+
+@kernel
+def is_worth_tracing(scene: Scene, scratch: Record, track: Record) -> bool:
+    """Return whether to seek a closing track's bullet. Some with a cleared label are traced, to test that."""
+    return bool(may_be_rifle(scene, scratch, track["kind"]) or track["serial"] % _CLEARED_A_TRACE == 0)
 
 
 @kernel

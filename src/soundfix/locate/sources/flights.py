@@ -8,8 +8,8 @@ The best flight is weighed against the same shot with no bullet. See journal/bug
 
 import math
 
-from soundfix.locate.associate.drafts import YOUNG, gain_by_joining, window_s
-from soundfix.locate.associate.evidence import find_witnesses, place_of_array
+from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
+from soundfix.locate.associate.evidence import find_witnesses, place_of_array, window_s
 from soundfix.locate.associate.radio import share_delivered
 from soundfix.locate.associate.volleys import is_next_shot, may_be_two_shots
 from soundfix.locate.fit.hills import height_var_m2

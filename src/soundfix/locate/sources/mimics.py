@@ -15,6 +15,7 @@ from soundfix.locate.sources.cracks import (
     MOST_CRACKS,
     gather_cracks,
     has_rifles,
+    may_be_rifle,
     odds_among_cracks,
     odds_of_cracks,
 )
@@ -98,10 +99,12 @@ def _find_shot(scene: Scene, memory: Memory, track: Record) -> tuple[int, float]
     if track["count"] > MOST_CRACKS:
         return best, math.inf
     listener, time_s = memory.listeners[heard["array"]], heard["time_s"]
+    is_shot = may_be_rifle(scene, memory.scratch, track["kind"])
     for place in expected_between(listener, time_s - _LATEST_S, time_s + LONGEST_LEAD_S):
         serial = listener["expected"][place % AWAITED]
         shot = at(memory.tracks, serial)
-        if shot["serial"] == serial and serial != track["serial"] and shot["count"] >= 3:
+        is_known = shot["serial"] == serial and serial != track["serial"] and shot["count"] >= 3
+        if is_known and (is_shot or may_be_rifle(scene, memory.scratch, shot["kind"])):
             odds = odds_of_cracks(scene, memory, shot, track)
             if odds > best_odds:
                 best, best_odds = serial, odds

@@ -35,6 +35,7 @@ from soundfix.locate.state.memory import (
 )
 from soundfix.locate.state.scene import Scene, find_district, label_odds
 from soundfix.model.measurement import Sensing
+from soundfix.model.vectors import level_length
 
 _BEARING, _ELEVATION, _NEARNESS, _TIME = range(4)
 # Nearer than the first, a bang is the ground model's. Beyond the last, a front is as good as flat.
@@ -127,7 +128,7 @@ def _follow(scene: Scene, memory: Memory, track: Record, anchor: Record, elevati
     for outer_m in _RINGS_M:
         for index in range(scratch["num_near"]):
             post = scene.posts[scratch["near"][index]]
-            apart_m = math.hypot(post["x_m"] - anchor["x_m"], post["y_m"] - anchor["y_m"])
+            apart_m = level_length(post["x_m"] - anchor["x_m"], post["y_m"] - anchor["y_m"])
             if (
                 inner_m <= apart_m < outer_m
                 and place_of_array(memory, track, post["array"]) == track["count"]

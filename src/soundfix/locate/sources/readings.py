@@ -23,7 +23,7 @@ from soundfix.locate.sources.bullets import (
     stand_for,
     turn_between,
 )
-from soundfix.locate.sources.cracks import MOST_CRACKS, bullet_share, has_rifles
+from soundfix.locate.sources.cracks import MOST_CRACKS, bullet_share, has_rifles, may_be_rifle
 from soundfix.locate.sources.flights import has_few_sounds, loosen_muzzle, seek_flight
 from soundfix.locate.state.memory import (
     CARRIES,
@@ -65,6 +65,8 @@ _DOUBLING_M = 600.0
 # A reading this far behind the bang, in log odds, is not worth asking the witnesses about. The second is for
 # cracks alone, since the other cracks of their bullet can make up for far more.
 _HOPELESS, _HOPELESS_CRACKS = 9.0, 18.0
+# Once a published line's readings have had less than these odds, further reports do not revive them.
+_RULED_OUT = 1e-4
 # A witness may be down or deafened, and a report may be this late.
 _MOST_DETECTION, _LATE_S = 0.85, 0.03
 # Cracks agree in pairs, and any stranger makes a pair into three. Under these log odds, that is as likely
@@ -84,12 +86,15 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
     scratch, widening = memory.scratch, line["crack_spread"]
     widening[0] = widening[1] = widening[2] = 0.0
     _cover_flight(scene, memory, line)
-    family = line["family"]
+    family, has_shot_label = line["family"], False
     for k in range(line["count"]):
-        label = at(memory.heard, line["members"][k])["family"]
+        heard = at(memory.heard, line["members"][k])
+        label = heard["family"]
+        has_shot_label |= may_be_rifle(scene, scratch, heard["kind"])
         family = label if bullet_share(scratch, label) > bullet_share(scratch, family) else family
-    possible = has_rifles(scratch, family) or scene.options["first_rifle_share"] > 0
-    if not (possible and 3 <= line["count"] <= MOST_CRACKS):
+    possible = has_rifles(scratch, family) or (has_shot_label and scene.options["first_rifle_share"] > 0)
+    is_settled = scratch["streaming"] and line["number"] != NOBODY and line["crack_odds"] < _RULED_OUT
+    if is_settled or not (possible and 3 <= line["count"] <= MOST_CRACKS):
         return 0.0
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])
@@ -334,6 +339,7 @@ def _widen(scene: Scene, line: Record, readings: Record, count: int) -> float:
     total, far_chance = 1.0, 0.0
     for k in range(count):
         total += readings[k]["odds"]
+    line["crack_odds"] = total - 1
     own_m2 = TAILS * (line["covariance"][0, 0] + line["covariance"][1, 1])
     is_scant = line["count"] <= YOUNG and has_few_sounds(scene)
     doubt = _SCANT_DOUBT if is_scant else scene.options["crack_doubt"]

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.compiler.simd import WIDTH
 from soundfix.locate.clutter.retriggers import CHAINS
 from soundfix.locate.kernels.cache import in_lines, zeros_on_lines
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -41,6 +42,10 @@ MAX_KIN = 8
 MAX_PARTNERS = 48
 MAX_CANDIDATES = 64 * RECENT + 8
 """All that 64 arrays remember, which is more than a search reads. A power of two would crowd the cache."""
+MAX_TRIPLES = 2048
+"""Room for every two partners, and a power of two."""
+GUESSES = 3
+"""A triple's sound may be where its rays cross, or at either point that its times fit."""
 MAX_STARTS = 4
 LINE, RIVALS_LINE, DEAL, BEST_DEAL, STAND_IN, CRACKS, LISTED, FRONT, WITHOUT = 2, 3, 4, 6, 8, 9, 10, 11, 12
 """Places among the drafts. A deal takes two."""
@@ -83,6 +88,7 @@ TRACK = in_lines(
         ("log_volume", "f8"),  # of its Gaussian
         ("sounds_hz_per_m2", "f8"),  # how often sounds are made at its place
         ("crack_spread", "f8", 3),  # xx, xy and yy, for the chance that it has cracks: see readings.py
+        ("crack_odds", "f8"),  # on that, as last weighed; infinite until then
         ("nearest_m", "f8"),
         ("ground_m", "f8"),  # at `ground_at`, from where it rises by `ground_gradient`
         ("ground_at", "f8", 2),
@@ -223,17 +229,10 @@ _SHOT = np.dtype(
     ]
 )
 
-# A near array's reports that could be partners: see search.py.
-_WINDOW = np.dtype(
-    [
-        ("array", "i8"),
-        ("apart_m", "f8"),
-        ("from_s", "f8"),
-        ("until_s", "f8"),
-    ]
-)
-# One of those reports. Its rank begins as its array's distance, and the lowest are tried first.
-_CANDIDATE = np.dtype([("serial", "i8"), ("rank", "f8"), ("agrees", "?")], align=True)
+# A near array's report that could be a partner. Its rank begins as its array's distance: see search.py.
+_CANDIDATE = np.dtype([("serial", "i8"), ("rank", "f8")])
+# Two partners of a report, and how many of them agree with its direction: see triples.py.
+_TRIPLE = np.dtype([("first", "i8"), ("second", "i8"), ("agreeing", "i8")])
 
 # Counters, and working space for the kernels.
 SCRATCH = np.dtype(
@@ -262,6 +261,7 @@ SCRATCH = np.dtype(
         ("delay_counts", "f8", DELAY_BINS),
         ("delivered", "f8", DELAY_BINS),  # the share of reports received within each delay
         ("num_delays", "i8"),
+        ("least_delay_s", "f8"),  # hardly any report comes sooner
         ("median_delay_s", "f8"),
         ("usual_delay_s", "f8"),  # nearly all reports that come in good time come within this
         ("retrigger_s", "f4", 2),  # the last proven window, if enough arrays have one; or zeros
@@ -286,16 +286,20 @@ SCRATCH = np.dtype(
         ("pooled", "f8", (4, 3)),
         ("aimed_seen", "f8"),  # fading counts of closed tracks' directions, and of those that pointed astray
         ("astray_seen", "f8"),
-        ("carry_chances", "f8", len(CARRIES)),
+        ("carry_chances", "f8", WIDTH),
         ("near", "i8", MAX_NEAR),
         ("num_near", "i8"),
-        ("windows", _WINDOW, MAX_NEAR),
+        ("windows", "f8", (3, MAX_NEAR)),  # by post: its distance, and the times between which it may partner
+        ("kept", "i8", MAX_CANDIDATES + WIDTH),  # the places that have passed a sieve
         ("candidates", _CANDIDATE, MAX_CANDIDATES),
         ("rays", [("serial", "i8"), ("weight", "f8")], MAX_CANDIDATES),  # see aircraft.py
         ("partners", "i8", MAX_PARTNERS),
         ("partner_agrees", "u1", MAX_PARTNERS),
         ("partner_ranks", "f8", MAX_PARTNERS),
-        ("seconds", "i8", MAX_PARTNERS),  # the places of the partners that suit one other
+        ("triples", _TRIPLE, MAX_TRIPLES),
+        ("guess_x_m", "f8", GUESSES * MAX_TRIPLES),  # each triple's first guess, and then each one's next
+        ("guess_y_m", "f8", GUESSES * MAX_TRIPLES),
+        ("guesses", "i8", GUESSES * MAX_TRIPLES),  # the places in those that are still worth trying
         ("pool", "i8", 2 * MAX_MEMBERS),  # reports being dealt to two sources, and the side of each
         ("sides", "i8", 2 * MAX_MEMBERS),
         ("losers", "i8", MAX_MEMBERS),
@@ -434,6 +438,12 @@ def at(ring: Table, serial: int) -> Record:
     """Return the serial's slot, which holds another serial if this one is gone."""
     # An unsigned index spares the test for a negative one.
     return ring[np.uintp(serial & (len(ring) - 1))]
+
+
+@inlined
+def at_each(ring: Table, serials: Ints) -> Record:
+    """Do the same for a vector of serials, or for one."""
+    return ring[serials & (len(ring) - 1)]
 
 
 @kernel

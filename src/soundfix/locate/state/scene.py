@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.compiler.simd import where
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.options import LocatorOptions
@@ -229,16 +230,16 @@ def _cell(frame: Record, column: Record, row: Record) -> Record:
 def by_range(table: Floats, relative_range: float) -> float:
     """Interpolate a table over RANGE_KNOTS."""
     knot = relative_range * _KNOTS_PER_HALF_RANGE
-    knot = knot if knot < _LAST_KNOT else _LAST_KNOT
-    below = min(int(knot), _LAST_KNOT - 1)
-    low, high = table[np.uintp(below)], table[np.uintp(below + 1)]
+    knot = where(knot < _LAST_KNOT, knot, _LAST_KNOT)
+    below = min(max(int(knot), 0), _LAST_KNOT - 1)
+    low, high = table[below], table[below + 1]
     return float(low + (knot - below) * (high - low))
 
 
 @kernel
 def label_odds(laws: Record, family: int, label: int) -> float:
     """Return how much likelier a label is from a source of this family than by chance."""
-    return float(laws["label_odds"][int(label == family), label])
+    return float(where(label == family, laws["label_odds"][1][label], laws["label_odds"][0][label]))
 
 
 @kernel

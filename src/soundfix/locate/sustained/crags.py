@@ -11,6 +11,7 @@ from soundfix.locate.fit.measure import detection
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at
 from soundfix.locate.state.scene import Scene
+from soundfix.model.vectors import level_length
 
 # A run is held back at the first log odds. Its past lines count for at most the second, either way.
 _CRAG_ODDS, _MOST_ODDS = 2.0, 8.0
@@ -95,7 +96,7 @@ def _gather_sounds(
         sound = at(memory.tracks, serial)
         if sound["serial"] != serial or sound["number"] == NOBODY or count == len(work["sounds"]):
             continue
-        range_m = math.hypot(sound["source"][0] - x_m, sound["source"][1] - y_m)
+        range_m = level_length(sound["source"][0] - x_m, sound["source"][1] - y_m)
         if range_m > _OWN_M and first_s < _reached_s(line, sound, x_m, y_m) < last_s:
             share = detection(scene.laws, range_m / sound["half_range_m"])
             work["sounds"][count], work["sound_shares"][count] = serial, share

@@ -20,6 +20,8 @@ from soundfix.model.jit import compiled_whole
 
 # Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
 _OFF_BEAM_HZ = 1.5
+# A run makes many reports. So where chance ones come at this rate, those that may be echoes are not tried.
+_BUSY_HZ = 0.05
 # The share of runs among all sounds follows this many of the newest tracks.
 _TRACKS_REMEMBERED = 20_000.0
 # A locator that follows another tries one seed in so many. A run gives several a second, and nobody waits.
@@ -57,6 +59,7 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
         seed = at(memory.heard, serial)
         if (
             is_loose(seed, serial, seed["frame"])
+            and not _BUSY_HZ < seed["clutter_hz"] < seed["echo_hz"]
             and seed["lasting_hz"] < chance_hz(scene.laws, seed) + _OFF_BEAM_HZ
         ):
             try_seed(scene, memory, work, drafts, seed)
