@@ -7,7 +7,7 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 import math
 
 from soundfix.locate.associate.activity import note_sound
-from soundfix.locate.associate.crowds import FIRST_CHECK_S
+from soundfix.locate.associate.crowds import FIRST_CHECK_S, is_routine
 from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report, gain_by_joining
 from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
@@ -63,9 +63,10 @@ from soundfix.locate.state.scene import Scene
 
 # By this many half ranges a sound has reached the arrays that fix it best.
 _FADING = 0.7
-# Odds that no silence could undo, so they need not be worked out again once a fourth report has come.
-_CERTAIN_ODDS = 18.0
-# A live track with this many reports gains nothing from the few that it has missed. A calibrator does.
+# Odds that no silence could undo, so they need not be worked out again while the reports are many.
+# A routine track needs only the second, and four reports.
+_CERTAIN_ODDS, _ROUTINE_ODDS = 60.0, 18.0
+# A routine track with this many reports gains nothing from the few that it has missed. A calibrator does.
 _WELL_HEARD = 9
 # With these log odds on a bullet, the members that it shows to be cracks leave their track.
 _FLIGHT_ODDS = 3.0
@@ -258,7 +259,9 @@ def _judge(scene: Scene, memory: Memory, track: Record) -> None:
             break
         _release(memory, track, weakest)
     _claim_members(memory, track)
-    if not (track["odds"] > _CERTAIN_ODDS and track["count"] >= YOUNG):
+    is_certain = track["odds"] > _CERTAIN_ODDS and track["count"] > 2 * YOUNG
+    is_sure = track["odds"] > _ROUTINE_ODDS and track["count"] >= YOUNG and is_routine(scene, memory, track)
+    if not (is_certain or is_sure):
         find_due_witnesses(scene, memory, track)
         pass_verdict(scene, memory, track, agreement(scene, memory, track))
 
@@ -275,7 +278,7 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
         return
     if closing:
         fetch_members(memory, track)
-        if track["count"] < _WELL_HEARD or not scratch["streaming"]:
+        if not (track["count"] >= _WELL_HEARD and scratch["streaming"] and is_routine(scene, memory, track)):
             gather(scene, memory, track)
         _judge(scene, memory, track)
         _untangle(scene, memory, track)

@@ -42,7 +42,6 @@ _BEHIND_M, _FARTHEST_BEHIND_M = 15.0, 100.0
 # A fit starts far off, so the errors of time and direction start this much wider, and shrink at each step.
 _FIRST_SLACK_S, _FIRST_SLACK_RAD, _STEPS = 0.12, 0.12, 6
 _TIGHTENING = 0.4
-_BLAST_STEPS = 1  # With no cracks, it starts from a bang that has been fitted.
 # The longest step of the muzzle, and of the heading.
 _STEP_M, _STEP_RAD = 120.0, 0.35
 
@@ -90,7 +89,7 @@ def fit_shot(scene: Scene, memory: Memory, reports: Record, cracks: int) -> floa
     """
     shot, stand_in, laws = memory.scratch["shot"], memory.drafts[STAND_IN], scene.laws
     odds, farthest_m, slack, shot["behind"] = 0.0, 0.0, 1.0, 0.0
-    for steps_left in range(_STEPS if cracks else _BLAST_STEPS, -1, -1):
+    for steps_left in range(_STEPS, -1, -1):
         misfit = _begin_sums(shot)
         slack = slack if steps_left > 1 else 0.0
         for k in range(reports["count"]):

@@ -53,6 +53,7 @@ _SHOTS_BEFORE_RIFLE = 10.0
 _BULLET_ODDS, _NOTICED_SHARE = 4.5, 0.5
 # A site with a smaller share of bullets has no rifles.
 _LEAST_SHARE = 0.02
+_SHOTS_NAMED = 10.0  # Detectors that have called so many sounds shots would call a rifle's one too.
 _CLEARED_A_TRACE = 8  # One in so many sounds with a cleared label is searched for a bullet.
 # A member stays only if it is a blast by these log odds, since a crack bends the fit without showing.
 _BLAST_ODDS = 1.0
@@ -77,7 +78,7 @@ def may_be_rifle(scene: Scene, scratch: Record, kind: int) -> bool:
     Where detectors do call some sounds shots, another label is cleared once a dozen sounds have had none.
     """
     families = scene.laws["family"]
-    names_shots = scratch["shots_seen"][families[GUNSHOT_KIND]] > 0
+    names_shots = scratch["shots_seen"][families[GUNSHOT_KIND]] > _SHOTS_NAMED
     return bool(kind == GUNSHOT_KIND or not names_shots or has_rifles(scratch, families[kind]))
 
 

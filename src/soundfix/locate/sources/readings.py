@@ -7,6 +7,7 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 
 import math
 
+from soundfix.locate.associate.crowds import is_routine
 from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
@@ -65,7 +66,7 @@ _DOUBLING_M = 600.0
 # A reading this far behind the bang, in log odds, is not worth asking the witnesses about. The second is for
 # cracks alone, since the other cracks of their bullet can make up for far more.
 _HOPELESS, _HOPELESS_CRACKS = 9.0, 18.0
-# Once a published line's readings have had less than these odds, further reports do not revive them.
+# Once a routine line's readings have had less than these odds, further reports do not revive them.
 _RULED_OUT = 1e-4
 # A witness may be down or deafened, and a report may be this late.
 _MOST_DETECTION, _LATE_S = 0.85, 0.03
@@ -94,7 +95,9 @@ def weigh_readings(scene: Scene, memory: Memory, line: Record) -> float:
         family = label if bullet_share(scratch, label) > bullet_share(scratch, family) else family
     possible = has_rifles(scratch, family) or (has_shot_label and scene.options["first_rifle_share"] > 0)
     is_settled = scratch["streaming"] and line["number"] != NOBODY and line["crack_odds"] < _RULED_OUT
-    if is_settled or not (possible and 3 <= line["count"] <= MOST_CRACKS):
+    if (is_settled and is_routine(scene, memory, line)) or not (
+        possible and 3 <= line["count"] <= MOST_CRACKS
+    ):
         return 0.0
     for k in range(line["count"]):
         heard = at(memory.heard, line["members"][k])

@@ -21,7 +21,7 @@ from soundfix.model.jit import compiled_whole
 # Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
 _OFF_BEAM_HZ = 1.5
 # A run makes many reports. So where chance ones come at this rate, those that may be echoes are not tried.
-_BUSY_HZ = 0.05
+_BUSY_HZ = 0.1
 # The share of runs among all sounds follows this many of the newest tracks.
 _TRACKS_REMEMBERED = 20_000.0
 # A locator that follows another tries one seed in so many. A run gives several a second, and nobody waits.
