@@ -11,7 +11,7 @@ _STRETCH_S = 4.0
 _REACH = math.ceil(LONGEST_GAP_S / _STRETCH_S) + 1
 _STEPS = sorted(range(-_REACH, _REACH + 1), key=abs)
 _EVENTS_AN_AGE = 2000  # The largest part has a hundred thousand within reach.
-_STEPS_AN_AGE = 3  # That is a twentieth of the core's time.
+_STEPS_AN_AGE = 8  # That is a sixth of the core's time.
 INCIDENT_AGES = round(1.25 * LONGEST_GAP_S)
 """An incident is remembered for at least so many calls of `age`."""
 

@@ -35,8 +35,9 @@ _IDLE_AGES = 50
 _CROWDED_EVENTS = 60_000  # Each takes 2 kB. Past so many, a bucket goes after the next number of calls.
 _CROWDED_IDLE_AGES = 15
 _EVENTS_A_STEP = 200
-# History sifts the whole feed for a part's lines. It gets through so many in 15 ms.
-_SIFTED_LINES_A_STEP = 8000
+_DROPS_AN_AGE = 2500  # The cache shrinks by about so many events at most, which take 10 ms to drop.
+# History sifts the whole feed for a part's lines. It gets through so many, and decodes the part's, in 20 ms.
+_SIFTED_LINES_A_STEP = 2000
 _NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incidents are known.
 _LONGEST_STEP_S = 1e6  # This stands for no limit.
 
@@ -71,7 +72,9 @@ class Published:
         self._buckets = defaultdict[int, _Bucket](_Bucket)
         self._partial: set[int] = set()
         """The buckets that were loaded before some arrays came to be followed."""
-        self._age = self._stored_cursor = self._aged_cursor = 0
+        self._age = self._stored_cursor = self._aged_cursor = self._num_kept = 0
+        self._has_read_incidents = False
+        """Whether it has done so since it last followed the feed."""
         self._past_incidents = PastIncidents(history.head().published_s)
         self.step_s = _LONGEST_STEP_S
         """So many seconds of the past can be read without holding up live sounds, by the feed's pace."""
@@ -160,7 +163,7 @@ class Published:
         lines, ended = self._settle(news.verdict) if news.verdict else [], list[Revision]()
         self._first_lines.note(lines, news.verdict.published_s if news.verdict else 0.0)
         self.has_begun, self.cursor, self.epoch = True, news.cursor, news.epoch
-        self._stored_cursor = news.stored_cursor
+        self._stored_cursor, self._has_read_incidents = news.stored_cursor, False
         lines += self._take(news.lines, ended)
         for change in news.changes:
             self._follow_anew(change)
@@ -174,14 +177,16 @@ class Published:
     def age(self, now_s: float) -> None:
         """Drop what has gone unused. Call it at most once a second."""
         self._age += 1
+        fewest = min(len(self.events), self._num_kept) - _DROPS_AN_AGE
         for number, bucket in list(self._buckets.items()):
             idle_ages = _IDLE_AGES if len(self.events) < _CROWDED_EVENTS else _CROWDED_IDLE_AGES
             is_idle = not bucket.is_loaded or self._age - bucket.used_age > idle_ages
-            if is_idle and bucket.changed_cursor <= self._stored_cursor:
+            if is_idle and bucket.changed_cursor <= self._stored_cursor and len(self.events) > fewest:
                 for revision in list(bucket.events.values()):
                     self._drop(revision)
                 del self._buckets[number]
                 self._partial.discard(number)
+        self._num_kept = len(self.events)
         num_sifted = 0 if self.followed.arrays is None else self.cursor - self._aged_cursor
         self.step_s, self._aged_cursor = (
             _SIFTED_LINES_A_STEP / num_sifted if num_sifted > 0 else _LONGEST_STEP_S,
@@ -255,7 +260,10 @@ class Published:
 
     def _recall_incidents(self, time_s: float) -> None:
         """Learn of the incidents that a sound at this time may join, whoever published them."""
+        if self._has_read_incidents and self.step_s < _REACH_BUCKETS * _BUCKET_S:
+            return
         for span_s in self._past_incidents.near(time_s, self.step_s):
+            self._has_read_incidents = True
             for revision in self._read(*span_s):
                 if revision.location.event not in self.events:
                     self.incidents.learn(revision.location)

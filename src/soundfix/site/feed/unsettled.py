@@ -20,7 +20,7 @@ _BACKLOG_WAIT_S = 60.0
 UNPLACED_WAIT_S = 7 * 86_400.0
 _UNPLACED_WAIT_LINES = 50_000
 _RETRACTIONS_A_SECOND, _RETRACT_SPAN_S = 200, 30.0  # and the span of sound time that they may lie in
-_RETRACT_STEPS = 4  # On a large site that span is so many of `Published.step_s`, which is over a second.
+_RETRACT_STEPS = 16  # On a large site that span is so many of `Published.step_s`, which is over a second.
 
 
 class _Open(NamedTuple):
