@@ -71,7 +71,11 @@ class Storms:
     """Times are the site's. It is shown reports, and then told up to when it has had them all."""
 
     def __init__(self) -> None:
-        self._signs, self._unread = np.zeros(0, _SIGN), list[Table]()
+        self._unread = list[Table]()
+        self._signs: dict[int, Table] = {}
+        """By step."""
+        self._hearers: dict[int, Ints] = {}
+        """By step, as far as counted: (2, cells), the arrays with a skyward sign, and with any."""
         self._since_step = self._step = 0.0
         self._cells, self._cells_for = np.zeros(0, np.int64), (-1, 0)
         self._peals: list[Peal] = []
@@ -106,12 +110,18 @@ class Storms:
         if (step := now_s // _STEP_S) == self._step:
             return []
         unread, self._unread, self._step = self._unread, [], step
-        signs = joined(self._signs, _signs_of(joined(*unread), epoch)) if unread else self._signs
-        signs = signs.compress((signs["step"] >= self._since_step) & (signs["step"] <= step + 1))
-        found = self._find(signs, epoch, bangs) if len(signs) >= _LEAST_HEARERS else []
+        if unread:
+            signs = _signs_of(joined(*unread), epoch)
+            signs = signs.compress((signs["step"] >= self._since_step) & (signs["step"] <= step + 1))
+            for each in np.unique(signs["step"]).tolist():
+                self._signs[each] = joined(
+                    self._signs.get(each, signs[:0]), signs.compress(signs["step"] == each)
+                )
+                self._hearers.pop(each, None)
+        self._forget()
+        found = self._find(epoch, bangs) if sum(map(len, self._signs.values())) >= _LEAST_HEARERS else []
         self._note_going_on(now_s)
         self._since_step = max(self._since_step, step - 2 * _FLANK_STEPS - 1)
-        self._signs = signs.compress(signs["step"] >= self._since_step)
         return found
 
     def may_be_thunder(self, time_s: float, arrays: Callable[[], Ints], *, is_named: bool) -> bool:
@@ -135,26 +145,46 @@ class Storms:
             PastPeal(each.time_s, each.is_from_sky, self._arrays[each].tolist()) for each in last
         ]
 
-    def _find(self, signs: Table, epoch: Epoch, bangs: Bangs) -> list[Peal]:
-        if self._cells_for[0] != epoch.number or self._cells_for[1] <= signs["array"].max():
-            self._cells = _cells_of(epoch, max(len(epoch.calibration.arrays), int(signs["array"].max()) + 1))
-            self._cells_for = epoch.number, len(self._cells)
-        found, cells = [], self._cells
-        first = int(max(self._since_step, signs["step"].min() - _FLANK_STEPS))
-        stop = int(min(self._step, signs["step"].max() + 2))
-        for is_from_sky, some in ((True, signs.compress(signs["is_skyward"])), (False, signs)):
-            for step, cell in _peaks(some.compress(some["step"] < stop), cells, first, stop):
-                arrays = np.flatnonzero(cells == cell)
-                if (peal := Peal(step * _STEP_S, int(arrays[0]), is_from_sky)) in self._arrays:
+    def _forget(self) -> None:
+        self._signs = {step: signs for step, signs in self._signs.items() if step >= self._since_step}
+        self._hearers = {step: counts for step, counts in self._hearers.items() if step in self._signs}
+
+    def _count_hearers(self, epoch: Epoch) -> None:
+        num_arrays = max(int(signs["array"].max()) for signs in self._signs.values()) + 1
+        if self._cells_for[0] != epoch.number or self._cells_for[1] < num_arrays:
+            cells = _cells_of(epoch, max(len(epoch.calibration.arrays), num_arrays))
+            self._hearers = self._hearers if np.array_equal(cells, self._cells) else {}
+            self._cells, self._cells_for = cells, (epoch.number, len(cells))
+        for step in self._signs.keys() - self._hearers.keys():
+            signs, cells = self._signs[step], self._cells
+            arrays = signs["array"][signs["is_skyward"]], signs["array"]
+            self._hearers[step] = np.array(
+                [np.bincount(cells, np.bincount(each, minlength=len(cells)) > 0) for each in arrays], np.int64
+            )
+
+    def _find(self, epoch: Epoch, bangs: Bangs) -> list[Peal]:
+        self._count_hearers(epoch)
+        first = int(max(self._since_step, min(self._signs) - _FLANK_STEPS))
+        stop = int(min(self._step, max(self._signs) + 2))
+        found, sizes = [], np.bincount(self._cells)
+        counts = np.zeros((2, max(stop - first, 0), len(sizes)), np.int64)
+        for step in self._hearers.keys() & range(first, stop):
+            counts[:, step - first] = self._hearers[step]
+        for is_from_sky, some in zip((True, False), counts, strict=True):
+            for row, cell in _peaks(some, sizes):
+                arrays = np.flatnonzero(self._cells == cell)
+                if (peal := Peal((first + row) * _STEP_S, int(arrays[0]), is_from_sky)) in self._arrays:
                     continue
-                own = some.compress((some["step"] == step) & (cells[some["array"]] == cell))
-                if not is_from_sky:
-                    near = bangs(peal.time_s - _STEP_S, peal.time_s + _STEP_S)
-                    own = own.compress(~_are_explained(own, near, epoch))
-                if len(np.unique(own["array"])) >= _least_hearers(len(arrays)):
+                if is_from_sky or self._is_unexplained(first + row, arrays, epoch, bangs):
                     self._add(peal, arrays)
                     found.append(peal)
         return found
+
+    def _is_unexplained(self, step: int, arrays: Ints, epoch: Epoch, bangs: Bangs) -> bool:
+        """Return whether a cell has signs enough for a peal, besides those of located bangs."""
+        signs = self._signs[step].compress(np.isin(self._signs[step]["array"], arrays))
+        is_explained = _are_explained(signs, bangs((step - 1) * _STEP_S, (step + 1) * _STEP_S), epoch)
+        return bool(len(np.unique(signs["array"][~is_explained])) >= _least_hearers(len(arrays)))
 
 
 def bangs_of(proposals: list[Proposal], solved: Epoch) -> list[Bang]:
@@ -204,19 +234,13 @@ def _cells_of(epoch: Epoch, num_arrays: int) -> Ints:
     return np.unique(corners, return_inverse=True)[1]
 
 
-def _peaks(signs: Table, cells: Ints, first: int, stop: int) -> list[tuple[int, int]]:
-    """Return the step and the cell of each peal that has begun and ended within a span of steps."""
-    if len(signs) < _LEAST_HEARERS or stop <= first:
-        return []
-    sizes = np.bincount(cells)
-    has_sign = np.bincount((signs["step"] - first) * len(cells) + signs["array"]) > 0
-    steps, arrays = np.divmod(np.flatnonzero(has_sign), len(cells))
-    counts = np.bincount(steps * len(sizes) + cells[arrays], minlength=(stop - first) * len(sizes))
-    counts, peaks = counts.reshape(-1, len(sizes)), []
+def _peaks(counts: Ints, sizes: Ints) -> list[tuple[int, int]]:
+    """Return the row and the cell of each peal that begins and ends within (steps, cells) of hearers."""
+    peaks = []
     for step, cell in np.argwhere(counts[:-1] >= _least_hearers(sizes)).tolist():
         before, after = counts[max(step - _FLANK_STEPS, 0) : step], counts[step + 1 : step + 1 + _FLANK_STEPS]
         if len(before) == _FLANK_STEPS and counts[step, cell] >= _LEAST_RISE * max(
             np.median(before[:, cell]), after[:, cell].min()
         ):
-            peaks.append((first + step, cell))
+            peaks.append((step, cell))
     return peaks
