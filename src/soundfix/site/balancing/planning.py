@@ -27,8 +27,8 @@ _MOST_LOOSE = 2.0  # Part 0 gives the loose arrays up when they are more than so
 _QUIET_LOOSE = 0.25  # It takes them again only if they have less than this share of a part's load.
 _MARGIN_SLACK = 0.01  # A margin that is wrong in no more than this share of its arrays is not worth a plan.
 # So many arrays fill a part at a peak. It then takes so many cores, with its standby and all other work.
-_PEAK_ARRAYS, _CORES_A_PEAK_PART = 8500, 2.0
-_USUAL_READ = 1.15  # With their margins, the parts read about this many times the whole site.
+_PEAK_ARRAYS, _CORES_A_PEAK_PART = 8000, 2.0
+_USUAL_READ = 1.1  # With their margins, the parts read about this many times the whole site.
 
 _NO_ARRAYS = np.zeros(0, np.int64)
 
