@@ -157,3 +157,16 @@ def test_segments_are_sealed_by_another_process(tmp_path, monkeypatch):
             store.writer.list_sealed(sealed)
         assert len(store.archive.blocks.directory(Series.REPORTS, sealed=True)) == 2
         assert store.archive.reports_by_id(0, 25)["seq"].tolist() == list(range(25))
+
+
+def test_a_stop_stores_a_write_that_had_yet_to_begin(tmp_path):
+    with Node(tmp_path) as node:
+        archiver, is_stopping = node.service._archiver, threading.Event()
+        archiver._writer._executor.submit(is_stopping.wait)
+        stop = archiver._writer.stop
+        archiver._writer.stop = lambda: (is_stopping.set(), stop())
+        for seq in range(2):
+            assert node.ask("POST", "/v1/reports", line(seq), "device").status == 200
+            wait_for(lambda: archiver._in_hand)
+    with contextlib.closing(Archive(tmp_path / ARCHIVE_FILE)) as archive:
+        assert archive.state().next_report_id == 2

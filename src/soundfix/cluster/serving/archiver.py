@@ -86,7 +86,8 @@ class Archiver:
         """As for `ArchiveWriter.sort_by`."""
         self._ledger = ledger
         self._metrics = metrics
-        self.synced_position = self._taken_position = self.stored.position
+        self.synced_position = self.stored.position
+        self._in_hand: Changes | None = None
         with contextlib.ExitStack() as files:
 
             def opened(connection: Offloaded[_Resource]) -> _Thread[_Resource]:
@@ -127,12 +128,11 @@ class Archiver:
     def write_rest(self) -> None:
         """Once `run` has ended, store what is left, so that a backup of a stopped node is whole."""
         self._writer.stop()
-        with (
-            contextlib.suppress(sqlite3.Error, ArchiveDamaged),
-            contextlib.closing(Archive(self.path)) as archive,
-        ):
-            if archive.state().position == self._taken_position:
-                self._writer.connection.resource.write(self._ledger.take_changes())
+        writer = self._writer.connection.resource
+        with contextlib.suppress(sqlite3.Error, ArchiveDamaged):
+            if self._in_hand is not None:  # Its write may have been cancelled before its thread began on it.
+                archive_work.write_once(writer, self._in_hand, self.cells)
+            writer.write(self._ledger.take_changes())
 
     def note(self, position: int, size: int) -> None:
         """Take note of an applied record that readers may ask about."""
@@ -224,7 +224,7 @@ class Archiver:
                 self._written.notify_all()
 
     async def _write(self, changes: Changes) -> None:
-        self._taken_position, self._writing_since_s = changes.state.position, time.monotonic()
+        self._in_hand, self._writing_since_s = changes, time.monotonic()
         while True:
             try:
                 await self._checking_if_odd(lambda: self._try_writing(changes))
@@ -236,6 +236,7 @@ class Archiver:
                 await asyncio.sleep(WRITE_EVERY_S)
         self._metrics.archive.observe(time.monotonic() - self._writing_since_s)
         self.stored, self._refusal, self._writing_since_s = changes.state, None, math.inf
+        self._in_hand = None
         self._ledger.reports.forget(self.stored.least_checked_id)
         self._ledger.copies.forget(self.stored.position)
         for tell in self.on_stored:
