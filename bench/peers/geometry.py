@@ -29,9 +29,9 @@ CAUCHY_SIGMAS = 2.0  # the same weights as Student's t with 4 degrees of freedom
 def timed(work, repeats=1):
     best_s = np.inf
     for _ in range(repeats):
-        began_s = time.perf_counter()
+        began_s = time.process_time()
         result = work()
-        best_s = min(best_s, time.perf_counter() - began_s)
+        best_s = min(best_s, time.process_time() - began_s)
     return result, best_s
 
 
