@@ -22,7 +22,7 @@ RIDGED_SLOPE = 0.08
 _USUAL_RANGE_M = 250.0
 _NUM_NEIGHBOURS = 8
 _CRESTS = 0.3, 0.5, 0.7  # the shares of a path at which a ridge is sought
-_CELLS_A_PATH = 4  # A grid so fine moves 99% of arrays by under 0.25 m from where exact heights put them.
+_CELLS_A_PATH = 6  # of the grid of heights; with four, a sharp crest is blunted
 _CLEARANCE_M = 3.0  # arrays and sounds are about this far above the ground that they outline
 _CLOSEST_M = 50.0  # between nearer arrays a difference in height is mostly that of their masts
 

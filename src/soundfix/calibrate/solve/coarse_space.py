@@ -20,7 +20,7 @@ from soundfix.calibrate.solve.measurement import (
 )
 from soundfix.calibrate.solve.problem import NUM_LATENESS_TERMS
 from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_unchecked, inlined_unchecked
 
 NUM_MODES = 13
 _NUM_POSE_MODES = 7
@@ -79,13 +79,13 @@ class Stitch:
         return step
 
 
-@compiled
+@compiled_unchecked
 def reduce_to_modes(
     evidence: Evidence, rows: Rows, covariance: Floats, patch: Ints, modes: Floats, size: int
 ) -> Floats:
     """Return a region's reduced matrix between its patches' modes, then its air, then the lateness.
 
-    Each pair of columns is entered once, on either side of the diagonal.
+    Each pair of columns is entered once, on either side of the diagonal. The caller checks every index.
     """
     matrix, num_patches = np.zeros((size, size)), patch.max() + 1
     # The columns of one sound are packed: the shared ones, then those of each patch that it touches.
@@ -120,7 +120,7 @@ def reduce_to_modes(
     return matrix
 
 
-@compiled
+@inlined_unchecked
 def _rows_by_modes(rows: Rows, i: int, modes: Floats, n: int, moved: Floats) -> None:
     """Fill `moved` with one observation's rows, by its patch's modes and then by the shared unknowns."""
     for k in range(3):
@@ -138,7 +138,7 @@ def _rows_by_modes(rows: Rows, i: int, modes: Floats, n: int, moved: Floats) -> 
         moved[2, NUM_MODES + c] = rows.by_air[i, c]
 
 
-@compiled
+@inlined_unchecked
 def _add_observation(matrix: Floats, moved: Floats, first: int, column: Ints) -> None:
     """Add A'A."""
     for m in range(NUM_MODES + _NUM_SHARED):
@@ -149,7 +149,7 @@ def _add_observation(matrix: Floats, moved: Floats, first: int, column: Ints) ->
             matrix[row, other] += u * moved[0, n] + v * moved[1, n] + w * moved[2, n]
 
 
-@compiled
+@inlined_unchecked
 def _take_out_sound(
     matrix: Floats, coupling: Floats, column: Ints, width: int, covariance: Floats, ground_weight: float
 ) -> None:

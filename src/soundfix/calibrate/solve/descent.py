@@ -42,7 +42,8 @@ def descend(system: System, weighting: Weighting, settled_sigmas: float) -> Solu
             fitting = fitting_spread(weighting, system.count_misfits())
             if (fitting := _narrowed(weighting, fitting) if iteration else fitting) != weighting:
                 weighting, stale = fitting, True
-                system.survey(now)
+                if iteration:
+                    system.survey(now)
                 gradient = system.linearise(now, weighting, prior)
         if stale:
             system.precondition(now)

@@ -99,6 +99,8 @@ class Region:
 
     def reduce_to_modes(self, patch: Ints, modes: Floats) -> sparse.coo_array:
         """Return the lower triangle of this region's part of the stitch."""
+        if patch.min() < 0 or not len(patch) == len(modes) == self._first_air // NODE_SIZE:
+            raise IndexError("the patches do not have one row for each of the region's nodes")
         size = NUM_MODES * (patch.max() + 1) + len(self._still) - self._first_air
         half = reduce_to_modes(self._evidence, self._rows, self._covariance, patch, modes, size)
         return sparse.coo_array(np.tril(half) + np.triu(half, 1).T)
