@@ -57,9 +57,10 @@ class SamplingOptions(_Positive):
     """How many of each array's newest reports a large map reads. Busy ground has far more than it needs."""
 
     large_arrays: int = 1200  # A smaller map reads everything, which takes it only seconds.
-    rough_reports: int = 36  # These three are for a new frame's first pass, its second, and any later one.
-    sharp_reports: int = 56
-    later_reports: int = 70
+    # A new frame's first pass, its second, and any later one hear so many useful ones.
+    rough_reports: int = 9
+    sharp_reports: int = 20
+    later_reports: int = 26
     lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
     quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
@@ -76,6 +77,7 @@ class SamplingOptions(_Positive):
     whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.
     whole_pass_growth: float = 0.45
     search_growth: float = 0.2  # An array that was not found is sought again after this share more.
+    ample_observations: int = 70  # A pass's sample gives each array fewer.
     solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
     sharp_m: float = 0.5  # A map with more, or with placements this sharp, is solved only at leisure.
     kept_reports: int = 300  # Once the map is made, so many for each array are kept for searches.

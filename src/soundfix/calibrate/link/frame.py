@@ -29,6 +29,7 @@ LINKED = np.dtype(
         ("tilt_sigma_rad", "f8"),
         ("offset_sigma_s", "f8"),
         ("drift_sigma", "f8"),
+        ("useful_share", "f8"),  # of its reports, those that neighbours share, less a spot's repeats
     ],
     align=True,
 )

@@ -178,7 +178,8 @@ def _borne_out(count: int, links: Table, confirmed: Mask) -> list[Ints]:
 def make_frame(streams: Table, picks: Picks, solved: PoseGraph, speed_mps: float) -> LinkedFrame:
     """Return the survey in three dimensions and in metres, the right way up."""
     own, poses = streams[solved.nodes // 2], solved.poses
-    heights, height_sigmas = solve_heights(picks.of_nodes(solved.nodes), poses, solved.links, solved.matches)
+    runs = picks.of_nodes(solved.nodes)
+    heights, height_sigmas = solve_heights(runs, poses, solved.links, solved.matches)
     over = np.diag([1.0, -1.0, -1.0])
     turned = solved.nodes % 2 == 1
     level_from_array = np.where(
@@ -205,4 +206,12 @@ def make_frame(streams: Table, picks: Picks, solved: PoseGraph, speed_mps: float
     arrays["drift_sigma"] = sigma[:, DRIFT]
     arrays["height_sigma_m"] = height_sigmas[:, 0] * speed_mps
     arrays["tilt_sigma_rad"] = height_sigmas[:, 1:].max(axis=1)
+    arrays["useful_share"] = _shared_weights(runs, solved) / own["num_reports"]
     return LinkedFrame(arrays)
+
+
+def _shared_weights(picks: Picks, solved: PoseGraph) -> Floats:
+    """Return the weight of the picks that two or more links match, given a run for each pose."""
+    ends = ends_of(solved.links)[solved.matches["link"]]
+    times = np.bincount((picks.starts[ends] + ends_of(solved.matches)).ravel(), minlength=len(picks.rows))
+    return np.bincount(picks.run, picks.rows["weight"] * (times >= 2)).astype(np.float64)

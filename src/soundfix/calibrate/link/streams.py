@@ -74,6 +74,7 @@ STREAM = np.dtype(
         ("boot", "i8"),
         ("origin_array_time_s", "f8"),  # all origins are about the same instant, amid the picks
         ("level_from_array", "f8", (3, 3)),
+        ("num_reports", "i8"),  # from the time of its first pick on
     ],
     align=True,
 )
@@ -134,6 +135,10 @@ def make_streams(reports: Table, map_jobs: MapJobs, leads_s: Floats | None = Non
     streams["level_from_array"], counts = np.concatenate(levels), np.concatenate(lengths)
     enough = counts >= MIN_REPORTS
     picks = joined(*tables).compress(np.repeat(enough, counts))
+    first_s = np.full(len(streams), np.inf)
+    first_s[enough] = picks["time_s"][starts_of(counts[enough])[:-1]] + origins_s[enough]
+    is_within = reports["array_time_s"][rows] >= np.repeat(first_s, np.diff(starts))
+    streams["num_reports"] = np.add.reduceat(is_within, starts[:-1], dtype=np.int64)
     middle_s = float(np.median(picks["time_s"])) if len(picks) else 0.0
     picks["time_s"] -= middle_s
     streams["origin_array_time_s"] = origins_s + middle_s

@@ -17,9 +17,10 @@ from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import (
-    dilution,
     is_large,
-    newest_by_ground,
+    note_useful_shares,
+    shares_round,
+    useful_sample,
     with_square_ends,
     worth_seeking_again,
 )
@@ -59,7 +60,7 @@ _LEARNED_REPORTS = 3000  # laws that rest on fewer are not left to the tracker, 
 # A frame that began at its ties is published after fewer reports an array than this. Its first laws are those
 # of a rough map, and its passes follow each other too closely for the tracker to learn better ones.
 _LEARNED_FRAME_REPORTS = 40
-_RESAMPLED_GROWTH = 1.5  # A sample that should be larger by less than this factor will do for one pass.
+_RESAMPLED_GROWTH = 2.0  # A sample that should be larger by less than this factor will do for one pass.
 _MAX_PASS_REPORTS = 1_200_000  # bounds a pass's memory; it is 60 an array on the largest site
 
 
@@ -118,7 +119,6 @@ class Reassociator:
         self._working_map, self._intake, self._evidence = working_map, intake, evidence
         self._refiner, self._workers = refiner, workers
         self._rested_s = -np.inf
-        self._dilution = 1.0
 
     @property
     def due(self) -> list[int]:
@@ -231,36 +231,37 @@ class Reassociator:
             first_id = frame_state.window_id
             first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S) if first_id is None else first_id
             count = SAMPLING.rough_reports if frame_state.rough else SAMPLING.sharp_reports
-            count = round(self._dilution * (SAMPLING.later_reports if frame_state.refined_reports else count))
-            return newest_by_ground(intake.of(listeners, first_id), working_map, count)[-_MAX_PASS_REPORTS:]
+            count = SAMPLING.later_reports if frame_state.refined_reports else count
+            return useful_sample(intake.of(listeners, first_id), working_map, count)[-_MAX_PASS_REPORTS:]
         if frame_state.window_id is not None:
             return intake.of(listeners, frame_state.window_id, _MAX_PASS_REPORTS)
         count = max(_FOLLOWED_WINDOW_REPORTS * len(working_map.members(frame)), _CHEAP_PASS_REPORTS)
         first_id = intake.first_id_after(now_s - FOLLOWED_WINDOW_S)
         return intake.of(listeners, first_id, min(count, _MAX_PASS_REPORTS))
 
-    def _associate(self, frame: int, area: Area, now_s: float, effort: Effort) -> Association:
+    def _associate(
+        self, frame: int, area: Area, now_s: float, settled_s: float, effort: Effort
+    ) -> Association:
         """Hear a window. A large map's sample is taken again, and larger, if little of it was of use."""
         working_map = self._working_map
-        heard = Association.of(self._window(frame, area, now_s), working_map, effort, self._workers)
-        if not is_large(working_map) or frame != working_map.frames()[0]:
+
+        def settled(reports: Table) -> Association:
+            heard = Association.of(reports, working_map, effort, self._workers)
+            return heard.part(heard.settled(settled_s) & (heard.matches["clock"] != NO_ROW))
+
+        heard = settled(reports := self._window(frame, area, now_s))
+        if not is_large(working_map):
             return heard
-        before, self._dilution = self._dilution, dilution(heard, working_map)
-        if self._dilution > _RESAMPLED_GROWTH * before:
-            reports = self._window(frame, area, now_s)
-            if len(reports) > _RESAMPLED_GROWTH * len(heard.reports):
-                return Association.of(reports, working_map, effort, self._workers)
-        return heard
+        note_useful_shares(heard, working_map.placements["awaits_pass"], working_map)
+        larger = self._window(frame, area, now_s)
+        return settled(larger) if len(larger) > _RESAMPLED_GROWTH * len(reports) else heard
 
     def _hear_again(self, frame: int, now_s: float, settled_s: float, effort: Effort) -> Ints:
         """Replace the evidence of a window. Return the linked placements that it does not bear out."""
         working_map = self._working_map
         frame_state = self._working_map.frame_states[frame]
         area = self._area(frame)
-        association = self._associate(frame, area, now_s, effort)
-        heard = association = association.part(
-            association.settled(settled_s) & (association.matches["clock"] != NO_ROW)
-        )
+        heard = association = self._associate(frame, area, now_s, settled_s, effort)
         sent = np.bincount(association.placements(working_map), minlength=len(working_map.placements))
         # In part of a frame, the sounds from outside would pass for clutter.
         whole = area.hears(working_map.placements[working_map.members(frame)]).all()
@@ -283,7 +284,10 @@ class Reassociator:
         if frame_state.passes_due == 1:
             self._witness(heard, inside, effort)
         members = working_map.members(frame)
-        outcast = matched < _OUTCAST_SHARE * matched.sum() / sent.sum() * sent
+        usual = np.full(len(sent), matched.sum() / sent.sum())
+        if is_large(working_map):
+            usual[members] = np.minimum(shares_round(members, matched, sent, working_map), usual[members])
+        outcast = matched < _OUTCAST_SHARE * usual * sent
         return np.asarray(
             members[outcast[members] & (working_map.placements["num_observations"][members] == 0)]
         )

@@ -56,7 +56,7 @@ class SolveScheduler:
                 np.median(placements[name][working_map.members(frame)])
                 for name in placements.dtype.names or ()
             )
-            if observed <= SAMPLING.later_reports and sigma_m > SAMPLING.sharp_m:
+            if observed <= SAMPLING.ample_observations and sigma_m > SAMPLING.sharp_m:
                 wanted = min(wanted or np.inf, SAMPLING.solve_reports)
             elif not hinged:
                 return np.inf

@@ -1,7 +1,8 @@
 """Bounds the work on a large map by its arrays, and not by its traffic or by how slow its machine is.
 
-Each array gives only its newest reports. Neighbours report about as often, so they give the same sounds.
-Quiet ground is then heard over a long time, and busy ground over a short one.
+A report is *useful* if it is of a located sound, and a spot's repeats count for little. Each piece of ground
+gives its newest reports, until they hold enough useful ones. Busy ground then gives seconds. Quiet ground
+gives all that it has, since most of its reports are false, and so does ground with birds, rain or a camp.
 """
 
 import numpy as np
@@ -11,16 +12,15 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.sound_reservoir import spot_weights
 from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.model.arrays import Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Refusal
 from soundfix.model.tables import ranks
 
-_USEFUL_SHARE = 0.4  # At least this share of the reports are usually of located sounds from distinct spots.
-_MOST_DILUTION = 40.0  # This is that of the densest chorus.
+_UNKNOWN_SHARE = 0.25  # So few of quiet ground's reports are useful, and most newcomers stand there.
+_LEAST_SHARE = 0.01  # This is that of the densest chorus.
+_LEAST_JUDGED_REPORTS = 10  # Fewer say too little of an array's share.
 _NEIGHBOURS = 24  # About so many arrays hear one sound.
-_QUIET_QUANTILE = (
-    0.25  # The quieter of them set the time, since the others' reports may be of a saw or a bird.
-)
+_QUIET_QUANTILE = 0.2  # The quieter of them set the time, since the others' reports may be a saw's.
 
 
 def is_large(working_map: WorkingMap) -> bool:
@@ -35,11 +35,20 @@ def worth_seeking_again(working_map: WorkingMap) -> Mask:
     return np.asarray((arrays["placement"] == NO_ROW) & ~is_far)
 
 
-def dilution(heard: Association, working_map: WorkingMap) -> float:
-    """Return how many times the usual sample is needed, where birds, rain or a camp make most reports."""
+def note_useful_shares(heard: Association, judged: Mask, working_map: WorkingMap) -> None:
+    """Learn which share of the reports is useful, for those of some placements that were heard enough."""
+    sent = np.bincount(heard.placements(working_map), minlength=len(judged))
     landmarks = (trusted := heard.trusted()).landmarks(working_map)
-    num_useful = spot_weights(landmarks, landmarks) @ trusted.sounds["support"]
-    return float(np.clip(_USEFUL_SHARE * len(heard.reports) / (num_useful + 1), 1.0, _MOST_DILUTION))
+    weights = spot_weights(landmarks, landmarks)[trusted.matches["sound"]]
+    useful = np.bincount(trusted.placements(working_map), weights, len(judged))
+    rows = np.flatnonzero(judged & (sent >= _LEAST_JUDGED_REPORTS))
+    working_map.restate_placements(rows, useful_share=(useful[rows] + _UNKNOWN_SHARE) / (sent[rows] + 1))
+
+
+def shares_round(rows: Ints, matched: Ints, sent: Ints, working_map: WorkingMap) -> Floats:
+    """Return the share of the reports that are matched round each of some placements of one frame."""
+    nearest = rows[_nearest(rows, working_map)]
+    return np.asarray(matched[nearest].sum(axis=1) / sent[nearest].sum(axis=1).clip(1))
 
 
 def with_square_ends(heard: Association) -> Association:
@@ -59,15 +68,34 @@ def with_square_ends(heard: Association) -> Association:
     return heard.part(~is_outside & ~np.isin(sound, sound[is_outside & (sound != NO_ROW)]))
 
 
-def newest_by_ground(reports: Table, working_map: WorkingMap, count: int) -> Table:
-    """Return the `REPORT` rows of placed arrays from the time in which their ground made so many for each."""
-    sent = np.bincount(reports["array"], minlength=1)
+def useful_sample(reports: Table, working_map: WorkingMap, num_useful: int) -> Table:
+    """Return the newest `REPORT` rows of placed arrays, with about so many useful ones for each."""
+    shares = working_map.placements["useful_share"][working_map.arrays["placement"]]
+    counts = num_useful / np.where(shares > 0, shares, _UNKNOWN_SHARE).clip(_LEAST_SHARE)
+    num_whole = SAMPLING.lesson_reports * np.count_nonzero(np.bincount(reports["array"]))
+    return newest_by_ground(reports, working_map, counts.astype(np.int64), num_whole)
+
+
+def newest_by_ground(
+    reports: Table, working_map: WorkingMap, counts: Ints | int, num_whole: int = 0
+) -> Table:
+    """Return the `REPORT` rows of placed arrays from the time in which their ground made so many for each.
+
+    `counts` is for all arrays, or by array. The last `num_whole` rows are returned in any case.
+    """
+    sent = np.bincount(reports["array"], minlength=len(working_map.arrays))
     if len(arrays := np.flatnonzero(sent)) < _NEIGHBOURS:
         return reports
-    xy_m = working_map.placements["position_m"][working_map.arrays["placement"][arrays], :2]
-    nearest = arrays[KDTree(xy_m).query(xy_m, _NEIGHBOURS)[1]]
-    oldest = np.flatnonzero(ranks(reports["array"][::-1])[::-1] == count)
+    nearest = arrays[_nearest(working_map.arrays["placement"][arrays], working_map)]
+    wanted = np.broadcast_to(counts, len(sent))[reports["array"]]
+    oldest = np.flatnonzero(ranks(reports["array"][::-1])[::-1] == wanted)
     first = np.zeros(len(sent))
     first[reports["array"][oldest]] = oldest
-    first[arrays] = np.quantile(first[nearest], _QUIET_QUANTILE, axis=1)
+    first[arrays] = np.quantile(first[nearest], _QUIET_QUANTILE, axis=1).clip(max=len(reports) - num_whole)
     return reports.compress(np.arange(len(reports)) >= first[reports["array"]])
+
+
+def _nearest(rows: Ints, working_map: WorkingMap) -> Ints:
+    """Return (rows, neighbours): indices of the nearest among some placements."""
+    xy_m = working_map.placements["position_m"][rows, :2]
+    return np.asarray(KDTree(xy_m).query(xy_m, range(1, min(_NEIGHBOURS, len(rows)) + 1))[1])

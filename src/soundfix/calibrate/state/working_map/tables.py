@@ -36,6 +36,7 @@ PLACED = extended(
     ("tie_lat_lon", "f8", 2),  # of a tie that agreed with its frame's others
     ("tie_sigma_m", "f8"),  # 0 without one
     ("inherited", "?"),  # from before a restart, and not yet outgrown by the evidence heard since
+    ("useful_share", "f8"),  # of its reports, by the linker or its last pass: see `sampling`. 0 if unknown
 )
 TRACKED = extended(
     CLOCK,
