@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.stage_options import SAMPLING
+from soundfix.calibrate.state.sampling import useful_sample
 from soundfix.model.calibration import ClockIndex, Reason
 from soundfix.simulator.truth import make_world
 from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
@@ -56,6 +57,16 @@ def test_a_large_map_is_linked_once_when_its_quiet_ground_has_heard_enough(large
     for drive in (even, uneven):
         assert len(drive.steps[0][1]) > 0.8 * 240
         assert np.abs(errors_m(drive.world, drive.epochs[0][1], scaled=True)).max() < 30
+
+
+def test_a_sample_has_nearly_all_reports_of_quiet_ground_and_few_of_busy_ground(large):
+    drive = Drive(*with_a_quiet_side(np.inf)).until(240)
+    working_map, reports = drive.calibrator._working_map, drive.calibrator._intake.reports
+    reports = reports[np.isin(reports["array"], arrays := calibrated(drive.last))]
+    sample = useful_sample(reports, working_map, SAMPLING.sharp_reports)
+    sent, kept = (np.bincount(each["array"])[arrays] for each in (reports, sample))
+    quiet, *_, busy = np.array_split((kept / sent)[np.argsort(sent)], 8)
+    assert np.median(quiet) > 0.95 and np.median(busy) < 0.4
 
 
 def test_a_map_that_rests_still_mends_a_reboot_and_a_step_and_learns_its_clutter(large):

@@ -35,6 +35,7 @@ from soundfix.calibrate.stage_options import STAGES, StageOptions
 from soundfix.calibrate.state.aliases import Aliases
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap, site_time_s
 from soundfix.calibrate.tracking.ages import Ages
@@ -212,6 +213,7 @@ class Calibrator:
             self._listen_s = self._due_s = now_s
         elif now_s < self._due_s:
             return Round(None, effort.spent_s, min(self._due_s - now_s, self._rounds.eager_pause_s))
+        had_passes = bool(self._reassociator.due) or self._refiner.busy
         # The last few seconds are heard twice, so rounds that only go on with a search do not listen.
         if (
             now_s >= self._listen_s
@@ -223,7 +225,12 @@ class Calibrator:
             steps += self._register_frames(now_s, effort)
             steps += self._adjust(now_s, effort)
         self._merge(effort)
-        self._register_arrays(now_s, effort)
+        # What a large map's passes have found is published before any more arrays are sought.
+        if (
+            not (had_passes and not self._reassociator.due and is_large(self._working_map))
+            or self._refiner.busy
+        ):
+            self._register_arrays(now_s, effort)
         self._filter(now_s, effort)
         self._reboots.judge(now_s - self._tracker.wait_s, effort)
         self._confirmation.restate()

@@ -77,6 +77,7 @@ class SamplingOptions(_Positive):
     whole_share: float = 0.92  # With this share of the arrays shown, it waits for the next.
     whole_pass_growth: float = 0.45
     search_growth: float = 0.2  # An array that was not found is sought again after this share more.
+    thorough_reports: int = 240  # It is sought upside down only after so many, since most may be false.
     ample_observations: int = 70  # A pass's sample gives each array fewer.
     solve_reports: int = 200  # A map that rests on no more than a pass's sample is solved after so many more.
     sharp_m: float = 0.5  # A map with more, or with placements this sharp, is solved only at leisure.

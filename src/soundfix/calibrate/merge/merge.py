@@ -53,6 +53,7 @@ _SEED_SHARE = 0.3
 # After its very first pass a seam costs only one more, so the second share will do.
 _URGENT_GUEST_SHARE = 0.3
 _EARLY_GUEST_SHARE = 0.08
+_POCKET_ARRAYS = 100  # A smaller guest is all rim, so one pass of a large map closes its seam.
 
 
 class _Try(NamedTuple):
@@ -262,7 +263,9 @@ class Merger:
         rows = rows[away_m < away_m.min() + _SEAM_HALF_RANGES * working_map.half_range_m]
         sigmas_m = np.zeros(len(working_map.placements))
         sigmas_m[rows] = np.hypot(found.sigmas_m(working_map.placements["position_m"][rows]), _BENT_RIM_M)
-        working_map.call_for_passes(host, NEW_FRAME_PASSES, rows)
+        is_pocket = is_large(working_map) and len(working_map.members(frame)) < _POCKET_ARRAYS
+        num_passes = max(working_map.frame_states[host].passes_due, 1) if is_pocket else NEW_FRAME_PASSES
+        working_map.call_for_passes(host, num_passes, rows)
         sigmas_s = sigmas_m[working_map.clocks["placement"]] / working_map.speed_mps(host) / 2
         sigmas_s += working_map.clocks["offset_sigma_s"]
         sigmas_m += working_map.placements["position_sigma_m"]

@@ -17,7 +17,7 @@ from soundfix.calibrate.stage_options import SAMPLING, STAGES, SearchOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import is_large, worth_seeking_again
+from soundfix.calibrate.state.sampling import is_large, useful_sample, worth_seeking_again
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.arrays import Floats, Ints, Table
@@ -104,8 +104,9 @@ class Registrar:
                 self._next_array = array + 1
         if (arrays["placement"][due] == NO_ROW).all():
             stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
+            least = SAMPLING.thorough_reports if is_large(working_map) else _THOROUGH_REPORTS
             for array in due.tolist():
-                wanted = max(_THOROUGH_REPORTS, 2 * self._thorough_at.get(array, 0))
+                wanted = max(least, 2 * self._thorough_at.get(array, 0))
                 if effort.spent_s < stop_s and sent[array] >= wanted:
                     self._thorough_at[array] = int(sent[array])
                     self._seek(array, resector, frames, thorough=True)
@@ -139,6 +140,8 @@ class Registrar:
             return
         first_id = self._intake.first_id_after(float(evidence.landmarks["time_s"][0]))
         reports = self._intake.of(working_map.arrays_near(newcomers, reach_m), first_id)
+        if is_large(working_map):
+            reports = useful_sample(reports, working_map, SAMPLING.sharp_reports)
         found = Association.of(reports, working_map, effort).trusted().landmarks(working_map)
         found = found[found["time_s"] < evidence.landmarks["time_s"][-1]]
         gap, known = KDTree(_keys(evidence.landmarks)).query(_keys(found), distance_upper_bound=1.0)
