@@ -72,7 +72,7 @@ def useful_sample(reports: Table, working_map: WorkingMap, num_useful: int) -> T
     """Return the newest `REPORT` rows of placed arrays, with about so many useful ones for each."""
     shares = working_map.placements["useful_share"][working_map.arrays["placement"]]
     counts = num_useful / np.where(shares > 0, shares, _UNKNOWN_SHARE).clip(_LEAST_SHARE)
-    num_whole = SAMPLING.lesson_reports * np.count_nonzero(np.bincount(reports["array"]))
+    num_whole = SAMPLING.lesson_reports * int(np.count_nonzero(np.bincount(reports["array"])))
     return newest_by_ground(reports, working_map, counts.astype(np.int64), num_whole)
 
 
