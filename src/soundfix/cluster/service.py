@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -83,6 +84,7 @@ class Service(SendersDesk, HistoryDesk):
         metrics = Metrics()
         self.registry, self.crashes = metrics.registry, metrics.crashes
         """This node's metrics, to which others may add, and `Metrics.crashes`."""
+        self._pauses = metrics.pause
         if not archive_path.exists():
             create_archive(archive_path)
         with contextlib.ExitStack() as files:
@@ -318,7 +320,10 @@ class Service(SendersDesk, HistoryDesk):
     async def _watch_readiness(self) -> NoReturn:
         shorten_pauses()
         while True:
+            due_s = math.inf if self.rest.is_resting else time.monotonic() + _LOOK_EVERY_S
             await self.rest.sleep(_LOOK_EVERY_S)
+            if due_s < math.inf:
+                self._pauses.observe(max(time.monotonic() - due_s, 0.0))
             ready = self._presence.current and self._core.has_run and not self._archiver.failure
             if ready and not self.ready:
                 try:

@@ -63,6 +63,7 @@ class Metrics:
         self.commit = self._wait("commit", "From the core's lines to their being durable")
         self.delivery = self._wait("delivery", "From a line's `published` to this node's streams")
         self.archive = self._wait("archive", "One write to the archive, which no ranger waits for")
+        self.pause = self._wait("pause", "How late the event loop was for a timer")
         self.calibration = Histogram(
             "soundfix_calibration_seconds",
             "One round of the calibrator",
