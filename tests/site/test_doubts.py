@@ -75,6 +75,13 @@ def test_nor_is_a_located_bang_that_many_detectors_do_not_call_a_shot(count, oth
     assert doubts(played(bang, shots(120.0), calibration=QUIET, until_s=150)) == [None, None]
 
 
+def test_nor_is_a_busy_spell_with_its_echoes():
+    bangs = shots(*np.arange(60.0, 63.0, 0.5), count=30, kind=OTHER_KIND)
+    echoes = strays(12.0, 60, 65)
+    echoes["kind"], echoes["doa"] = OTHER_KIND, (1.0, 0.0, 0.0)
+    assert doubts(played(bangs, echoes, shots(120.0), until_s=150))[-1] is None
+
+
 def test_a_new_leader_knows_of_the_storm():
     stage = played(clap(60.0), shots(150.0, 700.0), until_s=80)
     stage.restart()

@@ -197,7 +197,7 @@ class Leader:
         if ground.continues(covered) or np.array_equal(own, ground.owns(arrays)):
             self._plan_number = ground.assignment.plan
         gained, head = own & ~was_own, self._history.head()
-        self._feed_writer.doubts.has_gap |= bool(gained.any())
+        self._feed_writer.doubts.has_gap |= bool((own != was_own).any())
         for some, checkpoint in last_checkpoints(head.checkpoints, ground, np.flatnonzero(gained[:-1])):
             self.backfill.owe(some, checkpoint.done_report_id if checkpoint else 0, next_report_id)
             if checkpoint:
@@ -241,7 +241,7 @@ class Leader:
         """Say that the live locator has skipped some reports. Its open tracks go to the backfill."""
         self.backfill.owe(self._own_arrays(), self._progress[0][1], next_report_id)
         # It will take the gap for silence and withdraw those tracks, whose events must stand.
-        self._live_arbiter = self._new_arbiter()
+        self._live_arbiter, self._feed_writer.doubts.has_gap = self._new_arbiter(), True
 
     def hand_over(self) -> None:
         """Have the next chores make a checkpoint that leaves the open tracks to the next owners' locators."""

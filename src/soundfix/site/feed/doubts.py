@@ -4,6 +4,9 @@ To lose a shot is worse than to publish thunder, so a doubt never keeps a line b
 doubt, and gets the first that applies. See journal/what-else-a-line-may-be.md.
 """
 
+from collections.abc import Iterable
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +18,7 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.incidents import ALERT_KINDS, agree
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.feed.storms import RUMBLE_S, Bang, Storms
+from soundfix.site.feed.storms import RUMBLE_S, Bang, Peal, Storms
 from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
@@ -33,12 +36,14 @@ _STRAY_COSINE = 0.7  # A noisy direction is within 45° of the others from its s
 
 
 class Later(NamedTuple):
-    """A doubt on the lines of a span of time, or on one of their events."""
+    """A doubt on the lines of a span of time that some arrays heard, or on one of its events."""
 
     may_be: MayBe
     since_s: float
     until_s: float
     event: str | None = None
+    arrays: frozenset[int] = frozenset()
+    """By the site's numbers."""
 
 
 def is_weak(bang: Proposal) -> bool:
@@ -53,7 +58,7 @@ class Doubts:
         self._published, self._labels = published, labels
         self.storms = Storms()
         self.has_gap = True
-        """Whether the `storms` have missed some arrays' reports until now. The leader sets it."""
+        """Whether the `storms` have just gained or lost arrays, or been skipped. The leader sets it."""
         self._images: list[Location] = []
         """Lines that were published before the shots whose echoes they may be."""
 
@@ -103,9 +108,9 @@ class Doubts:
         if self.has_gap:
             self.storms.begin(now_s)
         images, self._images, self.has_gap = self._images, [], False
-        peals_s = sorted({peal.time_s for peal in self.storms.advance(now_s, epoch, self._bangs)})
+        peals = groupby(sorted(self.storms.advance(now_s, epoch, self._bangs)), attrgetter("time_s"))
         return [
-            *(Later(MayBe.THUNDER, at_s - RUMBLE_S, min(at_s + 2 * RUMBLE_S, now_s)) for at_s in peals_s),
+            *(self._of_peals(at_s, together, now_s) for at_s, together in peals),
             *(Later(MayBe.ECHO, line.time or 0.0, line.time or 0.0, line.event) for line in images),
         ]
 
@@ -117,9 +122,18 @@ class Doubts:
             each
             for each in self._published.between(later.since_s, later.until_s)
             if each.location.kind in ALERT_KINDS and each.location.may_be not in (later.may_be, MayBe.THUNDER)
+            if (each.location.event == later.event if later.event else self._is_bang_of(each, later))
             if self._may_revise(each, epoch)
-            if (each.location.event == later.event if later.event else self._may_be_thunder(each))
         ]
+
+    def _of_peals(self, time_s: float, peals: Iterable[Peal], now_s: float) -> Later:
+        arrays = frozenset(self._labels.ground.in_site(self.storms.arrays_of(peals)).tolist())
+        return Later(MayBe.THUNDER, time_s - RUMBLE_S, min(time_s + 2 * RUMBLE_S, now_s), arrays=arrays)
+
+    def _is_bang_of(self, line: Revision, later: Later) -> bool:
+        if line.location.sort or (line.location.time or 0.0) <= later.since_s:
+            return False
+        return not later.arrays.isdisjoint(line.arrays or self._labels.arrays(line.report_ids).tolist())
 
     def _bangs(self, since_s: float, until_s: float) -> list[Bang]:
         """Return the located ones of a span that are not themselves taken for thunder."""

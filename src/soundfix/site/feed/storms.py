@@ -7,14 +7,16 @@ See journal/what-else-a-line-may-be.md.
 """
 
 import bisect
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, islice
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from cachetools import LRUCache
 
 from soundfix.locate.proposal import Proposal, Sort
-from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.location import Ellipse
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND, HEARTBEAT_KIND
 from soundfix.model.tables import joined
@@ -32,6 +34,8 @@ _LEAST_HEARERS, _LEAST_SHARE, _LEAST_RISE = 6, 0.25, 4.0
 _MOST_PEALS = 5000  # The backfill may come to a storm weeks later.
 # A far front can pass for a bang that is vague, or that lies beyond its nearest hearer by more than this.
 _AMONG_M = 300.0
+_MOST_BANGS = 3  # With more located ones in a step, the ground is busy, and what they leave is their echoes.
+_KEPT_SPANS = 8
 _SPEED_MPS = 340.0
 _ONSET_S = 0.2  # A bang's own report comes within this of its arrival, besides what its ellipse allows.
 
@@ -82,6 +86,8 @@ class Storms:
         """In order of time."""
         self._arrays: dict[Peal, Ints] = {}
         """Those of each peal's cell."""
+        self._stormy = LRUCache[tuple[int, int, bool], set[int]](_KEPT_SPANS)
+        """Those of some runs of the peals, which one line after another asks for."""
         self.going_on: list[PastPeal] = []
         """The last peals of each cell whose storm is not over."""
 
@@ -98,7 +104,7 @@ class Storms:
         self._note_going_on(max((each.time_s for each in peals), default=self._step * _STEP_S))
 
     def begin(self, since_s: float) -> None:
-        """Say that it has missed some arrays' reports until this time. They would seem to wake at once."""
+        """Say that it hears other arrays from this time. They would seem to wake or fall silent at once."""
         self._since_step = since_s // _STEP_S + 1
 
     def hear(self, reports: Table) -> None:
@@ -127,11 +133,18 @@ class Storms:
     def may_be_thunder(self, time_s: float, arrays: Callable[[], Ints], *, is_named: bool) -> bool:
         """Return whether these arrays heard a bang in a storm. One that `is_named` is a shot or a saw."""
         first = bisect.bisect(self._peals, (time_s - _STORM_S,))
-        near = self._peals[first : bisect.bisect(self._peals, (time_s + RUMBLE_S,))]
-        near = [peal for peal in near if is_named or peal.is_from_sky]
-        return bool(near and np.isin(arrays(), np.concatenate([self._arrays[each] for each in near])).any())
+        span = first, bisect.bisect(self._peals, (time_s + RUMBLE_S,)), is_named
+        if span not in self._stormy:
+            near = (peal for peal in self._peals[first : span[1]] if is_named or peal.is_from_sky)
+            self._stormy[span] = {array for peal in near for array in self._arrays[peal].tolist()}
+        return bool(self._stormy[span]) and not self._stormy[span].isdisjoint(arrays().tolist())
+
+    def arrays_of(self, peals: Iterable[Peal]) -> Ints:
+        """Return the arrays in the cells of some peals."""
+        return np.concatenate([self._arrays[peal] for peal in peals])
 
     def _add(self, peal: Peal, arrays: Ints) -> None:
+        self._stormy.clear()
         if peal not in self._arrays:
             self._arrays[peal] = arrays
             bisect.insort(self._peals, peal)
@@ -183,8 +196,10 @@ class Storms:
     def _is_unexplained(self, step: int, arrays: Ints, epoch: Epoch, bangs: Bangs) -> bool:
         """Return whether a cell has signs enough for a peal, besides those of located bangs."""
         signs = self._signs[step].compress(np.isin(self._signs[step]["array"], arrays))
-        is_explained = _are_explained(signs, bangs((step - 1) * _STEP_S, (step + 1) * _STEP_S), epoch)
-        return bool(len(np.unique(signs["array"][~is_explained])) >= _least_hearers(len(arrays)))
+        near = bangs((step - 1) * _STEP_S, (step + 1) * _STEP_S)
+        explained = list(islice(_explained(signs, near, epoch), _MOST_BANGS + 1))
+        left = np.delete(signs["array"], list(chain(*explained)))
+        return len(explained) <= _MOST_BANGS and bool(len(np.unique(left)) >= _least_hearers(len(arrays)))
 
 
 def bangs_of(proposals: list[Proposal], solved: Epoch) -> list[Bang]:
@@ -201,19 +216,22 @@ def _least_hearers(num_arrays: Ints | int) -> Floats:
     return np.asarray(np.maximum(_LEAST_SHARE * num_arrays, _LEAST_HEARERS))
 
 
-def _are_explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Mask:
-    """Return which signs came just when a bang among their arrays reached them. A rumble lasts longer."""
-    explained, rows = np.zeros(len(signs), np.bool_), np.flatnonzero(np.isin(signs["array"], epoch.placed))
+def _explained(signs: Table, bangs: Iterable[Bang], epoch: Epoch) -> Iterator[Ints]:
+    """Yield, for each bang among their arrays, the signs that came just as it did. A rumble lasts longer."""
+    rows = np.flatnonzero(np.isin(signs["array"], epoch.placed))
     calibration = epoch.calibration
     places = calibration.placements.take(calibration.arrays["placement"][signs["array"][rows]])
     frames = np.array([frame.name for frame in epoch.region_frames])[places["region"]]
-    for bang in bangs:
+    (west_m, south_m), (east_m, north_m) = (
+        places["position_m"][:, :2].min(axis=0, initial=np.inf) - _AMONG_M,
+        places["position_m"][:, :2].max(axis=0, initial=-np.inf) + _AMONG_M,
+    )
+    for bang in (each for each in bangs if west_m < each.x_m < east_m and south_m < each.y_m < north_m):
         range_m = np.hypot(*(places["position_m"][:, :2] - (bang.x_m, bang.y_m)).T)
         late_s = signs["time_s"][rows] - bang.time_s - range_m / _SPEED_MPS
         fits = (frames == bang.frame) & (np.abs(late_s) < _ONSET_S + bang.semi_major_m / _SPEED_MPS)
         if max(range_m[fits].min(initial=np.inf), bang.semi_major_m) < _AMONG_M:
-            explained[rows[fits]] = True
-    return explained
+            yield rows[fits]
 
 
 def _signs_of(reports: Table, epoch: Epoch) -> Table:
