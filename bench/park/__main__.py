@@ -54,6 +54,7 @@ def parse_arguments():
     here.add_argument("--clients", type=int, default=2000)
     here.add_argument("--lead", type=float, default=25.0, help="seconds from the nodes' start to the world's")
     here.add_argument("--lose-at", type=float, help="seconds until a node is lost for good")
+    here.add_argument("--outage", choices=("stall", "cut"), help="at --lose-at, of every node, for 20 s")
     here.add_argument("--victim", choices=local.VICTIMS, default="leader")
     here.add_argument("--cache", type=Path, help="start with the true calibration, which is kept here")
     sampling = commands.add_parser("usage", help="note a node's CPU and memory until it ends")

@@ -11,6 +11,7 @@ import tempfile
 import time
 from itertools import cycle, islice, pairwise
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 from bench.broker import running_broker
 from bench.live import SOUNDFIX, Cluster
@@ -19,6 +20,7 @@ from soundfix.client import Client
 from soundfix.cluster.ports import Ports
 
 BENCH = (sys.executable, "-m", "bench.park")
+OUTAGE_S = 20.0
 WARM_UP_S = 20.0  # left out of the cost of a report
 # By the line of its metrics that shows it. The gatherer is the node whose etcd member leads.
 VICTIMS = {"leader": b"leading 1", "follower": b"leading 0", "gatherer": b"gathering 1"}
@@ -75,11 +77,15 @@ def run(options, scenario):
                 settings.write(
                     f'[[mqtt]]\nname="radio"\nserver="chirpstack"\nhost="127.0.0.1"\nport={port}\ntls=false\n'
                 )
+
+        def start_node(node):
+            node["process"] = start(*node["command"], log=f"{node['name']}.log", cores=node["cores"])
+            start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
+
         dealt = cycle(allowed)
         for node in cluster.nodes:
-            cores = list(islice(dealt, options.cores)) or allowed
-            node["process"] = start(*node["command"], log=f"{node['name']}.log", cores=cores)
-            start(*BENCH, "usage", node["process"].pid, folder / f"{node['name']}.usage")
+            node["cores"] = list(islice(dealt, options.cores)) or allowed
+            start_node(node)
         for shard in range(options.players):
             sharing = [f"--shard={shard}/{options.players}", "--to", *urls]
             traffic = "--uneven" if scenario.uneven else "--even"
@@ -105,7 +111,12 @@ def run(options, scenario):
         for after_s in (WARM_UP_S, options.lose_at or options.duration):
             time.sleep(max(start_s + after_s - time.time(), 0))
             scraped.append([metrics_of(node, cluster.tokens["admin"]) for node in cluster.nodes])
-        if options.lose_at:
+        if options.outage:
+            interrupt(cluster, options.outage, start_node)
+            print(
+                f"{time.time() - start_s:.1f} s: all nodes are ready after the {options.outage}", flush=True
+            )
+        elif options.lose_at:
             sign = b"\nsoundfix_" + VICTIMS[options.victim]
             victim = next(node for node, text in zip(cluster.nodes, scraped[-1], strict=True) if sign in text)
             print(f"{time.time() - start_s:.1f} s: losing the {options.victim} {victim['name']}", flush=True)
@@ -128,6 +139,20 @@ def run(options, scenario):
     players = [line for line in (folder / "players.log").read_text().splitlines() if line.startswith("{")]
     rate = sum(json.loads(line)["reports"] for line in players) / options.duration
     usage.account(paths, start_s + WARM_UP_S, end_s, rate)
+
+
+def interrupt(cluster, outage, start_node):
+    """Stall or kill every node, and return once all are ready again."""
+    for node in cluster.nodes:
+        os.killpg(node["process"].pid, signal.SIGSTOP if outage == "stall" else signal.SIGKILL)
+    time.sleep(OUTAGE_S)
+    for node in cluster.nodes:
+        os.killpg(node["process"].pid, signal.SIGCONT) if outage == "stall" else start_node(node)
+    for node in cluster.nodes:
+        while True:
+            with contextlib.suppress(OSError), urlopen(f"{node['url']}/readyz"):
+                break
+            time.sleep(0.1)
 
 
 def metrics_of(node, token):
