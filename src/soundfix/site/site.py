@@ -263,6 +263,7 @@ class Site:
         self._follow_leader()
         self._witnessed(self._tracks.follow() if self._tracks.told else self._tracks.step(self._heard_s))
         self._tracks.told = None
+        self._lateness.judge_afresh()
         jobs = Jobs(self._history, self._executor, self._workers, self._epoch)
         self._leader = Leader(
             self._roster, self.ground, jobs, self._labels, self._spans, self._published, self._tracks

@@ -59,6 +59,7 @@ def warm_up() -> None:
     incidents.sweep()
     spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
     time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)
+    spans.observe(reports)
     Labels(Roster(), MemoryHistory(reports)).reports([])
     reachability = Reachability()
     reachability.hear(reports)

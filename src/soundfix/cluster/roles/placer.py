@@ -35,6 +35,7 @@ from soundfix.store.state import NOBODY
 
 _LOOK_EVERY_S = 0.25
 _MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.
+_HEARD_WITHIN_S = 1.0  # A term may begin just after a stall, before the other nodes have beaten again.
 _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
 # A node whose core is not ready for a part in this long gives way to another, and is passed over for as long.
 _READY_WITHIN_S = 60.0
@@ -58,6 +59,8 @@ class Placer:
     async def work(self, tenure: Tenure) -> NoReturn:
         """Place seats for one term as leader."""
         state, peers = self._state, self._presence.peers
+        if state.placing:
+            await asyncio.sleep(_HEARD_WITHIN_S)
         while any(
             peers.is_awaited(node, time.monotonic()) for nodes in state.placing.values() for node in nodes
         ):

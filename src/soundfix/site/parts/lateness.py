@@ -33,6 +33,10 @@ class Lateness:
         """Return whether sounds that it has lately skipped may still be missing from the feed."""
         return now_s < self._skipped_s + _MARKED_S
 
+    def judge_afresh(self) -> None:
+        """Say that the core begins to lead. Its pace as a standby says nothing of that."""
+        self._is_skipping, self._look = False, None
+
     def must_skip(self, now_s: float, received_s: float) -> bool:
         """Return whether to skip the next reports, of which the first was received at this time."""
         lag_s = now_s - received_s
