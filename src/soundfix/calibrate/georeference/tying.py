@@ -7,7 +7,7 @@ Names are never reused, since a new one is numbered above all that were publishe
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, lru_cache
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -70,8 +70,16 @@ class _Shape(NamedTuple):
     known: bytes
     distortion: Distortion
     patches: Ints
-    unfolded_m2: Callable[[float], Floats]
-    """Of a `shift_share`."""
+    unfold: Callable[[float], Floats]
+    unfolded: dict[float, Floats]
+    """By `shift_share`. A calibrator saves its progress by pickle, which takes no `lru_cache`."""
+
+    def unfolded_m2(self, share: float) -> Floats:
+        if share not in self.unfolded:
+            if len(self.unfolded) == _KEPT_SHARES:
+                del self.unfolded[next(iter(self.unfolded))]
+            self.unfolded[share] = self.unfold(share)
+        return self.unfolded[share]
 
 
 class Tying:
@@ -144,8 +152,7 @@ class Tying:
         if frame in self._shapes and self._shapes[frame].known == known:
             return self._shapes[frame]
         slope = measure_ground(own["position_m"])[0]
-        unfolded = lru_cache(maxsize=_KEPT_SHARES)(lambda share: unfolded_m2(own, slope, share))
-        return _Shape(known, possible_distortion(own), patches_of(own), unfolded)
+        return _Shape(known, possible_distortion(own), patches_of(own), partial(unfolded_m2, own, slope), {})
 
     def _scale_sigmas(self) -> Floats:
         """Return each frame's relative error of scale against the Earth, before ties."""
