@@ -5,7 +5,7 @@ import numpy as np
 from soundfix.calibrate.estimator.estimated_map import EstimatedMap
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.effort import Effort
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import Calibration, State
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, heading_errors_rad
 from tests.support.calibrate.woods import HOUR_S, Woods
@@ -37,3 +37,10 @@ def test_a_peak_teaches_every_heading_in_short_rounds_that_grow_rare():
     assert max(map(woods.error_m, ALL)) < 10 and not woods.last.rejected_ties
     assert efforts_s.max() < 2 and efforts_s[120:].sum() < 0.05 * 120
     assert 0.4 < woods.last.noise.sounds_hz_per_km2 * 2.7 / _PEAK_HZ * (2 * HOUR_S + 240) / 240 < 2.5
+
+
+def test_a_tie_that_is_a_blunder_is_set_aside_and_no_other():
+    wrong = min(ALL, key=lambda array: abs(Woods(2).places[array]))
+    woods = Woods(2, wrong_m={wrong: 300j})
+    busy(woods, 90)
+    assert np.flatnonzero(woods.last.arrays["state"] == State.SUSPECT).tolist() == [wrong]

@@ -22,7 +22,7 @@ from soundfix.calibrate.estimator.belief import (
     Sound,
 )
 from soundfix.calibrate.estimator.detections import Window
-from soundfix.calibrate.estimator.laws import VAGUE_FADE, bearing_ratio, detection
+from soundfix.calibrate.estimator.laws import VAGUE_FADE, bearing_ratio, detection, wrapped
 from soundfix.calibrate.estimator.options import CrowdOptions
 from soundfix.calibrate.estimator.rivals import rival_log_odds
 from soundfix.calibrate.estimator.search import expected_speed_mps
@@ -33,7 +33,7 @@ from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, UNKNOWN_HEADING_RAD, Calibration
 from soundfix.model.noise import Noise
 from soundfix.model.report import CHAINSAW_KIND, REPORT
-from soundfix.model.tables import equal_pairs, recast, widened
+from soundfix.model.tables import equal_pairs, find_rows, recast, widened
 
 _ARRAY = np.dtype(
     [
@@ -50,7 +50,7 @@ _ARRAY = np.dtype(
 _FIRST_SIGMAS = (0.04, 0.1)  # of a time and an azimuth, with which they enter the first fit
 _FIRST_CHANCE = 0.9
 _RATES = ("clutter_hz", "forerunner_hz", "sounds_hz_per_km2")
-_AGREEING_RATIO = 2.0
+_GATE_SIGMAS = 3.0
 _SAME_SOUND_S = 0.1  # Lessons overlap, and two date one sound within this.
 
 
@@ -90,7 +90,7 @@ class Crowds:
         After a silence all reports are surprising, so a search would take a crowd's for one sound's.
         """
         stirred_s = float(self._of(arrays)["stirred_s"].max(initial=0.0))
-        return now_s < min(stirred_s, time_s + self._options.before_s) + self._options.before_s
+        return now_s < min(stirred_s, time_s + self._options.waiting_s) + self._options.waiting_s
 
     def hear(
         self, patch: Belief, window: Window, told_speed_mps: float, effort: Effort
@@ -114,6 +114,7 @@ class Crowds:
         best = _best_of_each_spot(heard.sounds, is_sure & (heard.sounds["kind"] != CHAINSAW_KIND), options)
         self._count_absences(patch, window, heard, np.flatnonzero(is_sure))
         self._note(heard, now_s)
+        self._arrays[["untried_s", "retry_s", "stirred_s"]][np.union1d(arrays, window.listening)] = 0.0
         self.lessons.append(lesson)
         spread_m2 = np.linalg.det(np.cov(heard.sounds["position_m"][:, :2].T)) ** 0.5
         log_rate = math.log(len(heard.sounds) / (np.ptp(window.rows["time_s"]) * 2 * math.tau * spread_m2))
@@ -166,8 +167,17 @@ class Crowds:
         own, places_m = self._of(arrays), patch.placements["state"][placements, :2]
         # An array that misses for a wrong heading or lag is not away, so it must first be tried without.
         is_proven = self._are_proven(patch.placements[placements], "num_direct")
+        # Matches by chance do not agree on a heading.
+        sounds, at = heard.matches["sound"], find_rows(arrays, heard.reports["array"])
+        matched = np.flatnonzero((sounds != NO_ROW) & (at != NO_ROW))
+        paths_m = heard.sounds["position_m"][sounds[matched], :2] - places_m[at[matched]]
+        headings_rad = _headings_rad(paths_m, window.rows["azimuth_rad"][matched])
+        agreeing = np.full(len(sounds), NO_ROW)
+        agreeing[matched] = np.where(
+            _disagree(headings_rad, _modes_rad(at[matched], headings_rad)), NO_ROW, sounds[matched]
+        )
         for row in rows.tolist():
-            is_own, sound = heard.matches["sound"] == row, heard.sounds[row]
+            is_own, sound = agreeing == row, heard.sounds[row]
             ranges_m = np.linalg.norm(places_m - sound["position_m"][:2], axis=1)
             is_hearer = np.isin(arrays, heard.reports["array"][is_own])
             if is_hearer.sum() < options.fewest_hearers or not _is_whole(times_s[is_own], window):
@@ -189,7 +199,6 @@ class Crowds:
         own["from_s"] = np.where(own["from_s"] > 0, own["from_s"], now_s)
         rest_s = options.rest_share * (now_s - np.median(own["from_s"]))
         own["until_s"] = now_s + np.clip(rest_s, *options.rests_s)
-        own[["untried_s", "retry_s", "stirred_s"]] = 0.0
         is_stray = (matches["sound"] == NO_ROW) & ~matches["lasting"] & ~matches["echo"]
         own["yields"] = is_stray.mean(), len(heard.sounds) / len(heard.reports)
         self._arrays[arrays] = own
@@ -202,14 +211,13 @@ def aim(patch: Belief, sounds: list[Sound]) -> None:
     counts = [len(sound.candidates) for sound in sounds]
     paths_m = np.repeat([sound.state[:2] for sound in sounds], counts, axis=0) - placements["state"][rows, :2]
     azimuths_rad = np.concatenate([sound.candidates["azimuth_rad"] for sound in sounds])
-    headings_rad = np.arctan2(paths_m[:, 1], paths_m[:, 0]) - azimuths_rad
-    variance, (one, other) = 2 * _FIRST_SIGMAS[AZIMUTH] ** 2, equal_pairs(rows, rows)
-    ratios = np.nan_to_num(bearing_ratio(headings_rad[one] - headings_rad[other], variance))
-    order = np.argsort(np.bincount(one, ratios))
-    is_free = (placements["num_aimed"] == 0) & np.isnan(placements["compass_rad"])
-    order = order[is_free[rows[order]] & ~np.isnan(headings_rad[order])]
-    placements["state"][rows[order], HEADING] = headings_rad[order]
-    agrees = bearing_ratio(headings_rad - placements["state"][rows, HEADING], variance) > _AGREEING_RATIO
+    headings_rad = _headings_rad(paths_m, azimuths_rad)
+    modes_rad = _modes_rad(rows, headings_rad)
+    is_free = ((placements["num_aimed"] == 0) & np.isnan(placements["compass_rad"]))[rows] & ~np.isnan(
+        modes_rad
+    )
+    placements["state"][rows[is_free], HEADING] = modes_rad[is_free]
+    agrees = ~_disagree(headings_rad, placements["state"][rows, HEADING])
     for sound, own in zip(sounds, np.split(agrees, np.cumsum(counts)[:-1]), strict=True):
         sound.candidates["weight"][:, AZIMUTH] = own * _FIRST_SIGMAS[AZIMUTH] ** -2
 
@@ -222,6 +230,24 @@ def set_aside(patch: Belief, arrays: Ints, time_s: float) -> None:
         heard = (each for each in patch.sounds if not each.is_sampled and array in each.direct["array"])
         last_s = max((each.last_s + patch.options.faults.ahead_s for each in heard), default=-math.inf)
         placements["until_s"][row] = max(from_s, min(last_s, time_s))
+
+
+def _headings_rad(paths_m: Floats, azimuths_rad: Floats) -> Floats:
+    return np.asarray(np.arctan2(paths_m[:, 1], paths_m[:, 0]) - azimuths_rad)
+
+
+def _modes_rad(owners: Ints, headings_rad: Floats) -> Floats:
+    """Return, for each heading, the one of its owner's that most of them agree with."""
+    one, other = equal_pairs(owners, owners)
+    ratios = bearing_ratio(headings_rad[one] - headings_rad[other], _FIRST_SIGMAS[AZIMUTH] ** 2)
+    order = np.argsort(np.bincount(one, np.nan_to_num(ratios), len(owners)))
+    modes_rad = np.full(int(owners.max(initial=0)) + 1, np.nan)
+    modes_rad[owners[order]] = headings_rad[order]
+    return modes_rad[owners]
+
+
+def _disagree(headings_rad: Floats, others_rad: Floats) -> Mask:
+    return np.asarray(np.abs(wrapped(headings_rad - others_rad)) > _GATE_SIGMAS * _FIRST_SIGMAS[AZIMUTH])
 
 
 def _is_whole(heard_s: Floats, window: Window) -> bool:

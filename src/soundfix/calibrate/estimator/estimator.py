@@ -177,7 +177,8 @@ class Estimator:
     ) -> list[Sound] | None:
         """Return some sounds of about this span if the patch is crowded then, or else None."""
         options = self.belief.options
-        from_s, until_s = span_s[0] - options.crowds.before_s, span_s[1] + options.search.latest_s
+        until_s = min(now_s, span_s[1] + options.crowds.span_s)
+        from_s = min(span_s[0], until_s - options.crowds.span_s)
         count = int(np.isin(self.detections.between(from_s, until_s)["array"], patch.arrays).sum())
         if not self.crowds.may_hold(patch.arrays, count, now_s):
             return None

@@ -352,8 +352,10 @@ class GroupOptions:
 class CrowdOptions:
     """Ground where sounds overlap, and the lessons that are taken from it."""
 
-    before_s: float = 8.0
-    """A lesson begins so long before the reports that call for it."""
+    span_s: float = 13.0
+    """Of a lesson."""
+    waiting_s: float = 8.0
+    """Many reports wait so long for a trial to show that they are a crowd's."""
     fewest_reports: int = 60
     fewest_sounds: int = 4
     fewest_hearers: int = 6
