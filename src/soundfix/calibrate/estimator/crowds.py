@@ -115,7 +115,8 @@ class Crowds:
         self._count_absences(patch, window, heard, np.flatnonzero(is_sure))
         self._note(heard, now_s)
         self._arrays[["untried_s", "retry_s", "stirred_s"]][np.union1d(arrays, window.listening)] = 0.0
-        self.lessons.append(lesson)
+        # The first few sounds that a vague map finds are the loudest, and would teach wrong laws.
+        self.lessons += [lesson] * (len(heard.sounds) >= options.teaching_sounds)
         spread_m2 = np.linalg.det(np.cov(heard.sounds["position_m"][:, :2].T)) ** 0.5
         log_rate = math.log(len(heard.sounds) / (np.ptp(window.rows["time_s"]) * 2 * math.tau * spread_m2))
         found = (_sound(patch, window, heard, row, told_speed_mps) for row in best)

@@ -7,9 +7,9 @@ import numpy as np
 from scipy.special import softmax
 
 from soundfix.calibrate.estimator.association import Association
-from soundfix.calibrate.estimator.belief import AZIMUTH, TERMS, TIME, Belief, Sound
+from soundfix.calibrate.estimator.belief import AZIMUTH, HEADING, TERMS, TILT_X, TIME, Belief, Sound
 from soundfix.calibrate.estimator.cavities import Cavities, leave_out, reweigh
-from soundfix.calibrate.estimator.gaussians import inverse
+from soundfix.calibrate.estimator.gaussians import inverse_by_parts
 from soundfix.calibrate.estimator.laws import heavy_tailed
 from soundfix.calibrate.estimator.observations import Linearised, Observations
 from soundfix.calibrate.estimator.priors import Prior
@@ -40,11 +40,14 @@ def solve(patch: Belief, receipts: Receipts, schedule: Sequence[Sequence[Sound]]
     prior = Prior(patch, observations.num_clock_terms)
     blocks = np.vstack([patch.placements["state"], *(sound.state for sound in patch.sounds)])
     state = np.append(blocks, np.zeros(observations.num_clock_terms))
+    # An array's angles, and a clock's terms, bear only on its own reports.
+    angles = TERMS * np.arange(len(patch.placements))[:, None] + np.arange(TILT_X, HEADING + 1)
+    triples = np.vstack([angles, np.arange(blocks.size, len(state)).reshape(-1, 3)])
     for sounds in schedule:
         linearised = observations.linearised(state)
         information, gradient = prior.information.copy(), prior.gradient(state)
         observations.add_to(information, gradient, linearised)
-        covariance = inverse(information)
+        covariance = inverse_by_parts(information, triples)
         step = covariance @ gradient
         # Reports are judged before the slopes change, so that taking one out again is exact.
         residuals = linearised.residuals - np.matvec(linearised.slopes, step[observations.index])
@@ -61,7 +64,7 @@ def solve(patch: Belief, receipts: Receipts, schedule: Sequence[Sequence[Sound]]
         patch.placements["state"] = blocks[: len(patch.placements)]
         for sound, own in zip(patch.sounds, blocks[len(patch.placements) :], strict=True):
             sound.state = own
-        effort.spend(Task.INVERT, len(state) ** 3)
+        effort.spend(Task.INVERT, len(state) ** 2 * (len(state) - triples.size))
         effort.spend(Task.JOINT_SOUND, len(patch.sounds) / TERMS + len(sounds))
     observations.store()
     patch.placements["variance"] = np.diag(covariance)[: blocks.size].reshape(-1, TERMS)[

@@ -377,6 +377,8 @@ class CrowdOptions:
     """An array is matched with no heading and a vague lag until so many sounds have borne those out, and from
     the first of these odds on its being away. If it then reaches the second, it is set aside."""
     most_sounds: int = 15
+    teaching_sounds: int = 12
+    """A lesson gives the fit at most the first of these, and teaches the detectors' laws from the second."""
     rest_share: float = 0.25
     rests_s: tuple[float, float] = (4.0, 60.0)
     """Ground rests for that share of the time for which it has been crowded, within these limits."""

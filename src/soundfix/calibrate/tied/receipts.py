@@ -6,7 +6,6 @@ clock's offset less the array's own steady delay, which only sounds can tell apa
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
 
@@ -431,13 +430,13 @@ class Receipts:
         )
         self._fit = ClockFit(self.crystals, times_s, means_s, totals.reshape(-1, _NUM_POOLS))
         ends_s = np.broadcast_to([-AHEAD_S, 0.0], (len(times_s), 2))
-        fitted_s, covariances_s2 = self._fit.at(slice(None), np.hstack([times_s, ends_s]))
+        fitted_s, variances_s2 = self._fit.each_at(np.hstack([times_s, ends_s]))
         drifts = (fitted_s[:, -1] - fitted_s[:, -2]) / AHEAD_S
         within_s = drifts[run] * (ages_s - times_s.ravel()[pool])
         moves_s = self._base_s[run] + fitted_s[:, :-2].ravel()[pool] + within_s - receipts["fitted_s"]
         # The next weights are taken at a point part of the way there, since a whole step can overshoot.
         receipts["fitted_s"] += moves_s / self._gains(receipts)
-        variances_s2 = np.diagonal(covariances_s2, axis1=1, axis2=2)[:, :-2].ravel()[pool]
+        variances_s2 = variances_s2[:, :-2].ravel()[pool]
         leverages = (precisions * variances_s2).clip(0, 0.5)
         delays_s = receipts["fitted_s"] - receipts["lead_s"]
         return np.asarray(delays_s + (delays_s - usual_s) * leverages / (1 - leverages))
@@ -457,10 +456,10 @@ class Receipts:
         known = (1 - (runs["drift_sigma"] / prior) ** 2).clip(0)
         squares = np.square(runs["drift"]).sum() + _FIRST_DRIFTS * Crystals().drift_sigma ** 2
         sigma = float(np.sqrt(squares / (known.sum() + _FIRST_DRIFTS)).clip(*_DRIFT_SIGMAS))
-        self.crystals = replace(self.crystals, drift_sigma=sigma)
+        self.crystals = self.crystals._replace(drift_sigma=sigma)
         if self._fit is not None and self._law_learned and now_s >= self._swing_s + _SWING_GAP_S:
             longest = np.argsort(runs["first_s"] - runs["last_s"], kind="stable")[:_SWING_RUNS]
-            self.crystals = replace(self.crystals, swing_s=self._fit.likeliest_swing_s(longest))
+            self.crystals = self.crystals._replace(swing_s=self._fit.likeliest_swing_s(longest))
             self._swing_s = now_s
 
     def _forget(self, now_s: float) -> None:

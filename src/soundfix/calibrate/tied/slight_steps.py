@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.tied.clock_fit import Crystals
+from soundfix.calibrate.tied.clock_fit import ClockFit, Crystals
 from soundfix.calibrate.tied.runs import leads_s, least_delays_s, made_s
 from soundfix.model.arrays import Floats, Ints, Table
 
@@ -64,7 +64,7 @@ def find_slight_step(receipts: Table, runs: Table, spread_s: float, crystals: Cr
     gains_s = receipts["lead_s"] - leads_s(runs[receipts["run"]], made_s(receipts))
     series = _Series(run, receipts["received_s"] - now_s, gains_s)
     edges_s = np.linspace(series.ages_s.min(), 0.0, _NUM_POOLS + 1)[1:-1]
-    steps_s, sigmas_s = _steps_s(series, edges_s, crystals)
+    steps_s, sigmas_s = _steps_s(series, edges_s, np.arange(len(edges_s)), crystals)
     edge = np.minimum(np.square(steps_s / sigmas_s), _MOST_SQUARE).sum(axis=0).argmax()
     # Pools blur a step that lies between their edges, so the plainest runs first give it its moment.
     if (plain := np.abs(steps_s / sigmas_s)[:, edge] > _PLAIN_SIGMAS).sum() < _FEWEST_RUNS:
@@ -73,7 +73,7 @@ def find_slight_step(receipts: Table, runs: Table, spread_s: float, crystals: Cr
     if near.any():
         nearby = _Series(*(each[near] for each in series))
         edges_s += _moment_s(nearby, edges_s[edge], steps_s[:, edge]) - edges_s[edge]
-    steps_s, sigmas_s = (each[:, edge] for each in _steps_s(series, edges_s, crystals))
+    steps_s, sigmas_s = (each[:, 0] for each in _steps_s(series, edges_s, np.array([edge]), crystals))
     if not (found := _two_groups(steps_s, sigmas_s)):
         return None
     stepped, step_s = found
@@ -91,8 +91,8 @@ def _moment_s(series: _Series, rough_s: float, steps_s: Floats) -> float:
     return float(ages_s[np.cumsum(risen[::-1])[::-1].argmax()]) - _LEAST_SIGMA_S
 
 
-def _steps_s(series: _Series, edges_s: Floats, crystals: Crystals) -> tuple[Floats, Floats]:
-    """Return (runs, edges): each run's step at each of the pools' edges, and its sigma."""
+def _steps_s(series: _Series, edges_s: Floats, tried: Ints, crystals: Crystals) -> tuple[Floats, Floats]:
+    """Return (runs, tried): each run's step at some of the pools' edges, and its sigma."""
     run, ages_s, gains_s = series
     pairs = np.diff(run) == 0
     noise_s2 = np.bincount(run[1:], pairs * np.diff(gains_s) ** 2 / 2) / np.bincount(run[1:], pairs)
@@ -102,12 +102,9 @@ def _steps_s(series: _Series, edges_s: Floats, crystals: Crystals) -> tuple[Floa
         np.bincount(pool, each, len(noise_s2) * _NUM_POOLS).reshape(-1, _NUM_POOLS)
         for each in (np.ones(len(pool)), ages_s, gains_s)
     )
-    divisors = counts + 1e-9
-    covariances_s2 = crystals.covariance_s2(summed_ages_s / divisors, summed_ages_s / divisors)
-    precisions = np.linalg.inv(covariances_s2 + (noise_s2[:, None] / divisors)[:, None] * np.eye(_NUM_POOLS))
-    after = np.tri(_NUM_POOLS, _NUM_POOLS - 1, -1)
-    information = ((weights := precisions @ after) * after).sum(axis=1).clip(1e-6)
-    steps_s = np.vecmat(sums_s / divisors, weights) / information
+    divisors = counts.clip(1)
+    fit = ClockFit(crystals, summed_ages_s / divisors, sums_s / divisors, counts / noise_s2[:, None])
+    steps_s, information = fit.steps(tried)
     return steps_s, np.sqrt(1 / information + _LEAST_SIGMA_S**2)
 
 
