@@ -29,6 +29,7 @@ DETECTION = extended(
 _ARRAY = np.dtype([("first_s", "f8"), ("last_s", "f8"), ("detected_s", "f8"), ("num_onsets", "f8")])
 _LINE = np.dtype([(name, "f8") for name in ("reference_array_time_s", "offset_s", "drift")])
 _LINE_ERROR = 2e-5
+_MEETING = 4, 6.0
 _LATE_START_S = 10.0  # An array whose first report is of a sound was listening for it.
 _ECHOES_AHEAD_S = 1.0  # A crack may come so long before its shot.
 
@@ -116,6 +117,12 @@ class Detections:
         self.mark_examined(due[: -options.most_waiting])
         due = due[-options.most_waiting :]
         return due[np.argsort(rows["time_s"][due], kind="stable")]
+
+    def have_met(self, since_s: float) -> bool:
+        """Return whether several have come within the time that a sound takes, the last after some time."""
+        received_s, (count, span_s) = self.rows["received_s"], _MEETING
+        lasts_s = received_s[count - 1 :]
+        return bool(((lasts_s > since_s) & (lasts_s - received_s[: len(lasts_s)] < span_s)).any())
 
     def mark_examined(self, rows: Ints | Mask) -> None:
         self.rows["examined_s"][rows] = self.rows["time_s"][rows]

@@ -86,7 +86,8 @@ class EstimatedMap:
         self._detecting = set[int]()
         """The arrays that have detected anything since the clocks were last fitted."""
         self._is_told, self._has_reports, self._has_learned = True, False, False
-        self._published_s, self._begun_s = -math.inf, math.inf
+        self._published_s = self._fitted_s = -math.inf
+        self._begun_s = self._learned_s = math.inf
 
     @property
     def placed(self) -> Ints:
@@ -120,7 +121,7 @@ class EstimatedMap:
         if not self._receipts.heard:
             return None
         estimator, belief, is_due = self._estimator, self.belief, self._is_due(now_s)
-        if is_due or len(self._detecting) >= belief.options.association.fewest_hearers:
+        if is_due or self._may_have_sound():
             self._refresh(now_s, effort)
         if not self._survey.frames:
             return None
@@ -139,17 +140,33 @@ class EstimatedMap:
                 belief, estimator.detections, self._calibration(now_s, effort), now_s, effort
             )
             self._has_learned = True
-        if not (
-            is_due
-            or (self._has_learned and now_s - self._published_s >= belief.options.schedule.learned_gap_s)
-        ):
+        if not (is_due or self._has_news(now_s)):
             return None
         self._refresh(now_s, effort)
         self._has_learned = self._has_reports = self._is_told = False
+        self._learned_s = math.inf
         self._published_s, self._begun_s = now_s, min(self._begun_s, now_s)
         self._waiting, self._queued = set(), self._receipts.queued_arrays
         self._last = estimator.crowds.calibration = self._straying.noted(self._calibration(now_s, effort))
         return self._hand.published(self._last)
+
+    def _may_have_sound(self) -> bool:
+        """Return whether the detections since the clocks were last fitted are worth fitting them again."""
+        if len(self._detecting) < self.belief.options.association.fewest_hearers:
+            return False
+        # Where receipts are frequent, the last fit will do for the few strays that meet by chance.
+        return not self._receipts.are_frequent or self._estimator.detections.have_met(self._fitted_s)
+
+    def _has_news(self, now_s: float) -> bool:
+        """Return whether what it has learned calls for an epoch, which waits for a sound's solution."""
+        options, sounds = self.belief.options.schedule, self.belief.sounds[-1:]
+        self._learned_s = min(self._learned_s, now_s) if self._has_learned else math.inf
+        is_coming = any(
+            now_s < each.last_s + options.solved_after_s for each in sounds if not each.is_sampled
+        )
+        if is_coming and now_s < self._learned_s + options.solved_after_s:
+            return False
+        return self._has_learned and now_s - self._published_s >= options.learned_gap_s
 
     def _is_due(self, now_s: float) -> bool:
         """Return whether new ties, a new boot or the age of the clocks' lines call for an epoch."""
@@ -170,7 +187,7 @@ class EstimatedMap:
         estimator, belief, receipts = self._estimator, self.belief, self._receipts
         receipts.fit(now_s)
         effort.spend(Task.SOLVE_OBSERVATION, _CLOCK_OBSERVATIONS * len(receipts.heard))
-        self._detecting = set()
+        self._detecting, self._fitted_s = set(), now_s
         estimator.told_speed_mps, belief.told_sigma_mps = self._habits.told_speed()
         belief.lag_sigma_s = receipts.first_lag_sigma_s
         is_new_frame = self._survey.lay_out(belief, receipts.heard)

@@ -107,7 +107,7 @@ class PriorOptions:
     free_time_sigma_s: float = 3.0
     """These two only keep a sound's fit solvable. Its odds are corrected for them."""
     clock_terms: int = 3
-    """So many principal components of each clock's error are unknowns. The rest is noise."""
+    """So many principal components of each clock's error are unknowns. A fit takes them in threes."""
     lead_memory_s: float = 6 * 3600.0
     """The error of a lead from receipts is renewed in about this time."""
 

@@ -9,6 +9,7 @@ import pickle
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from soundfix.calibrate.workers import Workers
 from soundfix.locate.proposal import Proposal, Sort
@@ -17,7 +18,7 @@ from soundfix.model.calibration import Calibration
 from soundfix.model.location import Ellipse
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.backfill.noisy_looks import are_in_noise, sounds_in_noise, with_lead_in
-from soundfix.site.backfill.past import FEWEST_REPORTS, Past, ids_of
+from soundfix.site.backfill.past import FEWEST_REPORTS, WHOLE_BOX, Past, ids_of
 from soundfix.site.backfill.screening import FEW_SHARE, screen
 from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, Window, heard_around
 from soundfix.site.epochs.epoch import Epoch
@@ -26,7 +27,7 @@ from soundfix.site.feed.refit import read_reports
 from soundfix.site.jobs import Opener
 from soundfix.site.storage.history import History, Revision
 
-_MOST_QUIET_ARRAYS = 500  # More arrays have three strays in nearly any window.
+_MOST_LONE_REPORTS = 50  # More detections in one window are not worth testing for being far apart.
 _BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place
 _SAME_SOUND_S = 1.0  # two fixes at one place are of one sound if their times are this near
 _SAME_ONSET_S = 0.06  # and one of few reports is borne out if they are this near
@@ -64,11 +65,21 @@ def look_again(
 
 
 def _is_lone(history: History, window: Window, calibration: Calibration) -> bool:
-    """Return whether a window has too few detections for a sound, as most of a quiet site's have."""
-    if len(window.known_ids) >= FEWEST_REPORTS or len(calibration.arrays) > _MOST_QUIET_ARRAYS:
+    """Return whether too few arrays round the missed reports detected anything, as on a quiet site."""
+    if len(window.known_ids) > _MOST_LONE_REPORTS:
         return False
-    reports = heard_around(history, window, Epoch(0, calibration))
-    return bool(np.count_nonzero(reports["kind"] != HEARTBEAT_KIND) < FEWEST_REPORTS)
+    reports = heard_around(history, window, epoch := Epoch(0, calibration))
+    arrays = np.unique(reports["array"][reports["kind"] != HEARTBEAT_KIND])
+    missed, placed = (
+        reports["array"][np.isin(reports["id"], window.missed_ids)],
+        calibration.placements["array"],
+    )
+    if len(arrays) > _MOST_LONE_REPORTS:
+        return False
+    rows = np.flatnonzero(np.isin(placed, arrays))
+    places = epoch.ground_m[rows] / calibration.noise.half_range_m.max()
+    is_near = cdist(places[np.isin(placed[rows], missed)], places, "chebyshev") < WHOLE_BOX[0]
+    return all(len(set(placed[rows[near]])) < FEWEST_REPORTS for near in is_near)
 
 
 def look_round(
