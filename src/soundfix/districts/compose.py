@@ -71,7 +71,6 @@ class Composer:
             frames=_with_surveyed_regions(stitch, versions),
             arrays=table,
             noise=noise,
-            solutions=whole.solutions[:0],  # They are in their districts' frames, and lack the seams' errors.
             last_numbers=stitch.last_numbers,
             strayed_m=stitch.strayed_m,
             radio_delays_s=tuple(np.median(delays_s, axis=0).tolist()) if delays_s else (),
@@ -120,6 +119,7 @@ class _Share:
             lambda: _in_site_frames(found.placements, version, own, stitch),
         )
         clocks, regions, sounds = joined(found.clocks), joined(found.regions), joined(found.kept_sounds)
+        solutions = joined(found.solutions)
         frames = found.regions["frame"][placements["region"]][clocks["placement"]]
         for piece, alignment in zip(version.pieces, alignments, strict=True):
             timed, in_regions = np.flatnonzero(frames == piece.index), found.regions["frame"] == piece.index
@@ -131,7 +131,9 @@ class _Share:
             regions["frame"][in_regions] = alignment.frame
             if piece.frame.is_surveyed:
                 sounds["position_m"] = alignment.site_from_district.apply(sounds["position_m"])
-        return replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)
+                solutions["position_m"] = alignment.site_from_district.apply(solutions["position_m"])
+        moved = replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)
+        return replace(moved, solutions=_with_seams(solutions, numbers, found, moved))
 
     def _in_own_axes(self, version: Version, own: Ints, numbers: Ints, stitch: Stitch) -> Calibration:
         """Return the excerpt with the site's numbers and verdicts. A placement of no piece is left out."""
@@ -152,6 +154,29 @@ class _Share:
             return excerpt(named, own, numbers, _are_in_pieces(version))
 
         return self._excerpt.result((*_identity(version), _bytes(own, numbers), verdicts), make)
+
+
+def _with_seams(solutions: Table, numbers: Ints, before: Calibration, after: Calibration) -> Table:
+    """Return an excerpt's solutions with the shift of time and the errors that stitching gave their hearers.
+
+    The `numbers` are its arrays'. Neighbours' axes differ by too little to turn an ellipse.
+    """
+    if not len(solutions):
+        return solutions
+    own = before.arrays[Numbering(numbers).of(solutions["array"])]
+    is_timed = own["clock"] != NO_ROW
+    solutions, own = solutions[is_timed], own[is_timed]
+    old, new = (each.clocks[own["clock"]] for each in (before, after))
+    shifts_s = old["offset_s"] - new["offset_s"]
+    old, new = (each.placements["shared_covariance_m2"][own["placement"]] for each in (before, after))
+    added_m2 = np.linalg.eigvalsh(new - old)[:, 1].clip(0)
+    shots = np.unique(solutions["time_s"], return_inverse=True)[1]
+    shifts_s, added_m2 = (
+        (np.bincount(shots, each) / np.bincount(shots))[shots] for each in (shifts_s, added_m2)
+    )
+    solutions["time_s"] += shifts_s
+    solutions["covariance_m2"] += np.outer(added_m2, [1, 0, 1])
+    return solutions
 
 
 def _identity(version: Version) -> list[object]:

@@ -7,7 +7,7 @@ import numpy as np
 
 from soundfix.calibrate.estimator import fit
 from soundfix.calibrate.estimator.belief import TERMS
-from soundfix.calibrate.estimator.gaussians import inverse
+from soundfix.calibrate.estimator.gaussians import inverse_by_parts
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.calibration import State, has_heading
 from soundfix.model.known_sound import KnownSound
@@ -124,7 +124,11 @@ def test_arrays_with_no_directions_are_calibrated_by_their_times():
 
 def test_a_sound_of_a_long_site_is_fitted_in_a_patch_and_leaves_the_far_end_alone(monkeypatch):
     sizes = []
-    monkeypatch.setattr(fit, "inverse", lambda matrix: sizes.append(len(matrix)) or inverse(matrix))
+    monkeypatch.setattr(
+        fit,
+        "inverse_by_parts",
+        lambda matrix, own: sizes.append(len(matrix)) or inverse_by_parts(matrix, own),
+    )
     woods = Woods(3, columns=40, options=ON).wait(2 * HOUR_S)
     before = woods.last.placements
     lines = np.array([woods.fire(-4800 + place)[-1] for place in (0, 300j, -300j, 400, -300, 200 + 200j)])

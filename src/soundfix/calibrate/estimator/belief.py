@@ -58,6 +58,7 @@ PLACED = np.dtype(
         ("tested_sigma_m", "f8"),  # with which its reports alone would place it, in its worst direction
         ("num_direct", "i8"),
         ("num_aimed", "i8"),
+        ("is_borrowed", "?"),  # its marginals are a neighbour's
         ("is_stale", "?"),  # no fit has had its present prior
     ],
     align=True,

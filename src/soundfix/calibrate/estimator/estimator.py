@@ -14,6 +14,7 @@ from soundfix.calibrate.estimator.fit import Fit, learn_laws, solve
 from soundfix.calibrate.estimator.grid import Air
 from soundfix.calibrate.estimator.groups import GroupFaults
 from soundfix.calibrate.estimator.marginals import summarise
+from soundfix.calibrate.estimator.newcomers import lend_marginals
 from soundfix.calibrate.estimator.patches import Patch
 from soundfix.calibrate.estimator.reboots import reboots_of
 from soundfix.calibrate.estimator.rivals import is_no_bang, rival_log_odds
@@ -29,7 +30,7 @@ _MOST_AT_ONCE = 3  # So many sounds may be found in one window of one patch.
 _TOGETHER_HALF_RANGES = 1.6  # Arrays within so many half ranges of each other may have heard one sound.
 _OPEN_BEFORE_S, _OPEN_AFTER_S = 4.0, 8.0  # A report within these times of a sound's shots may be of it.
 _NOTED_SIGMAS = 4.0
-_LEARNING_FITS = 3  # After a restart, so many find the site's laws again.
+_LEARNING_FITS, _LEARNING_PATCHES = 3, 2  # After a restart, so many of so many find the site's laws again.
 
 
 class Estimator:
@@ -78,11 +79,18 @@ class Estimator:
 
     def refresh(self, effort: Effort) -> None:
         """Fit every placement whose prior has changed since its last fit."""
-        while (stale := self.belief.placements[self.belief.placements["is_stale"]]).size:
-            patch = self._patch(stale["state"][0, :2])
-            for _ in range(_LEARNING_FITS if patch.belief.sounds else 0):
+        lend_marginals(self.belief)
+        # The laws are the whole site's, so a few patches are enough to find them again.
+        is_whole = len(self.belief.placements) <= self.belief.options.patch.most_arrays
+        num_teachers = _LEARNING_PATCHES * (is_whole or self.belief.placements["is_stale"].mean() > 1 / 2)
+        while len(stale_m := self.belief.placements["state"][self.belief.placements["is_stale"], :2]):
+            patch = self._patch(stale_m[0])
+            sounds = patch.belief.sounds
+            for _ in range(_LEARNING_FITS if sounds and num_teachers > 0 else 0):
                 learn_laws(patch.belief, solve(patch.belief, self.receipts, [(), ()], effort))
-            self._commit(patch, solve(patch.belief, self.receipts, [patch.belief.sounds], effort))
+            schedule = [(), (), sounds] if sounds and num_teachers <= 0 else [sounds]
+            self._commit(patch, solve(patch.belief, self.receipts, schedule, effort))
+            num_teachers -= bool(sounds)
 
     def _patch(self, centre_m: Floats) -> Patch:
         placements = self.belief.placements

@@ -66,7 +66,7 @@ class Layouts:
             arrivals["array"], arrivals["position_m"][:, :2] = self.arrays[has_heard], places_m[has_heard]
             arrivals["time_s"], arrivals["sigma_s"] = heard_s[has_heard], self._sigmas_s[has_heard, column]
             arrivals["bearing_variance"], arrivals["gain_s"] = np.inf, self._options.search_gain_s
-            cells_m = np.column_stack([self._cells_m, np.zeros(len(self._cells_m))])
+            cells_m = self._cells_among_m(places_m[has_heard])
             origins_s, scores = grid.scan(
                 cells_m, arrivals, self._air, time_s - _EARLIEST_S, time_s, self._belief.options.search.step_s
             )
@@ -78,6 +78,14 @@ class Layouts:
             fixes[column] = *cells_m[best, :2], origins_s[best]
             effort.spend(Task.SEARCH_PAIR, len(cells_m) * len(arrivals))
         return fixes
+
+    def _cells_among_m(self, hearers_m: Floats) -> Floats:
+        """Return the (n, 3) cells that are within earshot of the middle of a burst's hearers."""
+        cells_m = self._cells_m
+        if len(hearers_m):
+            apart_m = np.linalg.norm(cells_m - np.median(hearers_m, axis=0), axis=1)
+            cells_m = cells_m[apart_m < apart_m.min() + _FARTHEST_HALF_RANGES * self._air.half_range_m]
+        return np.column_stack([cells_m, np.zeros(len(cells_m))])
 
     def timed_share(self, layout_m: Floats, fixes: Floats) -> float:
         """Return the share of the newest burst's placed hearers whose times fit it."""

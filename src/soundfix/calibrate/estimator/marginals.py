@@ -45,6 +45,7 @@ def summarise(patch: Belief, fit: Fit) -> None:
     placements["num_direct"] = np.bincount(rows, observed["chance"] > 0.5, count)
     placements["num_aimed"] = np.bincount(rows, observed["aimed"] > 0.5, count)
     placements["tested_sigma_m"], placements["is_stale"] = _tested_sigmas_m(patch, fit), False
+    placements["is_borrowed"] = False
     _note_offsets(patch, fit, against)
 
 

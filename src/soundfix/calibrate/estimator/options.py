@@ -397,6 +397,8 @@ class PatchOptions:
     spot_m: float = 40.0
     sounds_per_spot: int = 3
     """Sounds from one spot share their paths' errors, so more would only seem to teach more."""
+    borrowed_share: float = 0.5
+    """Ground is fitted once this share of its arrays have come since its last fit."""
     longest_step_m: float = 120.0
     neighbours: int = 14
     """An array's own error is that against so many neighbours, which is about as many as hear a sound."""

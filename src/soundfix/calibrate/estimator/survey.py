@@ -95,9 +95,8 @@ class Survey:
             )
             settled = set(own["array"][is_settled | (own["until_s"] < np.inf)].tolist())
             self._used = {key for key in self._used if key[0] in settled}
-        for row, key in enumerate(keys):
-            if key[0] != NO_ROW and key not in self._used and key[0] not in self._refuted:
-                _take_tie(belief, belief.ties[row : row + 1].copy())
+        is_due = [key[0] != NO_ROW and key not in self._used and key[0] not in self._refuted for key in keys]
+        _take_ties(belief, belief.ties[is_due])
         placements = belief.placements
         belief.placements = placements[np.lexsort((placements["from_s"], placements["array"]))]
         if self._has_changed:
@@ -169,6 +168,20 @@ def _is_at(placements: Table, ties: Table) -> Floats:
     return np.asarray(
         _distances_m(placements, ties) < np.maximum(_OWN_TIE_M, _OWN_TIE_SIGMAS * ties["prior_sigma_m"])
     )
+
+
+def _take_ties(belief: Belief, ties: Table) -> None:
+    """Do as `_take_tie` for each. Most are an array's only tie, and its first placement."""
+    is_first = np.bincount(ties["array"])[ties["array"]] == 1
+    is_first &= ~np.isin(ties["array"], belief.placements["array"])
+    for row in np.flatnonzero(~is_first).tolist():
+        _take_tie(belief, ties[row : row + 1])
+    firsts = ties[is_first]
+    firsts["link"] = [new_label(firsts[:0], "link", array) for array in firsts["array"].tolist()]
+    if (belief.placements["num_direct"] > 0).any():
+        is_level = np.isnan(firsts["prior_m"][:, HEIGHT])
+        firsts["state"][is_level, HEIGHT] = belief.ground_m(firsts["state"][is_level, :2])
+    belief.add(firsts)
 
 
 def _take_tie(belief: Belief, tie: Table) -> None:
