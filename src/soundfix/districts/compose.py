@@ -132,8 +132,8 @@ class _Share:
             if piece.frame.is_surveyed:
                 sounds["position_m"] = alignment.site_from_district.apply(sounds["position_m"])
                 solutions["position_m"] = alignment.site_from_district.apply(solutions["position_m"])
-        moved = replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)
-        return replace(moved, solutions=_with_seams(solutions, numbers, found, moved))
+        whole = replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)
+        return replace(whole, solutions=_with_seams(solutions, numbers, found, whole))
 
     def _in_own_axes(self, version: Version, own: Ints, numbers: Ints, stitch: Stitch) -> Calibration:
         """Return the excerpt with the site's numbers and verdicts. A placement of no piece is left out."""
@@ -176,7 +176,7 @@ def _with_seams(solutions: Table, numbers: Ints, before: Calibration, after: Cal
     )
     solutions["time_s"] += shifts_s
     solutions["covariance_m2"] += np.outer(added_m2, [1, 0, 1])
-    return solutions
+    return np.asarray(solutions)
 
 
 def _identity(version: Version) -> list[object]:

@@ -27,6 +27,11 @@ TIME, AZIMUTH, ELEVATION = 0, 1, 2
 """What a report measures."""
 MOST_SHOTS = 12
 
+FIRST_SIGMAS, FIRST_CHANCE = (0.04, 0.1), 0.9
+"""A report enters a fit with these sigmas of its time and azimuth, and this chance of being direct."""
+GATE_SIGMAS = 3.0
+"""It does so only if its error is within so many of them."""
+
 _GROUND_BLUR_M = 100.0
 
 PLACED = np.dtype(
@@ -42,6 +47,7 @@ PLACED = np.dtype(
         ("tied_s", "f8"),  # when that tie was taken, or -inf
         ("hung_s", "f8"),  # when a crew last hung it afresh, perhaps on another tree; or -inf
         ("compass_rad", "f8"),  # NaN without one
+        ("distrusts_compass", "?"),  # it was dropped before a restart, so its tie's is not taken up again
         ("spot", "i8"),  # placements with one number here stand in one place,
         ("link", "i8"),  # and those with one number here have one lag
         ("usual_lag_s", "f8"),

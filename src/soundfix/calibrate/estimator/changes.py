@@ -15,6 +15,9 @@ from scipy.special import logsumexp
 from soundfix.calibrate.estimator import grid
 from soundfix.calibrate.estimator.belief import (
     AZIMUTH,
+    FIRST_CHANCE,
+    FIRST_SIGMAS,
+    GATE_SIGMAS,
     HEADING,
     LAG,
     ORIGIN,
@@ -48,9 +51,6 @@ _DRIFT_SIGMA = 2e-7  # of a lead's error
 _INDIRECT_SHARE, _INDIRECT_S = 0.05, 0.4
 _FARTHEST_HALF_RANGES = 1.4
 _BLUNDER_LOG_ODDS = -3.0  # that a placement has been wrong from its start
-_FIRST_SIGMAS = (0.04, 0.1)  # of a time and an azimuth, with which they enter the next fit
-_GATE_SIGMAS = 3.0
-_FIRST_CHANCE = 0.9
 
 
 class _Places(NamedTuple):
@@ -207,11 +207,11 @@ class Trial:
         """Return a move's anchor, the reports whose times agree with it, and those whose bearings do too."""
         anchor = int(self._best(move.places, move.start)[1][move.row])
         lags_s, headings_rad = move.places.lags_s[move.row], move.places.headings_rad[move.row]
-        is_timed = np.abs(lags_s - lags_s[anchor]) < _GATE_SIGMAS * np.sqrt(self._variances_s2[anchor])
+        is_timed = np.abs(lags_s - lags_s[anchor]) < GATE_SIGMAS * np.sqrt(self._variances_s2[anchor])
         is_timed &= self._sound >= move.start
         is_turned = (
             np.abs(wrapped(headings_rad - headings_rad[anchor]))
-            > _GATE_SIGMAS * self._options.bearing_sigma_rad
+            > GATE_SIGMAS * self._options.bearing_sigma_rad
         )
         return anchor, is_timed, is_timed & ~is_turned
 
@@ -282,8 +282,8 @@ class Trial:
             candidate = self._sounds[number].candidates[
                 self._rows[number][report - self._sound.searchsorted(number)]
             ]
-            candidate["chance"], candidate["weight"][TIME] = _FIRST_CHANCE, _FIRST_SIGMAS[TIME] ** -2
-            candidate["weight"][AZIMUTH] = is_aimed[report] * _FIRST_SIGMAS[AZIMUTH] ** -2
+            candidate["chance"], candidate["weight"][TIME] = FIRST_CHANCE, FIRST_SIGMAS[TIME] ** -2
+            candidate["weight"][AZIMUTH] = is_aimed[report] * FIRST_SIGMAS[AZIMUTH] ** -2
 
 
 def from_distinct_spots(sounds: list[Sound], belief: Belief) -> list[Sound]:

@@ -15,6 +15,9 @@ from scipy.spatial.distance import cdist
 from soundfix.calibrate.estimator.belief import (
     AZIMUTH,
     CANDIDATE,
+    FIRST_CHANCE,
+    FIRST_SIGMAS,
+    GATE_SIGMAS,
     HEADING,
     LAG,
     TIME,
@@ -47,10 +50,7 @@ _ARRAY = np.dtype(
         ("yields", "f8", 2),  # the strays and the sounds of its last lesson, for each report
     ]
 )
-_FIRST_SIGMAS = (0.04, 0.1)  # of a time and an azimuth, with which they enter the first fit
-_FIRST_CHANCE = 0.9
 _RATES = ("clutter_hz", "forerunner_hz", "sounds_hz_per_km2")
-_GATE_SIGMAS = 3.0
 _SAME_SOUND_S = 0.1  # Lessons overlap, and two date one sound within this.
 
 
@@ -220,7 +220,7 @@ def aim(patch: Belief, sounds: list[Sound]) -> None:
     placements["state"][rows[is_free], HEADING] = modes_rad[is_free]
     agrees = ~_disagree(headings_rad, placements["state"][rows, HEADING])
     for sound, own in zip(sounds, np.split(agrees, np.cumsum(counts)[:-1]), strict=True):
-        sound.candidates["weight"][:, AZIMUTH] = own * _FIRST_SIGMAS[AZIMUTH] ** -2
+        sound.candidates["weight"][:, AZIMUTH] = own * FIRST_SIGMAS[AZIMUTH] ** -2
 
 
 def set_aside(patch: Belief, arrays: Ints, time_s: float) -> None:
@@ -240,7 +240,7 @@ def _headings_rad(paths_m: Floats, azimuths_rad: Floats) -> Floats:
 def _modes_rad(owners: Ints, headings_rad: Floats) -> Floats:
     """Return, for each heading, the one of its owner's that most of them agree with."""
     one, other = equal_pairs(owners, owners)
-    ratios = bearing_ratio(headings_rad[one] - headings_rad[other], _FIRST_SIGMAS[AZIMUTH] ** 2)
+    ratios = bearing_ratio(headings_rad[one] - headings_rad[other], FIRST_SIGMAS[AZIMUTH] ** 2)
     order = np.argsort(np.bincount(one, np.nan_to_num(ratios), len(owners)))
     modes_rad = np.full(int(owners.max(initial=0)) + 1, np.nan)
     modes_rad[owners[order]] = headings_rad[order]
@@ -248,7 +248,7 @@ def _modes_rad(owners: Ints, headings_rad: Floats) -> Floats:
 
 
 def _disagree(headings_rad: Floats, others_rad: Floats) -> Mask:
-    return np.asarray(np.abs(wrapped(headings_rad - others_rad)) > _GATE_SIGMAS * _FIRST_SIGMAS[AZIMUTH])
+    return np.asarray(np.abs(wrapped(headings_rad - others_rad)) > GATE_SIGMAS * FIRST_SIGMAS[AZIMUTH])
 
 
 def _is_whole(heard_s: Floats, window: Window) -> bool:
@@ -281,11 +281,11 @@ def _sound(patch: Belief, window: Window, heard: Association, row: int, told_mps
     candidates = recast(rows, CANDIDATE)
     candidates["lead_s"], candidates["lead_sigma_s"] = (
         rows["array_time_s"] - rows["time_s"],
-        _FIRST_SIGMAS[TIME],
+        FIRST_SIGMAS[TIME],
     )
     candidates["shot_ids"], candidates["count"] = NO_ROW, 1
     candidates["shot_ids"][:, 0], candidates["log_gain"] = rows["id"], np.log(gains_s)
-    candidates["chance"], candidates["weight"][:, TIME] = _FIRST_CHANCE, _FIRST_SIGMAS[TIME] ** -2
+    candidates["chance"], candidates["weight"][:, TIME] = FIRST_CHANCE, FIRST_SIGMAS[TIME] ** -2
     state = np.array([*found["position_m"], time_s, speed_mps, 0.0, 0.0])
     sound = Sound(0, kind, state, told_mps, patch.learned.half_range_m, candidates, window.listening)
     sound.is_sampled = True

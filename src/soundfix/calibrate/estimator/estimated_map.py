@@ -199,8 +199,7 @@ class EstimatedMap:
             belief.learned = Belief.first(belief.options, belief.true_clocks).learned
             estimator.detections.examine_again(-math.inf, math.inf)
         elif self._read_s > -math.inf:
-            estimator.detections.date(receipts)
-            estimator.detections.mark_examined(estimator.detections.rows["received_s"] < self._read_s)
+            estimator.recall(self._read_s, now_s, effort)
         self._read_s = -math.inf
         if self._is_told and self._survey.frames and (origin := self._survey.frames[0].origin_lat_lon):
             estimator.set_test_sounds(

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import islice
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -19,7 +20,7 @@ from soundfix.calibrate.estimator.patches import Patch
 from soundfix.calibrate.estimator.reboots import reboots_of
 from soundfix.calibrate.estimator.rivals import is_no_bang, rival_log_odds
 from soundfix.calibrate.estimator.search import Search, expected_speed_mps
-from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.known_sounds import NOTED
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -29,6 +30,7 @@ from soundfix.model.report import CHAINSAW_KIND
 _MOST_AT_ONCE = 3  # So many sounds may be found in one window of one patch.
 _TOGETHER_HALF_RANGES = 1.6  # Arrays within so many half ranges of each other may have heard one sound.
 _OPEN_BEFORE_S, _OPEN_AFTER_S = 4.0, 8.0  # A report within these times of a sound's shots may be of it.
+_MOST_RECALLED = 200  # moments, after a restart
 _NOTED_SIGMAS = 4.0
 _LEARNING_FITS, _LEARNING_PATCHES = 3, 2  # After a restart, so many of so many find the site's laws again.
 
@@ -56,6 +58,27 @@ class Estimator:
             self._tests, self.belief.placements["is_stale"] = tests, True
             for sound in self.belief.sounds:
                 self._pin(sound)
+
+    def recall(self, until_s: float, now_s: float, effort: Effort) -> None:
+        """Pass over the reports that were examined before a restart, but note their newest bursts again."""
+        detections, options, bursts = self.detections, self.belief.options, list[Burst]()
+        detections.date(self.receipts)
+        detections.mark_examined(is_old := detections.rows["received_s"] < until_s)
+        rows = detections.rows[is_old & ~np.isnan(detections.rows["time_s"])]
+        rows = rows[np.argsort(rows["time_s"], kind="stable")]
+        times_s, count = rows["time_s"], options.groups.burst_hearers
+        firsts = np.flatnonzero(times_s[count - 1 :] - times_s[: 1 - count] < options.groups.crossing_s)
+        firsts = firsts[np.diff(times_s[firsts], prepend=-np.inf) > options.groups.crossing_s]
+        for first in firsts[-_MOST_RECALLED:].tolist():
+            time_s = float(times_s[first])
+            for centre_m, _ in islice(
+                self._neighbourhoods(rows[first : first + count], now_s), _MOST_AT_ONCE
+            ):
+                span_s = time_s - options.search.earliest_s, time_s + options.search.latest_s
+                window = detections.window(self._patch(centre_m).arrays, *span_s, time_s, now_s)
+                effort.spend(Task.JOINT_SOUND)
+                bursts += filter(None, [find_burst(window, centre_m, options.groups)])
+        self._groups.recall(bursts)
 
     def examine(self, now_s: float, effort: Effort) -> bool:
         """Examine the reports that are due, until the round's budget is spent. Return whether it learned."""

@@ -36,7 +36,7 @@ def inverse_by_parts(matrix: Floats, triples: Ints) -> Floats:
     They are eliminated first, so only the rest are inverted densely.
     """
     within, rest = (triples[:, :, None], triples[:, None]), np.setdiff1d(np.arange(len(matrix)), triples)
-    alone = np.linalg.inv(matrix[within])
+    alone = np.asarray(np.linalg.inv(matrix[within]), np.float64)
     reduced, entries, rows, columns = _eliminate(matrix, triples, alone, rest)
     spread = csr_array((entries, (rows, columns)), (len(matrix), len(rest)))
     result = spread @ (spread @ inverse(reduced)).T

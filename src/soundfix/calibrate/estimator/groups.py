@@ -26,6 +26,12 @@ class GroupFaults:
     def __init__(self, belief: Belief, receipts: Receipts) -> None:
         self._belief, self._receipts, self._bursts = belief, receipts, list[Burst]()
 
+    def recall(self, bursts: list[Burst]) -> None:
+        """Keep bursts that were judged before a restart, oldest first."""
+        for burst in bursts:
+            if rival_log_odds(GUNSHOT_KIND, burst.time_s, burst.onsets, self._belief) <= 0:
+                self._keep(burst)
+
     def reread_steps(self, burst: Burst, air: Air, effort: Effort) -> float:
         """Give it a burst before its sounds are sought. Return from when reports must be examined again."""
         belief, receipts = self._belief, self._receipts

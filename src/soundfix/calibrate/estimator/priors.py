@@ -56,7 +56,7 @@ class Prior:
         sigmas_rad = np.where(has_compass, options.compass_sigma_rad, options.free_heading_sigma_rad)
         # A compass may be far out beside iron, so its error has heavy tails like a tie's.
         off_rad = np.nan_to_num(wrapped(placements["state"][:, HEADING] - placements["compass_rad"]))
-        by_placement[:, HEADING] = (options.tie_dof + 1) / (options.tie_dof * sigmas_rad**2 + off_rad**2)
+        by_placement[:, HEADING] = self._precisions(off_rad, sigmas_rad)
         by_sound = np.zeros((len(patch.sounds), TERMS))
         by_sound[:, :2], by_sound[:, ORIGIN] = options.free_place_sigma_m**-2, options.free_time_sigma_s**-2
         self._mean = np.zeros(by_placement.size + by_sound.size + num_clock_terms)
@@ -106,6 +106,11 @@ class Prior:
                 )
         return shares
 
+    def _precisions(self, misses: Floats, sigmas: Floats) -> Floats:
+        """Return the weights of a survey's readings that miss by so much, under their heavy tails."""
+        dof = self._patch.options.priors.tie_dof
+        return np.asarray((dof + 1) / (dof * sigmas**2 + misses**2))
+
     def _placement_index(self) -> Ints:
         return TERMS * np.arange(len(self._patch.placements))
 
@@ -149,12 +154,9 @@ class Prior:
         rows = np.unique(placements["spot"], return_index=True)[1]
         rows = rows[~np.isnan(placements["prior_m"][rows, HEIGHT])]
         altitudes_m = placements["prior_m"][rows, HEIGHT]
-        stated_m2 = (options.altitude_per_horizontal * placements["prior_sigma_m"][rows]) ** 2
-        misses_m2 = (placements["state"][rows, HEIGHT] - altitudes_m) ** 2
-        index, precisions = (
-            TERMS * rows + HEIGHT,
-            (options.tie_dof + 1) / (options.tie_dof * stated_m2 + misses_m2),
-        )
+        sigmas_m = options.altitude_per_horizontal * placements["prior_sigma_m"][rows]
+        index = TERMS * rows + HEIGHT
+        precisions = self._precisions(placements["state"][rows, HEIGHT] - altitudes_m, sigmas_m)
         self.information[index, index] += precisions
         return index, precisions, altitudes_m
 

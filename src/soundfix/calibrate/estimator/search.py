@@ -7,7 +7,15 @@ import numpy as np
 from scipy.special import logsumexp
 
 from soundfix.calibrate.estimator import grid
-from soundfix.calibrate.estimator.belief import CANDIDATE, HEADING, SPEED, Belief, Sound
+from soundfix.calibrate.estimator.belief import (
+    CANDIDATE,
+    FIRST_CHANCE,
+    GATE_SIGMAS,
+    HEADING,
+    SPEED,
+    Belief,
+    Sound,
+)
 from soundfix.calibrate.estimator.detections import Window
 from soundfix.calibrate.estimator.laws import USUAL_SPEED_MPS, normal, wrapped
 from soundfix.calibrate.estimator.offsets import foretell
@@ -22,8 +30,6 @@ from soundfix.model.tables import recast
 _UNTAUGHT_BEARING_FACTOR = 1.5  # on a direction's variance, for the tilt that the search leaves out
 _SURE_REPORTS = 6
 _MOST_HEARERS = 25
-_GATE_SIGMAS = 3.0
-_FIRST_CHANCE = 0.9
 
 
 class Proposal(NamedTuple):
@@ -168,10 +174,10 @@ def _first_candidates(
     ratios, errors_s, errors_rad = grid.arrival_ratios(arrivals, place_m, time_s, air)
     order = np.lexsort((-ratios, arrivals["array"]))
     best = order[np.unique(arrivals["array"][order], return_index=True)[1]]
-    best = best[(ratios[best] > 1) & (np.abs(errors_s[best]) < _GATE_SIGMAS * arrivals["sigma_s"][best])]
+    best = best[(ratios[best] > 1) & (np.abs(errors_s[best]) < GATE_SIGMAS * arrivals["sigma_s"][best])]
     candidates, picked = recast(rows[best], CANDIDATE), arrivals[best]
     ranges_m = np.linalg.norm(place_m - picked["position_m"], axis=1) + 1
     variances = picked["bearing_variance"] + (grid.CELL_SIGMA_M / ranges_m) ** 2
-    candidates["chance"], candidates["weight"][:, 0] = _FIRST_CHANCE, picked["sigma_s"] ** -2
-    candidates["weight"][:, 1] = (wrapped(errors_rad[best]) ** 2 < _GATE_SIGMAS**2 * variances) / variances
+    candidates["chance"], candidates["weight"][:, 0] = FIRST_CHANCE, picked["sigma_s"] ** -2
+    candidates["weight"][:, 1] = (wrapped(errors_rad[best]) ** 2 < GATE_SIGMAS**2 * variances) / variances
     return candidates, rows[best]

@@ -11,6 +11,9 @@ import numpy as np
 from soundfix.calibrate.estimator.belief import (
     AZIMUTH,
     CANDIDATE,
+    FIRST_CHANCE,
+    FIRST_SIGMAS,
+    GATE_SIGMAS,
     HEADING,
     LAG,
     ORIGIN,
@@ -33,9 +36,6 @@ from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 from soundfix.model.tables import joined, recast
 
 _NO_REPORT = np.iinfo(np.int64).max  # A stored sighting has no id, and any run may take it.
-_FIRST_SIGMAS = (0.03, 0.1)  # of a time and an azimuth, with which they enter the first fit
-_GATE_SIGMAS = 3.0
-_FIRST_CHANCE = 0.9
 _LOG_GAIN = 4.0  # A sighting was believed once, so it was about so surprising.
 _SAME_SPOT_M = 25.0
 
@@ -77,6 +77,7 @@ def resume(belief: Belief, previous: Calibration) -> None:
         np.nan,
         True,
     )
+    placements["distrusts_compass"] = ~has_heading(stored)
     sightings = previous.sightings
     candidates = recast(sightings, CANDIDATE)
     candidates["id"], candidates["shot_ids"], candidates["count"] = _NO_REPORT, NO_ROW, 1
@@ -112,12 +113,12 @@ def resume(belief: Belief, previous: Calibration) -> None:
             placements["state"][row, HEADING] -= turns_rad[-1]
             residuals[own_rows, AZIMUTH] -= turns_rad[-1]
     residuals[:, AZIMUTH] = wrapped(residuals[:, AZIMUTH])
-    sigmas = np.tile(_FIRST_SIGMAS, (len(placed), 1))
+    sigmas = np.tile(FIRST_SIGMAS, (len(placed), 1))
     sigmas[:, TIME] = np.hypot(sigmas[:, TIME], candidates["lead_sigma_s"][placed])
-    fits = np.logical_and.accumulate(np.abs(residuals) < _GATE_SIGMAS * sigmas, axis=1)
+    fits = np.logical_and.accumulate(np.abs(residuals) < GATE_SIGMAS * sigmas, axis=1)
     candidates["weight"][placed, :2], candidates["chance"][placed] = (
         fits / sigmas**2,
-        _FIRST_CHANCE * fits[:, TIME],
+        FIRST_CHANCE * fits[:, TIME],
     )
     _label(belief)
     recall_crews(belief, previous)

@@ -221,6 +221,7 @@ def _attach(belief: Belief) -> None:
             stand_at(placement, own[:1])
             turned_rad = abs(wrapped(placement["state"][0, HEADING] - own["compass_rad"][0]))
             is_alike = turned_rad < _COMPASS_SIGMAS * belief.options.priors.compass_sigma_rad
+            is_alike &= not placement["distrusts_compass"][0]
             placement["compass_rad"] = own["compass_rad"][0] if is_alike else np.nan
         elif has_moved and apart_m[row] < _OTHER_TIE_M:
             stand_at(placement, ties[nearest[row]])
@@ -229,7 +230,7 @@ def _attach(belief: Belief) -> None:
             stand_at(placement, placements[row - 1])
         else:
             stand_free(placement, belief)
-    placements["is_stale"] = True
+    placements["is_stale"], placements["distrusts_compass"] = True, False
 
 
 def _lift(belief: Belief) -> None:

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from soundfix.calibrate.estimator.belief import CANDIDATE, MOST_SHOTS, Belief, Sound
+from soundfix.calibrate.estimator.belief import CANDIDATE, FIRST_CHANCE, MOST_SHOTS, Belief, Sound
 from soundfix.calibrate.estimator.detections import Window
 from soundfix.calibrate.estimator.laws import bearing_ratio, normal, wrapped
 from soundfix.model.arrays import Floats, Table
@@ -23,7 +23,6 @@ _OVERDUE_S = 0.5  # A report of a later shot is missing only if it would have co
 _MOST_CANDIDATES = 12  # of one array
 _MOST_TRIED_GAPS = 400
 _SAME_GAP_SIGMAS = 3.0
-_HELD_CHANCE = 0.9
 _UNREAD_SIGMA_S = 0.2  # of a lead, until a fit reads it from the receipts
 _PROVEN_LOG_ODDS, _PROVEN_LEAD = 12.0, 3.0  # Retriggers that are so likely, and so far ahead, are remembered.
 _SAME_DELAY, _SAME_DELAY_ODDS = 0.35, 50.0  # A delay within that logarithm of one of those gains these odds.
@@ -44,7 +43,7 @@ def renew_candidates(sound: Sound, window: Window, gains_s: Floats, belief: Beli
         gaps_s = np.abs(candidates["array_time_s"] - old["array_time_s"])
         if len(same := np.flatnonzero((candidates["array"] == old["array"]) & (gaps_s < _SAME_CANDIDATE_S))):
             best = same[candidates["log_gain"][same].argmax()]
-            candidates["chance"][best], candidates["weight"][best] = _HELD_CHANCE, old["weight"]
+            candidates["chance"][best], candidates["weight"][best] = FIRST_CHANCE, old["weight"]
             if old["lead_sigma_s"] > 0:
                 candidates[["lead_s", "lead_sigma_s"]][best] = old[["lead_s", "lead_sigma_s"]]
     sound.candidates, sound.listening = candidates, window.listening
