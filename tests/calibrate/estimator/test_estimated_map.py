@@ -150,3 +150,34 @@ def test_compasses_that_are_all_wrong_are_dropped_at_the_first_sound():
     assert errors_rad.max() < 0.3
     assert_located(woods.volley(8), 30)
     assert len(errors_rad := heading_errors_rad(woods)) > 25 and errors_rad.max() < 0.3
+
+
+def test_a_restart_takes_up_no_compass_that_sounds_had_discredited():
+    woods = Woods(2, options=ON)
+    for array, tie in enumerate(woods.ties):
+        woods.ties[array] = msgspec.structs.replace(
+            tie, heading_deg=float(-np.degrees(woods.headings[array])) % 360
+        )
+    woods.restart()
+    woods.wait(3 * HOUR_S).fire(0j)
+    before = has_heading(woods.last.placements)
+    woods.restart()
+    assert 10 <= before.sum() < 25 and (has_heading(woods.wait(HOUR_S).last.placements) == before).all()
+
+
+def test_a_large_site_is_not_fitted_again_for_each_array_that_joins_it(monkeypatch):
+    sizes = []
+    monkeypatch.setattr(
+        fit,
+        "inverse_by_parts",
+        lambda matrix, own: sizes.append(len(matrix)) or inverse_by_parts(matrix, own),
+    )
+    woods = Woods(3, columns=80, options=ON)
+    ties, woods.ties = woods.ties, woods.ties[:-40]
+    woods.restart()
+    woods.wait(700, 10)
+    assert woods.num_epochs > 10 and len(sizes) < 5 * woods.num_epochs
+    sizes.clear()
+    woods.calibrator.set_ties(ties)
+    assert (woods.wait(HOUR_S).last.arrays["clock"] >= 0).all() and len(sizes) < 4
+    assert_located(np.array([woods.fire(place)[-1] for place in (-9000, 100j, 7000)]), 200)

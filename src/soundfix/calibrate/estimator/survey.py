@@ -24,11 +24,11 @@ from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
 from soundfix.calibrate.tied.plan import REFUTED, is_from_ties
-from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, has_heading, last_numbers
 from soundfix.model.fix_error import own_sigma_m
 from soundfix.model.report import Roster
-from soundfix.model.tables import joined
+from soundfix.model.tables import equal_pairs, joined
 from soundfix.model.tie import Tie, judged
 
 _AIR_LASTS_S = 86_400.0  # The air's spread is learned over days, so it does not grow within one.
@@ -83,11 +83,8 @@ class Survey:
             (array, stay.tie.lat, stay.tie.lon)
             for array, stay in zip(arrays.tolist(), self.stays, strict=True)
         ]
-        if (
-            self._has_changed
-            and self._used
-            and not self._used.issuperset(key for key in keys if key[0] != NO_ROW)
-        ):
+        retied = {key[0] for key in self._used} - {NO_ROW} if self._has_changed else set()
+        if any(key[0] in retied and key not in self._used for key in keys):
             # A corrected file outweighs a verdict on any of its ties that few sounds have borne out.
             own = belief.placements
             is_settled = (own["num_aimed"] >= belief.options.groups.testing_sounds) | (
@@ -164,7 +161,7 @@ def _distances_m(placements: Table, ties: Table) -> Floats:
     return np.asarray(np.linalg.norm(placements["state"][:, :2] - ties["prior_m"][:, :2], axis=1))
 
 
-def _is_at(placements: Table, ties: Table) -> Floats:
+def _is_at(placements: Table, ties: Table) -> Mask:
     return np.asarray(
         _distances_m(placements, ties) < np.maximum(_OWN_TIE_M, _OWN_TIE_SIGMAS * ties["prior_sigma_m"])
     )
@@ -208,7 +205,15 @@ def _attach(belief: Belief) -> None:
     placements, ties = belief.placements, belief.ties
     apart_m, nearest = KDTree(ties["prior_m"][:, :2]).query(placements["state"][:, :2])
     old_spots, tied_arrays = placements["spot"].copy(), set(ties["array"].tolist())
-    for row in range(len(placements)):
+    before, (rows, own) = placements.copy(), equal_pairs(placements["array"], ties["array"])
+    # Most have one tie, with no compass, and stand at it.
+    is_plain = (np.bincount(rows)[rows] == 1) & _is_at(placements[rows], ties[own])
+    is_plain &= np.isnan(ties["compass_rad"][own])
+    plain = placements[rows := rows[is_plain]]
+    stand_at(plain, ties[own[is_plain]])
+    plain["compass_rad"] = np.nan
+    placements[rows] = plain
+    for row in np.setdiff1d(np.arange(len(placements)), rows).tolist():
         placement = placements[row : row + 1]
         own = ties[ties["array"] == placement["array"]]
         own = own[_is_at(placement, own)]
@@ -230,7 +235,10 @@ def _attach(belief: Belief) -> None:
             stand_at(placement, placements[row - 1])
         else:
             stand_free(placement, belief)
-    placements["is_stale"], placements["distrusts_compass"] = True, False
+    placements["distrusts_compass"] = False
+    for name in ("prior_m", "prior_sigma_m", "compass_rad", "tied_s"):
+        is_same = np.isclose(placements[name], before[name], rtol=0, equal_nan=True)
+        placements["is_stale"] |= ~is_same.all(axis=tuple(range(1, is_same.ndim)))
 
 
 def _lift(belief: Belief) -> None:
