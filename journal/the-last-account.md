@@ -56,14 +56,17 @@ Replaying 150 s of an uneven Fernmoor from nothing, the searches took 0.55 s of 
 | One span was searched every 25 to 45 s. | Each epoch had a copy located and merged again, and each merge freed its reports. | A merged copy's reports are searched once. | 4 searches became 1. |
 | Retriggers passed for a sure further shot. | Four of a dozen gaps with a sigma of 15% often agree to 20 ms, and half of their levels may be loud. | All the tails of about that gap are weighed, as a shot's and as retriggers. | On ten worlds, spare events fell from 11 to 7 in 212 shots, and most of the rest say `may_repeat`. |
 | Drizzle hid shots. | The scan did not use elevations. Rain comes from all heights. | They are weighed against the noise's own, so they count for nothing beside a noise that is level. | Of 36 shots, those with no line fell from 8 to 4 with ties, and from 22 to 19 without. |
+| A shot among several saws got no line, with no map. | Saws made over 300 detections in half a minute, so the account kept only the arrays that heard none. | A saw's detections no longer count toward that limit. | On the worlds that showed it, 2 of 108 shots had no line, and now none. On new ones it is 5 of 120 either way. |
 | A busy site searched its stragglers. | Only the prompt detections of busy arrays were dropped. The search read the events of all their times, in the holder. | Their late ones are dropped too. | 3 s of a replay of 2,000 arrays. |
 
-All these worlds also served for tuning. The first form of the test on tails used the chosen gap and a fixed window. Automatic fire has tails at one and two rounds' gaps, so it
+The other worlds also served for tuning. Leaving out every detection that is called a saw, while saws are seldom called shots, lost 7 of those 228 shots for 5, and was not kept.
+ The first form of the test on tails used the chosen gap and a fixed window. Automatic fire has tails at one and two rounds' gaps, so it
 lost 6 more of 520 rounds. The final form loses one more than before, and none more of 137 shots of deaf volleys, or of 95 of two guns.
 
 ## What is left
 
 - With no ties, drizzle of 10 to 17 drops a second still hides three shots in four. Their log odds are 2 to 13, and half an hour of the drizzle alone reached 10 to 12.
+- With no map, about one shot in 45 beside saws gets no line. Four of the five had only four or five hearers.
 - A rifle's cracks at arrays that its line lacks can get a spare event, which says `may_repeat` and wakes nobody. That was 2 of 91 shots.
 - A second gun that is fainter, and fires within a second, leaves the same reports as echoes do: one late report at some arrays, from another side.
 - A `delayed` event stands for all the rounds that were left over, so the count is a least one.

@@ -1,9 +1,21 @@
 """A shot that is fired while a saw runs gets a line, and the saw's mislabelled reports get none."""
 
+from contextlib import closing
+from functools import partial
+
 import numpy as np
 import pytest
 
+from bench.hard_shots import make_shots, tally
+from bench.quiet_conditions import worlds
+from bench.second_world.folder import write_world
+from soundfix.calibrate.workers import InProcess
+from soundfix.cli.result_folder import ResultFolder
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
+from soundfix.simulator.scoring.feed import load_feed
+from soundfix.simulator.world import load_world
+from soundfix.site.recording import Recording
+from soundfix.site.replay import Inline, replay
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import hear
 from tests.support.open_bugs import open_bug, open_case
@@ -67,3 +79,14 @@ def test_a_shot_that_seven_arrays_hear_is_located_on_a_new_map(has_saw):
 @open_bug("A shot from the saw's own direction is not told from the saw's mislabelled reports.")
 def test_a_faint_shot_at_the_saw_itself_gets_a_line():
     assert "gunshot" in told(saw(1), hear(GROVE, *SAW_M, SAW_S + 40, 4))
+
+
+def test_each_shot_gets_a_line_among_more_reports_of_saws_than_a_quiet_site_has(tmp_path):
+    write_world(worlds.generate(frozenset({"saws"}), 8, 0, 0.05, partial(make_shots, "saws")), tmp_path)
+    world = load_world(tmp_path)
+    recording = Recording(world.reports, world.roster, [], 0)
+    with closing(ResultFolder(tmp_path / "result", recording)) as result:
+        for output in replay(recording, iter([]), Inline(), InProcess()):
+            result.write(output)
+    counts = tally(world, load_feed(tmp_path / "result/locations.jsonl", world))
+    assert (counts["shots"], counts["no line"], counts["false"]) == (12, 0, 0)

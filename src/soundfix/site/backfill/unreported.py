@@ -57,7 +57,8 @@ def were_lost(first: Table, second: Table, history: History) -> bool:
     received_s = np.sort(np.concatenate([first["received_s"], second["received_s"]]))
     spans_s = np.split(received_s, np.flatnonzero(np.diff(received_s) > 2 * _AROUND_S) + 1)
     arrays = np.concatenate([first["array"], second["array"]])
-    parts = (history.reports_around(each[0] - _AROUND_S, each[-1] + _AROUND_S) for each in spans_s)
+    near = history.of(np.unique(arrays))
+    parts = (near.reports_around(each[0] - _AROUND_S, each[-1] + _AROUND_S) for each in spans_s)
     reports = np.concatenate([part[np.isin(part["array"], arrays)] for part in parts])
     reports = reports[np.lexsort((reports["array_time_s"], reports["boot"], reports["array"]))]
     before, after = reports[:-1], reports[1:]

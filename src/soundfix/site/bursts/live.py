@@ -4,7 +4,7 @@ Times are on the clock of `received_s`.
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 
 import numpy as np
 
@@ -22,12 +22,14 @@ from soundfix.site.bursts.search import (
     LEAST_HEARERS,
     LEAST_NOISE,
     LOOKS_S,
+    SAW_REPORTS,
     VOLLEY_S,
     Burst,
     Role,
     Search,
     begin_crowds,
     begin_runs,
+    count_saws,
 )
 from soundfix.site.bursts.steady_saws import SAW_GAP_S, steady_saws
 from soundfix.site.bursts.traffic import Traffic
@@ -72,10 +74,14 @@ class Bursts:
     @property
     def is_sparse(self) -> bool:
         """Whether there is time to look at each detection. Quick fire counts once at each array."""
+        return self._are_few(begin_runs)
+
+    def _are_few(self, count: Callable[[Table], Mask]) -> bool:
+        """Return whether the recent detections are few, if only some of them count."""
         most, recent = MOST_AT_ONCE + len(self._background.present_hz) / 100, self._recent
         if self._traffic.is_heavy or len(recent) > _MOST_ROUNDS * most:
             return False
-        return bool(len(recent) <= most or begin_runs(recent).sum() <= most)
+        return bool(len(recent) <= most or count(recent).sum() <= most)
 
     def hear(self, reports: Table) -> None:
         """Take the next `REPORT` rows."""
@@ -119,12 +125,14 @@ class Bursts:
             yield from shots_in_noise(recent, from_s, since_s, places_m)
         for from_s in self._accounts_s().tolist():
             self._accounted_s = from_s + SPAN_S
-            rows = np.arange(len(recent)) if is_sparse else np.flatnonzero(self._traffic.are_calm(recent))
+            # The account takes saws out, so they do not make a site too busy for it.
+            is_whole = is_sparse or self._are_few(lambda heard: count_saws(heard) < SAW_REPORTS)
+            rows = np.arange(len(recent)) if is_whole else np.flatnonzero(self._traffic.are_calm(recent))
             calm = recent.take(rows)
             calm["owned"] = [each in held for each in calm["id"].tolist()]
             for burst in account_for(calm, from_s, since_s, self._now_s, places_m, self._search):
                 # Calm arrays alone do not show all the shots that their leftovers may be of.
-                if is_sparse or burst.role != Role.BESIDE:
+                if is_whole or burst.role != Role.BESIDE:
                     yield burst
             calm["claimed"] |= calm["accounted"]
             recent[rows] = calm
