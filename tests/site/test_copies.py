@@ -285,12 +285,25 @@ def test_a_faint_shot_is_no_copy_of_a_loud_one_before_the_dead_time_has_been_lea
     assert stage.times_s() == [20, 20.6]
 
 
-def test_an_event_that_takes_over_a_sure_copy_no_longer_says_that_it_may_repeat():
+def with_a_larger_copy():
     reports = numbered(hear(GROVE, *SPOTS_M[0], 20, count=16))
-    is_later = (np.arange(16) > 3) & (np.arange(16) % 4 > 0)
-    reports["array_time_s"][is_later] += 1.2
-    stage = Stage(reports)
+    reports["array_time_s"][(np.arange(16) > 3) & (np.arange(16) % 4 > 0)] += 1.2
+    return Stage(reports)
+
+
+def test_an_event_that_takes_over_a_sure_copy_no_longer_says_that_it_may_repeat():
+    stage = with_a_larger_copy()
     stage.until(100)
     (kept,) = stage.standing()
     assert not kept.may_repeat
     assert any(each.location.may_repeat for each in stage.feed if each.location.event == kept.event)
+
+
+def test_it_is_not_published_again_in_a_frame_that_has_gone():
+    stage = with_a_larger_copy()
+    stage.until(24)
+    stage.adopt(replace(GROVE, frames=(replace(GROVE.frames[0], name="renamed"),)))
+    stage.until(100)
+    lines = [each.location for each in stage.feed if each.location.epoch == 2]
+    assert any(line.merged_into for line in lines)
+    assert {line.frame for line in lines if line.status != "retracted"} <= {"renamed"}

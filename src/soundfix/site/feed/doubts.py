@@ -123,7 +123,7 @@ class Doubts:
             for each in self._published.between(later.since_s, later.until_s)
             if each.location.kind in ALERT_KINDS and each.location.may_be not in (later.may_be, MayBe.THUNDER)
             if (each.location.event == later.event if later.event else self._is_bang_of(each, later))
-            if self._may_revise(each, epoch)
+            if self.may_revise(each, epoch)
         ]
 
     def _of_peals(self, time_s: float, peals: Iterable[Peal], now_s: float) -> Later:
@@ -144,7 +144,7 @@ class Doubts:
             if MayBe.THUNDER not in (line.kind, line.may_be)
         ]
 
-    def _may_revise(self, line: Revision, epoch: Epoch) -> bool:
+    def may_revise(self, line: Revision, epoch: Epoch) -> bool:
         """A line of a former frame awaits the backfill, and a neighbour may be revising one of its ground."""
         is_current = line.location.frame is None or line.location.frame in epoch.frame_names
         is_followed = self._published.followed.report_ids(line) == line.report_ids

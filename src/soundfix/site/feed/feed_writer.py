@@ -262,10 +262,11 @@ class FeedWriter:
         )
         self._published.record(Revision(location, []))
 
-    def merge(self, copy: Revision, kept: Revision) -> None:
+    def merge(self, copy: Revision, kept: Revision, epoch: Epoch) -> None:
         """Retract a copy. If that was surely a sound of its own, then so is the event that is kept."""
         self.retract(copy, merged_into=kept.location.event)
-        if kept.location.may_repeat and not (copy.location.may_repeat or kept.location.may_be == MayBe.ECHO):
+        is_sure = not copy.location.may_repeat and kept.location.may_be != MayBe.ECHO
+        if kept.location.may_repeat and is_sure and self.doubts.may_revise(kept, epoch):
             self._date()
             self._amend(kept, may_repeat=None)
 
