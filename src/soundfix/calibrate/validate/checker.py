@@ -1,17 +1,19 @@
 """Keeps the rule for a frame, before every epoch and between epochs, and answers each fault that it finds.
 
-| Finding                                     | Answer                                                    |
-|---------------------------------------------|-----------------------------------------------------------|
+| Finding                                     | Answer                                                      |
+|---------------------------------------------|-------------------------------------------------------------|
 | A group was held to its frame, and is not   | It has changed. Its clocks are withdrawn, for the repairer. |
-| A group was never held, or soon fails again | It becomes a frame of its own, for the aligner.           |
-| A region has begun to miss more sounds      | Its clocks are set against each other, or else withdrawn. |
-| A district misses sounds, and locates none  | Its clocks are withdrawn.                                 |
-| A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.   |
-| A linked map locates what a frame cannot    | Its clocks are withdrawn.                                 |
-| A district hears some sounds off time       | Its ellipses are widened for a while.                     |
-| Residuals show a smooth bend                | Its ellipses are widened, and it is solved sooner.        |
-| It is not repaired                            | Its placements are ended, and its arrays found afresh.    |
-| It fails a third time                       | They are dropped, and found afresh from then on.          |
+| The same, and it aligns somewhere else      | It and the arrays round it are found afresh.                |
+| A group was never held, or soon fails again | It becomes a frame of its own, for the aligner.             |
+| A region has begun to miss more sounds      | Its clocks are set against each other, or else withdrawn.   |
+| New clocks do not cure that                 | Its ellipses are widened. If it recurs, it is found afresh. |
+| A district misses sounds, and locates none  | Its clocks are withdrawn.                                   |
+| A district hears many sounds off time       | Its clocks are withdrawn, and the arrays round it wait.     |
+| A linked map locates what a frame cannot    | Its clocks are withdrawn.                                   |
+| A district hears some sounds off time       | Its ellipses are widened for a while.                       |
+| Residuals show a smooth bend                | Its ellipses are widened, and it is solved sooner.          |
+| It is not repaired                          | Its placements are ended, and its arrays found afresh.      |
+| It fails a third time                       | They are dropped, and found afresh from then on.            |
 
 The arrays concerned stop being published at once. An answer that moves or renumbers placements waits until
 no solve is running.
@@ -72,6 +74,7 @@ _EARLY_QUANTILE = 0.25  # of the times at which a district's arrays began to mis
 # clocks, the map or its air is wrong.
 _STEPPED_SHARE = 0.15
 _MISPLACED_SHARE = 0.65
+_UNCURED_NATS = 13.0  # These odds on a fault of the map widen the ellipses of such a region to about 30 m.
 # The strain round a cut reaches about two rings of arrays, or this share of the RMS radius of a larger group.
 _STRAINED_M = 500.0
 _STRAINED_RADII = 0.9
@@ -104,6 +107,8 @@ class Checker:
         self._short, self._long = Window(_SHORT_SOUNDS), Window(_LONG_SOUNDS)
         self._slumps, self._reshaped, self._suspicion = HitRateCusum(), True, Suspicion(working_map)
         self._bending, self._bent_m = Bending(working_map), np.zeros(0)
+        self._withdrawn_s = np.inf
+        """When it last withdrew the clocks of a slump that new ones did not cure."""
         self.screened = Screen(working_map, intake)
         self.is_alert = False
         """Whether a fault is so likely that the next sounds should be heard without delay."""
@@ -274,10 +279,14 @@ class Checker:
         if slump.is_cured(trials[np.isin(trials["placement_id"], working_map.placements["id"][rows])]):
             found.adopt(self._evidence)
             self._forget(rows)
+        elif self._record.num_failures(arrays) and slump.since_s > self._withdrawn_s:
+            self._find_afresh(arrays, slump.since_s)
         elif found.share_out() > _MISPLACED_SHARE:
             self._withdraw(rows, slump.since_s, Reason.DOUBLED)
-        else:
-            self._slumps.put_back(slump)
+            self._withdrawn_s = float(found.reports["received_s"][-1])
+            self._suspicion.note(_UNCURED_NATS * np.isin(np.arange(len(working_map.placements)), rows))
+        elif not self._slumps.put_back(slump):
+            self._suspicion.note(_UNCURED_NATS * np.isin(np.arange(len(working_map.placements)), rows))
 
     def _answer(self, found: Findings, effort: Effort) -> None:
         banks = self._examine_conflicts(found, effort)
@@ -290,8 +299,7 @@ class Checker:
             for each in np.setdiff1d(np.flatnonzero(sizes), sizes.argmax()):
                 members = own & (group == each)
                 if (verdict := verdicts.get(each)) == Verdict.CRACK:
-                    self._loosen(rows := found.cut(members, banks[Verdict.CRACK]), Reason.DOUBLED)
-                    self._withhold_round(rows, frame)
+                    self._answer_crack(found.cut(members, banks[Verdict.CRACK]), frame, effort)
                 elif verdict == Verdict.LAG:
                     self._answer_group(members, Reason.DOUBLED, effort)
                 elif verdict is None and found.is_severed(members):
@@ -318,6 +326,26 @@ class Checker:
     def _examine(self, banks: Banks, found: Findings, effort: Effort) -> Verdict:
         first_s = found.trials["time_s"][np.isin(found.row, np.concatenate(banks))].min(initial=np.inf)
         return examine(banks, self._intake.first_id_after(first_s), self._working_map, self._intake, effort)
+
+    def _answer_crack(self, rows: Ints, frame: int, effort: Effort) -> None:
+        """A pass would join a group that has been moved by its old sounds too, and put it halfway.
+
+        So it is found afresh by later sounds, and so is the ground round it, since the cut is only rough.
+        """
+        working_map, past = self._working_map, self._past(rows, effort)
+        if (
+            not past
+            or (held_s := past.held_until_s(np.isin(np.arange(len(working_map.placements)), rows))) is None
+        ):
+            self._loosen(rows, Reason.DOUBLED)
+            self._withhold_round(rows, frame)
+            return
+        self._find_afresh(np.flatnonzero(self._strained_by(rows, frame)), held_s)
+
+    def _find_afresh(self, arrays: Ints, changed_s: float) -> None:
+        """End some arrays' placements, and have them sought by their next reports alone."""
+        self._withdraw(self._working_map.arrays["placement"][arrays], changed_s, Reason.DOUBLED)
+        self._working_map.unplace(arrays, changed_s, self._intake.last_id + 1, Reason.DOUBLED)
 
     def _answer_severance(self, group: Mask, main: Mask, found: Findings, effort: Effort) -> None:
         """A ridge may cut a group off along most of its edge, and yet a pass may hold it."""
@@ -453,14 +481,16 @@ class Checker:
         rows = rows[self._working_map.placements["until_s"][rows] == np.inf]
         self._loose.append(self._working_map.placements["id"][rows])
 
-    def _withhold_round(self, rows: Ints, frame: int) -> None:
-        """A crack strains the map on both its banks, and a stretch has no sharp edge to be cut along."""
+    def _strained_by(self, rows: Ints, frame: int) -> Mask:
+        """Return, by array, whether it is of these placements or near them."""
         working_map = self._working_map
         radius_m = float(np.linalg.norm(working_map.placements["position_m"][rows, :2].std(axis=0)))
-        reach_m = max(_STRAINED_M, _STRAINED_RADII * radius_m)
-        near = working_map.arrays_near(self._arrays_of(rows), reach_m) & (
-            working_map.frame_of_arrays() == frame
-        )
+        near = working_map.arrays_near(self._arrays_of(rows), max(_STRAINED_M, _STRAINED_RADII * radius_m))
+        return np.asarray(near & (working_map.frame_of_arrays() == frame))
+
+    def _withhold_round(self, rows: Ints, frame: int) -> None:
+        """A crack strains the map on both its banks, and a stretch has no sharp edge to be cut along."""
+        working_map, near = self._working_map, self._strained_by(rows, frame)
         self._record.note_fault(np.flatnonzero(near), Reason.DOUBLED)
         self._withhold_until_solved(np.setdiff1d(working_map.arrays["placement"][near], rows), frame)
 

@@ -84,10 +84,11 @@ class HitRateCusum:
         for own in filter(len, np.split(near, np.flatnonzero(np.diff(regions[near])) + 1)):
             self._watches.setdefault(int(regions[own[0]]), _Watch()).add(trials[own])
 
-    def put_back(self, slump: Slump) -> None:
-        """Have a slump whose cause is in doubt taken again, once there are more trials."""
+    def put_back(self, slump: Slump) -> bool:
+        """Have a slump of doubtful cause taken again with more trials. Return whether it has a try left."""
         if slump.num_tries < _MOST_TRIES:
             self._waiting = replace(slump, num_tries=slump.num_tries + 1)
+        return slump.num_tries < _MOST_TRIES
 
     def call_off(self) -> None:
         """Forget a slump that was put back, since a fault of the map has been found that may explain it."""
