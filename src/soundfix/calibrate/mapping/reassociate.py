@@ -140,7 +140,11 @@ class Reassociator:
             grown = frame_state.num_newcomers > max(1, _NEWCOMER_SHARE * len(members))
             weak = len(waiting) > _WEAK_SHARE * len(members)
             if len(waiting) and frame_state.num_newcomers and self._is_young(frame):
-                grown |= now_s >= self._rested_s
+                # On a slow site that rest brings hardly a sound, so a frame that is not cheap waits for some.
+                grown |= now_s >= self._rested_s and (
+                    len(members) <= _CHEAP_FRAME_ARRAYS
+                    or working_map.mean_reports(frame) > (1 + _WAIT_SHARE) * frame_state.refined_reports
+                )
             grown |= min(len(waiting), frame_state.num_newcomers) > _MANY_WAITING and not registering
             if is_large(working_map) and self._may_rest(frame, len(members) - len(waiting)):
                 continue
