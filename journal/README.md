@@ -288,7 +288,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
 - [With a dead microphone, wrong directions had a high reliability](bugs/dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](bugs/dead-name-server-stops-other-tools.md)
-- [Among detectors that are often dead, a shifted district can go unnoticed (open)](bugs/dead-time-hides-a-shifted-district.md)
+- [A district that shifts among detectors that are often dead](a-shift-among-deaf-detectors.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A second look merged the shots of a volley, on a quiet site with slow detectors](bugs/deaf-volley-is-merged.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)

@@ -12,7 +12,7 @@
   but 197 right arrays are in use, against 98. `rain` 8208 and `rifles` 8109 score as before. In three lesser crowds recall was 0.1 points lower, and the semi-major within 0.6 m.
 - **A fault of that fix.** An independent test of it (by a model) stepped half the clocks by 0.1 s, among detectors that are dead for a second. A stepped array's own report
   excused its miss, so ellipses stayed at 59 to 81 m for minutes, against 12 m. A report now excuses nothing if it points at the sound, or within 80 m of it. Those worlds are back at 12 m.
-  With bearings alone, a district that was 70 m out went unnoticed for longer. [It still can](dead-time-hides-a-shifted-district.md). The figures below are from before this change.
+  With bearings alone, a district that was 70 m out went unnoticed for longer. [That is now mostly mended](../a-shift-among-deaf-detectors.md). The figures below are from before this change.
 - **Test.** `tests/calibrate/test_checker_in_crowds.py`.
 
 | `crowds` 8314, tied | Cold start | Misses, worst area | Semi-major | Ghosts | Twins | Recall after the cold start | CPU |

@@ -12,7 +12,6 @@ from soundfix.simulator.truth import make_world, true_calibration
 from tests.support.calibrate.checker import faults
 from tests.support.calibrate.driving import Drive, calibrated, grove
 from tests.support.calibrate.plain import Plain
-from tests.support.open_bugs import open_bug
 
 
 @functools.cache
@@ -57,7 +56,6 @@ def without_dead_time(reports, dead_s):
     return reports[kept]
 
 
-@open_bug("journal/bugs/dead-time-hides-a-shifted-district.md")
 def test_a_shifted_district_is_noticed_in_two_minutes_among_detectors_that_are_often_dead():
     plain = Plain(3)
     plain.put(range(36), plain.grid(6, 6))
