@@ -334,10 +334,10 @@ class Calibrator:
             or self._is_starting
         ):
             return self._rounds.eager_pause_s
-        if (
-            self._intake.last_id + 1 - self._intake.first_id_after(now_s - self._rounds.pause_s)
-            < self._rounds.quiet_reports
-        ):
+        few = max(
+            self._rounds.quiet_reports, self._rounds.quiet_reports_an_array * len(self._working_map.arrays)
+        )
+        if self._intake.last_id + 1 - self._intake.first_id_after(now_s - self._rounds.pause_s) < few:
             return self._rounds.quiet_pause_s
         if not self._working_map.frames():
             return self._rounds.pause_s

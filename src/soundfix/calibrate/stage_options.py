@@ -22,6 +22,7 @@ class RoundOptions(_Positive):
     alert_pause_s: float = 3.0  # This holds while a fault of the map is likely, to prove it sooner.
     quiet_pause_s: float = 15.0  # A lone shot's clocks and air still reach an epoch before the next shot.
     quiet_reports: int = 50  # A site with fewer in a usual pause is quiet. Its rounds are mostly overhead.
+    quiet_reports_an_array: float = 0.12  # So is a larger one with fewer than this.
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,7 @@ class SamplingOptions(_Positive):
     quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
     longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
+    followed_hz: float = 0.3  # Of the plain sounds, it follows about so many of an array at most.
     quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.
     turn_s: float = 18.0  # It hears all of them for this long at a time.
     owed_reports: int = 20  # After a long round or a restart, it hears only so many for each array.

@@ -16,7 +16,7 @@ from soundfix.districts.assignment import Assignment
 from soundfix.districts.shortlist import Shortlist
 from soundfix.districts.stitching.pieces import condense, with_clocks
 from soundfix.districts.version import Version
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
@@ -47,6 +47,7 @@ class District:
         self.roster = self.shortlist.roster
         self.version = replace(version, arrays=self.shortlist.arrays, calibration=self.shortlist.previous)
         """Its newest."""
+        self._read: tuple[object, Ints] = None, np.zeros(0, np.int64)
         self._num_known = 0
         """It has listed those that it reads among so many of the site's first arrays."""
         self._ties: Sequence[Tie] = ()
@@ -55,6 +56,13 @@ class District:
         self._has_new_ties = False
         self._list(int(version.arrays.max(initial=-1)) + 1)
         self.calibrator = SiteCalibrator(self.roster, self.version.calibration, options, workers, afresh)
+
+    @property
+    def read_arrays(self) -> Ints:
+        """Those of the site's arrays that it reads, rising."""
+        if (asked := (self.assignment, len(self._site.arrays))) != self._read[0]:
+            self._read = asked, self.assignment.read(asked[1])
+        return self._read[1]
 
     def memory_s(self, now_s: float) -> float:
         """Return how far back it should be given reports, when it starts or restarts at this time."""
@@ -81,7 +89,7 @@ class District:
         """Replace the site's ties. It keeps those of the arrays that it reads."""
         self._site_ties = ties
         if not self.assignment.is_whole_site:
-            names = {self._site.arrays.names[array] for array in self.assignment.read(len(self._site.arrays))}
+            names = {self._site.arrays.names[array] for array in self.read_arrays}
             ties = [tie for tie in ties if tie.array in names]
         if list(ties) != list(self._ties):
             self._ties, self._has_new_ties = ties, bool(self.version.pieces)
@@ -97,8 +105,7 @@ class District:
         """Return those of the site's `REPORT` rows that it reads."""
         if self.assignment.is_whole_site:
             return reports
-        read = self.assignment.read(len(self._site.arrays))
-        return reports.compress(np.isin(reports["array"], read, kind="table"))
+        return reports.compress(np.isin(reports["array"], self.read_arrays, kind="table"))
 
     def observe(self, reports: Table) -> Table:
         """Take rows that `select` has returned, in order of id. Return what the calibrator was given."""

@@ -53,6 +53,10 @@ def renumbering(kept: Mask) -> Ints:
 
 def find_rows(ids: Ints, wanted: Ints) -> Ints:
     """Return where each wanted id stands among the rising `ids`, or NO_ROW."""
+    if len(ids) and ids[0] >= 0 and ids[-1] < np.size(wanted):
+        by_id = np.full(ids[-1] + 3, NO_ROW)
+        by_id[ids[::-1] + 1] = np.arange(len(ids))[::-1]
+        return by_id.take(wanted + 1, mode="clip")
     rows = np.searchsorted(ids, wanted)
     return np.where(np.append(ids, -1)[rows] == wanted, rows, NO_ROW)
 
@@ -66,9 +70,15 @@ def equal_pairs(keys: Ints, others: Ints) -> tuple[Ints, Ints]:
     return ones, order[np.arange(len(ones)) + (stops - np.cumsum(counts))[ones]]
 
 
+def stable_order(keys: Ints) -> Ints:
+    """Return the stable `argsort` of some integers. NumPy's is much the fastest with those of 16 bits."""
+    is_short = keys.dtype.kind == "i" and len(keys) and 0 <= keys.min() <= keys.max() < 2**16
+    return np.argsort(keys.astype(np.uint16) if is_short else keys, kind="stable")
+
+
 def ranks(groups: Ints) -> Ints:
     """Return, for each element, how many earlier ones are in its group."""
-    order = np.argsort(groups, kind="stable")
+    order = stable_order(groups)
     starts = np.flatnonzero(np.diff(groups[order], prepend=groups[order[:1]] - 1))
     result = np.empty(len(groups), np.int64)
     result[order] = np.arange(len(groups)) - np.repeat(starts, np.diff(starts, append=len(groups)))

@@ -20,6 +20,7 @@ from soundfix.calibrate.resect.fit import Fit, expected_matches
 from soundfix.calibrate.stage_options import STAGES, SearchOptions
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir, merged_landmarks
 from soundfix.calibrate.state.working_map import PlacementState, WorkingMap
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM, leaning
@@ -39,6 +40,7 @@ _SEEK_REPORTS = 500  # so many are needed only where most sounds come from a few
 _DISTRICT = 4
 _DISTRICT_RINGS = 4
 _DISTRICT_REPORTS = 60
+_LEISURE_S = 30.0  # for reviews, and for audits of residuals that only lean
 _LONGEST_HOLD_UP_S = 3600.0  # A quiet site may take days to find a clock, and its time drifts meanwhile.
 
 
@@ -57,6 +59,7 @@ class Repairer:
         self.segments, self._options = SegmentRepairs(working_map, intake, evidence), options
         self._sought_reports = np.zeros(0, np.int64)
         """By array: its number of reports when its clock was last sought."""
+        self._worked_s = -np.inf
         self._awaited_s = np.inf
         """Since when some clock has been awaited, or infinity."""
         self.behind = False
@@ -86,10 +89,10 @@ class Repairer:
         self._intake.bar_shared_names(now_s)
         self.segments.by_twins.repair(effort)
         self.segments.by_receipts.call_for_audits()
-        self._work_on_due(newest, effort)
+        self._work_on_due(newest, now_s, effort)
         self.segments.complete(now_s, effort)
 
-    def _work_on_due(self, newest: Table, effort: Effort) -> None:
+    def _work_on_due(self, newest: Table, now_s: float, effort: Effort) -> None:
         working_map, arrays, sent = self._working_map, self._working_map.arrays, self._sent()
         due, timed = arrays["num_reports"] >= arrays["due_reports"], arrays["clock"] != NO_ROW
         alarmed = due & timed & ((arrays["misfit"] > MISFIT_ALARM) | leaning(arrays).any(axis=1))
@@ -113,6 +116,11 @@ class Repairer:
         # A restart may leave no sounds to go by. Lost clocks then have their district's.
         if not len(self._evidence.landmarks):
             alarmed[:] = young[:] = assumed[:] = False
+        # A large map always has a few arrays that can wait, and gathering their sounds is most of the cost.
+        is_pressing = lost.any() or assumed.any() or (alarmed & (arrays["misfit"] > MISFIT_ALARM)).any()
+        if is_large(working_map) and not is_pressing and now_s < self._worked_s + _LEISURE_S:
+            return
+        self._worked_s = now_s
         if not len(wanted := np.flatnonzero(alarmed | young | assumed | lost)):
             return
         depth = int(np.clip(3 * sent[lost].max(initial=0), _DEPTH_REPORTS, 2 * _SEEK_REPORTS))

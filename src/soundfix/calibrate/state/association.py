@@ -4,11 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
-from scipy.spatial import KDTree
 
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
 from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.neighbours import tree_of
 from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.state.unrelated import are_unrelated
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -178,7 +178,7 @@ def _crowd_radii_m(landmarks: Table, support: Ints, working_map: WorkingMap) -> 
     radii_m = np.full(len(landmarks), np.inf)
     frames = np.where(working_map.arrays["clock"] != NO_ROW, working_map.frame_of_arrays(), NO_ROW)
     for frame in np.unique(landmarks["frame"]):
-        tree = KDTree(working_map.placements["position_m"][working_map.arrays["placement"][frames == frame]])
+        tree = tree_of(working_map.placements["position_m"][working_map.arrays["placement"][frames == frame]])
         for count in np.unique(support[own := landmarks["frame"] == frame]).tolist():
             rows = own & (support == count)
             radii_m[rows] = tree.query(landmarks["position_m"][rows], [count])[0][:, 0]

@@ -18,7 +18,7 @@ from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.jit import compiled
 from soundfix.model.measurement import read_direction
-from soundfix.model.tables import rows_of
+from soundfix.model.tables import rows_of, stable_order
 from soundfix.model.vectors import vector
 
 # One report of a trusted sound, and what following that sound showed of it.
@@ -69,7 +69,7 @@ def rows_by_sound(
     misplaced_s = placements["position_sigma_m"] / landmarks["speed_mps"][matches["sound"]]
     rows["variance"][:, 0] = time_s**2 + misplaced_s**2
     rows["variance"][:, 1] = azimuth_rad**2 + placements["heading_sigma_rad"] ** 2
-    order = np.argsort(matches["sound"], kind="stable")
+    order = stable_order(matches["sound"])
     return rows, order, np.searchsorted(matches["sound"][order], np.arange(len(landmarks) + 1))
 
 

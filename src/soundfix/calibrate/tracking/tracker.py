@@ -13,6 +13,7 @@ from soundfix.calibrate.clocks.filters.filter_bank import FilterBank
 from soundfix.calibrate.clocks.filters.joint_filter import JointClockFilter
 from soundfix.calibrate.clocks.filters.receipts import read_receipts
 from soundfix.calibrate.resect.case import LANDMARK
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
@@ -152,7 +153,12 @@ class Tracker:
         settled.tried.append(plain.settled(now_s - self.wait_s, excused=is_wet))
         heard = self._with_needy_ground(heard, now_s, effort)
         trusted = self._settle(heard, heard.settled(now_s - self.wait_s)).trusted()
-        settled.resting.append(self._follow(trusted, now_s, effort))
+        settled.resting.append(trusted)
+        is_spare = _are_spare(trusted, now_s - from_s)
+        spare = trusted.part(is_spare).landmarks(working_map)
+        self._follow(trusted.part(~is_spare), now_s, effort)
+        self._evidence.weigh(spare)
+        self._evidence.remember(spare, working_map)
         return True
 
     def _with_needy_ground(self, plain: Association, now_s: float, effort: Effort) -> Association:
@@ -197,8 +203,8 @@ class Tracker:
 
     def _follow(
         self, trusted: Association, now_s: float, effort: Effort, whole: Association | None = None
-    ) -> Association:
-        """Follow some settled sounds, and return them. `whole` has all their stride's reports, in a turn."""
+    ) -> None:
+        """Follow some settled sounds. In a turn, `whole` has all the reports of their stride."""
         working_map, evidence = self._working_map, self._evidence
         landmarks = trusted.landmarks(working_map)
         evidence.weigh(landmarks)
@@ -218,7 +224,6 @@ class Tracker:
             )
         self._filter_bank.carry(moved, now_s)
         evidence.remember(landmarks, working_map)
-        return trusted
 
     def _learn(self, settled: Association, effort: Effort) -> None:
         if len(settled.reports):
@@ -235,6 +240,14 @@ class Tracker:
     def _conclude_lesson(self, effort: Effort) -> None:
         lesson, self._lesson = calm_part(Association.joining(self._lesson), self._working_map), []
         learn(lesson, self._working_map, effort)
+
+
+def _are_spare(trusted: Association, span_s: float) -> Mask:
+    """Return the reports of a fair sample of the sounds, where arrays hear more than their clocks need."""
+    arrays = trusted.reports["array"]
+    rates_hz = trusted.mean(np.bincount(arrays)[arrays] - 1.0) / max(span_s, _FLIGHT_SPREAD_S)
+    draws = trusted.sounds["time_s"] * 1000 % 1
+    return np.asarray((draws * rates_hz > SAMPLING.followed_hz)[trusted.matches["sound"]])
 
 
 def _places(heard: Association, working_map: WorkingMap) -> Table:

@@ -6,12 +6,12 @@ wrongly. Nothing need tell these apart: none of them is borne out. They all stay
 """
 
 import numpy as np
-from scipy.spatial import KDTree
 
 from soundfix.calibrate.resect.case import LANDMARK
 from soundfix.calibrate.resect.fit import heard_share
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.gate import CONFIRMING_SPOTS
+from soundfix.calibrate.state.neighbours import tree_of
 from soundfix.calibrate.state.sound_reservoir import spots
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
@@ -48,7 +48,7 @@ class Confirmation:
         places_m = apart_by_frame(placements["position_m"], working_map.frame_of_arrays()[timed])
         spotted = recast(sounds, LANDMARK)
         spotted["frame"] = working_map.regions["frame"][sounds["region"]]
-        range_m, nearest = KDTree(places_m, balanced_tree=False).query(
+        range_m, nearest = tree_of(places_m).query(
             apart_by_frame(sounds["position_m"], spotted["frame"]),
             range(1, min(_NEAREST_ARRAYS, len(timed)) + 1),
         )

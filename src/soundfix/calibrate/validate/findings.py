@@ -15,6 +15,7 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.state.neighbours import rings_of
 from soundfix.calibrate.state.sound_reservoir import spot_weights
 from soundfix.calibrate.validate.grouping import Grouping, group_arrays
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -221,7 +222,7 @@ class Findings:
     @cached_property
     def _districts(self) -> Ints:
         """By placement: its nearest few, among which a fault is sought."""
-        return _rings(self.places_m, np.arange(len(self.places_m)), _WARP_ARRAYS)
+        return rings_of(self.places_m, _WARP_ARRAYS)
 
     @cached_property
     def _whole_share(self) -> float:
@@ -277,7 +278,7 @@ class Findings:
 def districts(places_m: Floats, chosen: Mask) -> Ints:
     """Return a number for each place, the same for chosen ones that are joined through chosen neighbours."""
     rows, count = np.flatnonzero(chosen), len(places_m)
-    nearest = _rings(places_m, rows)
+    nearest = rings_of(places_m, _NUM_NEIGHBOURS + 1)[rows]
     one, rank = np.nonzero(chosen[nearest])
     links = sparse.coo_array((np.ones(len(one)), (rows[one], nearest[one, rank])), (count, count))
     return np.asarray(connected_components(links, directed=False)[1], np.int64)
@@ -286,11 +287,5 @@ def districts(places_m: Floats, chosen: Mask) -> Ints:
 def filled(places_m: Floats, chosen: Mask) -> Mask:
     """Return the chosen places, and those that stand among as many chosen neighbours as others."""
     return np.asarray(
-        chosen | (2 * chosen[_rings(places_m, np.arange(len(chosen)))].sum(axis=1) >= _NUM_NEIGHBOURS)
+        chosen | (2 * chosen[rings_of(places_m, _NUM_NEIGHBOURS + 1)].sum(axis=1) >= _NUM_NEIGHBOURS)
     )
-
-
-def _rings(places_m: Floats, rows: Ints, count: int = _NUM_NEIGHBOURS + 1) -> Ints:
-    """Return some places' nearest few, themselves among them."""
-    wanted = range(1, min(count, len(places_m)) + 1)
-    return np.asarray(KDTree(places_m).query(places_m[rows], wanted)[1])

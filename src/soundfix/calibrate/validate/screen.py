@@ -19,7 +19,7 @@ from soundfix.calibrate.validate.trials import Window, apart_by_frame, hold_tria
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import compiled
-from soundfix.model.tables import find_rows, recast
+from soundfix.model.tables import find_rows, recast, stable_order
 
 _SOUNDS = 12  # of each array, which is half a minute at peak
 # An array's usual share of misses is that of its last trials, and of so many more with the first share.
@@ -70,7 +70,7 @@ class Screen:
         runs["nats"], runs["clock_id"] = runs["nats"] * (runs["clock_id"] == clock_ids), clock_ids
         is_wild = (np.abs(matches["residual"][:, :2]) > _WILD_SIGMAS * matches["sigma"][:, :2]).any(axis=1)
         sound = np.append(matches["sound"], misses["sound"])
-        order, places = np.argsort(sound, kind="stable"), recast(heard.sounds, LANDMARK)
+        order, places = stable_order(sound), recast(heard.sounds, LANDMARK)
         _follow_runs(
             np.append(heard.reports["array"], misses["array"])[order],
             np.append(is_wild, np.ones(len(misses), bool))[order],

@@ -27,10 +27,12 @@ class Silences:
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, heartbeats included, before the working map does."""
-        reports = reports.compress(reports["array"] < len(self._working_map.arrays))
-        rows, arrays = self._known(), reports["array"]
+        rows, known = self._known(), reports["array"] < len(self._working_map.arrays)
+        reports = reports if known.all() else reports.compress(known)
+        arrays = reports["array"]
         other = reports["boot"] != self._working_map.arrays["boot"][arrays]
-        np.maximum.at(rows["heard_s"], arrays[~other], reports["received_s"][~other])
+        np.maximum.at(heard_s := rows["heard_s"].copy(), arrays[~other], reports["received_s"][~other])
+        rows["heard_s"] = heard_s
         changed, first = np.unique(arrays[other], return_index=True)
         rows["from_s"][changed] = rows["heard_s"][changed]
         rows["until_s"][changed] = reports["received_s"][other][first]

@@ -14,7 +14,7 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.weather import swamped
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
-from soundfix.model.tables import find_rows, joined, ranks, rows_of
+from soundfix.model.tables import find_rows, joined, ranks, rows_of, stable_order
 
 # One array and one sound. Tables of them are in order of sound.
 TRIAL = np.dtype(
@@ -112,7 +112,7 @@ def trials_of(trusted: Association, missed: Ints, missers: Ints, working_map: Wo
     trials["near"][: len(sound)] = trusted.matches["range_m"] < reach_m[sound]
     trials["time_s"], trials["frame"] = sounds["time_s"][trials["sound"]], frame[trials["sound"]]
     trials["position_m"] = sounds["position_m"][trials["sound"], :2]
-    return rows_of(trials, np.argsort(trials["sound"], kind="stable"))
+    return rows_of(trials, stable_order(trials["sound"]))
 
 
 class Window:

@@ -10,6 +10,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.receipts.radio import Radio
 from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.calibrate.state.gaps import Gaps
+from soundfix.calibrate.state.neighbours import tree_of
 from soundfix.calibrate.state.working_map.tables import (
     PLACED,
     TRACKED,
@@ -175,4 +176,4 @@ class MapView:
         xy_m = self.placements["position_m"][self.arrays["placement"], :2]
         points_m = np.column_stack([xy_m, _FRAMES_APART_M * self.frame_of_arrays()])
         ranks = range(1, min(count, len(among)) + 1)
-        return np.asarray(among[KDTree(points_m[among]).query(points_m[arrays], ranks)[1]])
+        return np.asarray(among[tree_of(points_m[among]).query(points_m[arrays], ranks)[1]])

@@ -98,8 +98,8 @@ class Rounds:
 
     def _read_arrays(self) -> Ints | None:
         """Return the arrays that it reads, or None for all."""
-        assignment = self._work.district.assignment
-        return None if assignment.is_whole_site else assignment.read(len(self._work.roster.arrays))
+        district = self._work.district
+        return None if district.assignment.is_whole_site else district.read_arrays
 
     def _first_id(self) -> int:
         """Return the first report that a calibrator reads if it begins now."""
