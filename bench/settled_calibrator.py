@@ -149,7 +149,7 @@ class Judge:
             true_m[fault.arrays] += fault.moves_m * (fault.time_s < at_s)
             is_well[fault.arrays] = False
         found_m = found.placements["position_m"][found.arrays["placement"], :2] @ [1, 1j]
-        fit = np.polyfit(found_m[is_well], true_m[is_well], 1)
+        fit = np.polyfit(found_m[is_well], true_m[is_well], 1) if is_well.sum() > 2 else np.array([1, 0])
         return np.where(used, np.abs(np.polyval(fit, found_m) - true_m), np.nan), fit
 
     def clocks(self, found: Calibration, at_s: float) -> tuple[Ints, Floats]:

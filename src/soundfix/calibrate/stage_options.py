@@ -67,6 +67,7 @@ class SamplingOptions(_Positive):
     quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
     longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
+    resting_hz: float = 0.05  # With fewer in plain sounds, it hears everything, which then costs little.
     followed_hz: float = 0.3  # Of the plain sounds, it follows about so many of an array at most.
     quiet_hz: float = 0.22  # While the map grows, ground whose arrays report less often is always heard.
     turn_s: float = 18.0  # It hears all of them for this long at a time.

@@ -40,6 +40,7 @@ _LONGEST_STRIDE_S = 60.0  # clocks and air are brought up to date at least this 
 _MOST_OWED_REPORTS = 400_000  # further behind, the oldest are passed over, or it might never catch up
 _LESSON_REPORTS_PER_ARRAY = 40
 _MAX_LESSON_REPORTS = 400_000
+_LEAST_MATCHED_SHARE = 0.25  # of the reports are in plain sounds, unless something hides those
 _LOOK_BACK_REPORTS = 24  # for each array, which covers the sounds that the screen holds
 
 
@@ -137,12 +138,14 @@ class Tracker:
         return self._working_map.clocks["id"].copy(), self._working_map.regions["frame"].copy()
 
     def _rest(self, reports: Table, from_s: float, now_s: float, settled: Settled, effort: Effort) -> bool:
-        """Follow the plain sounds of some reports, unless they are so few that the rest ends. Say which."""
-        working_map = self._working_map
+        """Follow the plain sounds of some reports, unless they are too few. Return whether it has."""
+        working_map, span_s = self._working_map, now_s - from_s + self.wait_s * (len(self._unsettled) > 0)
+        # A lull is heard whole, but says nothing against the rest.
+        if self._turns.are_few(_LEAST_MATCHED_SHARE * len(reports), max(span_s, self.wait_s)):
+            return False
         effort.spend(Task.PLAIN_REPORT, len(reports))
         heard = (plain := self._plain_sounds.find(reports)).heard
         weights = spot_weights(landmarks := _places(heard, working_map), self._evidence.landmarks, landmarks)
-        span_s = now_s - from_s + self.wait_s * (len(self._unsettled) > 0)
         if self._turns.are_few(weights @ heard.sounds["support"], span_s) and self._turns.wake(from_s):
             return False
         # Rates of noise need an unbroken stretch.

@@ -20,6 +20,7 @@ _NEIGHBOURS = 16  # Their median rate is that of the ground, whatever one saw or
 _SEARCH_REPORTS = 80  # An array that so many have not repaired is left to the plain sounds.
 _GROWING_SHARE = 0.03  # A map is still growing while this share of its arrays is not shown.
 _EARSHOT_HALF_RANGES = 1.2  # The arrays this near to a needy one locate the sounds that it hears.
+_RESTING_MARGIN = 1.5  # Plain sounds have fewer of the reports than a turn matches.
 _RESTING_OWED = 3  # A rest can afford to catch up on so many times the reports of a turn.
 
 
@@ -58,30 +59,28 @@ class Turns:
             self._begin_turn(now_s, is_woken=True)
         return not self.is_resting
 
-    def are_few(self, num_matched: float, span_s: float) -> bool:
-        """Return whether so many matched reports in this time are too few for the clocks."""
-        return num_matched < self._needed(span_s)
+    def are_few(self, count: float, span_s: float) -> bool:
+        """Return whether so many matched reports in this time are too few to rest on."""
+        return count < SAMPLING.resting_hz * span_s * self._num_timed()
 
-    def _needed(self, span_s: float) -> float:
-        return float(
-            SAMPLING.tracked_hz * span_s * max(np.sum(self._working_map.arrays["clock"] != NO_ROW), 1)
-        )
+    def _num_timed(self) -> int:
+        return max(int(np.sum(self._working_map.arrays["clock"] != NO_ROW)), 1)
 
     def _begin_turn(self, now_s: float, is_woken: bool) -> None:
         self.is_resting, self._was_woken, self.num_matched = False, is_woken, 0
         self.woke_s, self.until_s = now_s, now_s + SAMPLING.turn_s
 
     def _end_turn(self, now_s: float, is_alert: bool) -> None:
-        excess, self.num_matched = self.num_matched / self._needed(SAMPLING.turn_s) - 1, 0
+        num_matched, self.num_matched = self.num_matched, 0
         self._is_doubled = is_alert and not self._is_doubled and not self._has_pass_due()
-        if excess <= 1 / 2 or self._is_doubled:
+        if self._is_doubled or self.are_few(num_matched / _RESTING_MARGIN, SAMPLING.turn_s):
             self.until_s = now_s + SAMPLING.turn_s
             return
-        # The turns alone then match enough reports.
-        affordable_s = min(excess * SAMPLING.turn_s, SAMPLING.first_rest_s)
-        longer_s = min(SAMPLING.rest_growth * self._rest_s, SAMPLING.longest_rest_s)
-        self._rest_s = affordable_s if is_alert else max(longer_s, affordable_s)
-        self._firm_until_s = now_s + affordable_s * self._was_woken
+        # After no longer a rest, the turns alone match enough reports.
+        affordable_s = num_matched / (SAMPLING.tracked_hz * self._num_timed()) - SAMPLING.turn_s
+        self._firm_until_s = now_s + self._was_woken * min(affordable_s, SAMPLING.first_rest_s)
+        longer_s = 0.0 if is_alert else SAMPLING.rest_growth * self._rest_s
+        self._rest_s = min(max(longer_s, SAMPLING.first_rest_s), SAMPLING.longest_rest_s)
         self.is_resting, self.rested_s, self.until_s = True, now_s, now_s + self._rest_s
 
     def catch_up(self, received_s: Floats) -> int:
