@@ -274,6 +274,7 @@ class Checker:
         rows = working_map.arrays["placement"][arrays]
         if found.share_out() < _STEPPED_SHARE:
             return
+        uncured_nats = np.where(np.isin(np.arange(len(working_map.placements)), rows), _UNCURED_NATS, 0.0)
         heard = Association.of(found.reports, found.draft, effort)
         trials = hold_trials(heard, heard.trusted(), found.draft)
         if slump.is_cured(trials[np.isin(trials["placement_id"], working_map.placements["id"][rows])]):
@@ -284,9 +285,9 @@ class Checker:
         elif found.share_out() > _MISPLACED_SHARE:
             self._withdraw(rows, slump.since_s, Reason.DOUBLED)
             self._withdrawn_s = float(found.reports["received_s"][-1])
-            self._suspicion.note(_UNCURED_NATS * np.isin(np.arange(len(working_map.placements)), rows))
+            self._suspicion.note(uncured_nats)
         elif not self._slumps.put_back(slump):
-            self._suspicion.note(_UNCURED_NATS * np.isin(np.arange(len(working_map.placements)), rows))
+            self._suspicion.note(uncured_nats)
 
     def _answer(self, found: Findings, effort: Effort) -> None:
         banks = self._examine_conflicts(found, effort)
