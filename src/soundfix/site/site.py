@@ -93,7 +93,7 @@ class Site:
         self._absent = np.zeros(0, np.bool_)
         self._duty, self._lateness = Duty(), Lateness()
         self._is_catching_up = False
-        """Whether reports have waited ever since it began to lead."""
+        """Whether it has just begun to lead a heavy load, or reports have waited ever since."""
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
         self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
@@ -272,7 +272,7 @@ class Site:
         self._take_over(self._leader)
         published = [each for states in self._history.head().regions.values() for each in states]
         self._deafness, self._crowding = Deafness(published), Crowding(published)
-        self._chores_s, self._is_catching_up = -math.inf, not self._instant
+        self._chores_s, self._is_catching_up = -math.inf, self._duty.is_heavy and not self._instant
 
     def expect_to_lead(self) -> None:
         """Say that the holder has fallen silent. A warm core then locates the reports that it kept back."""
@@ -305,7 +305,7 @@ class Site:
                     self._lateness.note_gap(now_s)
         elif (proposals := self._witnessed(tracks.step(self._heard_s, most))) and self._leader:
             self._proposals += proposals
-        self._is_catching_up &= bool(len(tracks.waiting))
+        self._is_catching_up &= is_first or bool(len(tracks.waiting))
         if self._leader:
             self._leader.note(reports, read_s)
 
