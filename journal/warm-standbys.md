@@ -94,3 +94,51 @@ A node that is itself paused also logs that its core was silent.
 Seed 2 published two echoes that one sound node did not. The guess had been the scatter of receipts. A bare locator showed otherwise: other steps changed nothing, but a start 8 s later gave both,
 and the elder's bearings of strays removed both. The cores that made them had been restarted. A busy part stored no such bearings, and no part did in its first checkpoint.
 Each now stores those of its 500 most echoed arrays. That removed one of the two, and the test passes with its bound unchanged.
+
+## Brought back, after 0.7.0
+
+The sections above are of commit ed1d72f2, which was not shipped. Its warm standbys and bounded steps were applied again to the later locator, without
+its shedding. The one piece of new state that a follower had to carry was the search for a bullet's flight at a track's close.
+
+| `bench.alternatives.takeovers`, a loss every 8 s, no backfill | Sounds round the losses | Lost: hot; warm | Twins left | Ghosts |
+|---|---|---|---|---|
+| 24 scenarios, seeds 9141 and 9145, with an uneven park of 9,000 arrays | 7,906 | 73; 73 | 5; 5 | 7; 6 |
+| `dawn`, `chorus` and `mixed`, seed 9141 | 797 | 158; 175 | 1; 1 | 2; 0 |
+| `dawn`, seeds 9142 to 9144 | 546 | 108; 119 | 0; 0 | 3; 2 |
+
+`forest`, `drop` and `quiet` gave no figure in a minute of sound, and `year`, `province` and `reserve` were not run.
+
+**In birdsong a warm takeover misses two sounds in a hundred more.** The holder keeps those sounds back for evidence, while its other lines pass their reports.
+The standby then never searches them. Keeping a further 1.5 s of reports back recovered 17 of 25 on two seeds, but would add that much work to every takeover.
+Their reports lie within the 5 s that every checkpoint leaves to the backfill, so it was left.
+
+On the park, a standby that stepped every 120 ms took 17 µs a report, and its holder 63. In the benchmark, which steps every 40 ms, it took 25 where a hot one took 51.
+
+### The phases of a stall
+
+`python -m bench.seats DIR --nodes 3 --arrays 16000 --part-hz 9000 pause:leader pause:holder pause:etcd` times them, for three parts. Each column is one run of three
+faults, on a machine at a load of 20 to 27. The last has a faster locator too, and the second and last ran a profiler in a term's first steps.
+
+| Seconds after the fault | Warm, as revived | The same | Early start | And the faster locator |
+|---|---|---|---|---|
+| The seat is suspected | 0.28 to 0.30 | 0.27 to 0.35 | 0.26 to 0.32 | 0.27 to 0.30 |
+| The claim has landed | 0.36 to 0.38 | 0.36 to 0.60 | 0.34 to 0.41 | 0.35 to 0.38 |
+| The stall ends | 0.66 to 0.70 | 0.71 to 1.25 | 0.50 to 0.66 | 0.50 to 0.58 |
+| Reports still waiting as the term begins | | 2,800 to 3,400 | 0 to 2,400 | 60 to 660 |
+
+The first step of a term was the largest phase. It tied a thousand old tracks to their events, located a thousand reports, and searched 20 s of reports for
+unplaced sounds, all before its first line. *Early start* is three changes, which were measured only together:
+
+- The node tells its standby as soon as it suspects the holder, so the reports that were kept back are located while the claim is on its way.
+- Tracks that only stand for lines of the feed are tied last, 200 a step, or when they are about to change.
+- The search for unplaced sounds waits until the core has caught up.
+
+Detection is now the largest phase, and alone exceeds the aim of 0.35 s. A live holder's beats are 0.1 s apart, and it is given 0.2 s and three round trips.
+The variant `hasty` of [timeouts.md](timeouts.md) halves that, but a pause of 0.15 s then costs a seat. A patience that followed each holder's longest recent gap
+was considered. Twice that gap is no shorter than today's, so it was not built.
+
+### Silence when frames joined
+
+Lines wait while a core makes a new epoch ready. If that epoch had replaced their frame, each was then solved again, at up to 20 ms, in one step. The earlier bound
+covered only inherited tracks. A step now makes eight such refits, and the backfill gets the rest. `tests/site/test_warm_standbys.py` shows that, with no sound lost.
+That these were the 47 s of [ladder.md](ladder.md) is inferred from its profile, and was not run again at that size.
