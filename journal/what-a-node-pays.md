@@ -54,7 +54,9 @@ spelling of a kind, are always referred, and pay as before. `node_variant.py sin
 
 A node made its record 2 ms after an entry. The gateways that this entry had answered came back later than that, so they waited a
 whole round in the node, and their record another at the gatherer. Making the record just before the next entry leaves saves one round, and costs no entry.
-Both p99s over 500 ms had one gap of half a second in the feed, in the first half minute. Its cause was not traced. The p99 is otherwise mostly the locator's own wait.
+Both p99s over 500 ms had one gap of half a second in the feed, in the first half minute. Its cause was not traced. In a later run with no such gap, no node's loop was 25 ms late in that time.
+That run then lost the gatherer: the longest gap was 344 ms, 99.8% stayed on time, and no report was lost.
+ The p99 is otherwise mostly the locator's own wait.
 `node_variant.py busy-12` and `early` are the other sides.
 
 Two ways of choosing the moment failed first. The spacing less twice the quickest beat was too late for every node but the gatherer, and gave 105 ms.
@@ -92,5 +94,8 @@ At the province it gained nothing: 50 µs a report with it, and 49 without. At t
 
 - **One compiled call for an entry was not built.** A record of one report takes 17 µs warm, and a batch of one line 38. With records made late, the reserve has
   760 and 450 of them a second. So at most 0.03 of a core is to be had warm, and perhaps twice that in a real node.
-- **A front process was not built.** With no requests of its own, the reserve's loop takes 0.44 for 0.71. So a front could bring it to about 0.5, for more CPU in all.
+- **A process for the sockets was built, and is not shipped.** [The patch](not-shipped/socket-process.patch) lends each connection's socket to a child, which reads, writes and
+  encrypts, and passes plain bytes to and from the node in batches. The node still judges every request. At the reserve its loop fell from 0.71 to 0.62, and the sum of its
+  processes rose from 1.07 to 1.18. That is too little for 450 lines. With the child in use, 148 tests of the API and the feed passed without TLS. Killing or pausing it was not tested.
+- **A front process that also parses was not built.** With no requests of its own the reserve's loop takes 0.44, so such a front could bring it to about 0.5.
   It is the next step if twenty machines show the loop to be the limit. The gatherer, and a node with an admin's whole feed, will show that first.

@@ -7,6 +7,7 @@ bounded buffer and never a wait.
 """
 
 import asyncio
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -78,9 +79,9 @@ class Stream:
         self.left = asyncio.Event()
         """Set when it stops being live."""
 
-    @property
+    @functools.cached_property
     def sight(self) -> _Sight:
-        """What decides how a line is written for it."""
+        """What decides how a line is written for it. It is fixed once the stream has begun."""
         return self.role, self.own_sections
 
     def share_of(self, news: list["RegionNews"]) -> bytes:
@@ -243,8 +244,8 @@ class Hub:
     def _tell_of_marks(self, cursor: int, now_s: float) -> None:
         """A stream that is catching up hears of them once it is live."""
         revision = self._service.marks.revision
-        for stream in [each for peers in self._live.values() for each in peers if each.wants_marks]:
-            if stream.marks_revision != revision:
+        for stream in [each for each in self.streams if each.wants_marks]:
+            if stream.marks_revision != revision and stream in self._live.get(stream.wanted, ()):
                 stream.marks_revision = revision
                 self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
 

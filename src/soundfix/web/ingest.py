@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Generator, Iterator
 
 import msgspec
@@ -69,7 +70,12 @@ def add_queues(app: web.Application) -> None:
     app[BODIES] = Bodies(app[SERVICE].registry)
     intake = app[SERVICE].intake
     admission = Admission(intake, _Reader(app).steps)
-    app[_TAKER] = intake.taker(admission.take, lambda count: Receipt(count, []))
+    app[_TAKER] = intake.taker(admission.take, _whole_receipt)
+
+
+@functools.cache
+def _whole_receipt(count: int) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.json.encode(Receipt(count, [])))
 
 
 class _Reader:

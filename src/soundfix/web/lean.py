@@ -159,7 +159,8 @@ class _Connection(asyncio.Protocol):
         self._service, self._loop = path.service, asyncio.get_running_loop()
         self._unread = b""
         self._head: _Head | None = None
-        self._checked: object = None
+        self._checked: int | None = None
+        """How many changes of tokens there had been when the head's was last found in force."""
         self._sender = Sender()
         self._body_bytes = 0
         self._is_busy = self._is_blocked = self._is_last = False
@@ -209,26 +210,24 @@ class _Connection(asyncio.Protocol):
             self._read_request()
 
     def _read_request(self) -> None:
-        data = self._unread
         if (span := self._find_body()) is None:
+            data = self._unread
             if (size := data.find(b"\r\n\r\n", 0, _MAX_HEAD_BYTES)) < 0:
                 may_fit = _START.startswith(data[: len(_START)]) and data.count(b"\n") == data.count(b"\r\n")
                 return self._wait() if may_fit and len(data) < _MAX_HEAD_BYTES else self._hand_over()
             self._head = self._path.read_head(data[: size + 4]) if data.startswith(_START) else None
-            span = self._find_body()
-        if span is None or (head := self._head) is None:
+            span, self._checked = self._find_body(), None
+        if span is None or (head := self._head) is None or not self._has_token():
             return self._hand_over()
-        if not self._has_token(head):
-            return self._hand_over()
-        return self._wait() if len(data) < span[1] else self._serve(head, *span)
+        return self._wait() if len(self._unread) < span[1] else self._serve(head, *span)
 
-    def _has_token(self, head: _Head) -> bool:
+    def _has_token(self) -> bool:
         """Return whether the head's token is in force, and may make its call."""
-        if self._checked != (checked := (head.digest, head.call.role, self._service.num_token_changes)):
+        if self._checked != (num_changes := self._service.num_token_changes) and (head := self._head):
             token = self._service.token_with(head.digest)
             if token is None or token.role not in (head.call.role, "admin"):
                 return False
-            self._checked, self._sender = checked, token.sender
+            self._checked, self._sender = num_changes, token.sender
         return True
 
     def _find_body(self) -> tuple[int, int] | None:
@@ -260,7 +259,7 @@ class _Connection(asyncio.Protocol):
 
     def _respond(self, value: object, status: int) -> None:
         if not isinstance(value, Exception):
-            if self._head is None or self._has_token(self._head):
+            if self._has_token():
                 self._answer(status, b"", _encode(value))
                 return
             value = Revoked()  # The token was revoked while the request was on its way.
