@@ -30,6 +30,18 @@ That is 106 µs for each owed report, where it was 185. The first sweep associat
 **The wait has a cost.** Seed 61's first sweep began at 190 s, and had begun at 144 s. Its second sweep, at 242 s, is gone, so 99.97% of the cold start's sounds
 were located by 203 s, where that took 244 s. A part with under 100,000 reports in its past does not wait, so small sites lose nothing.
 
+With the quicker locator and the margins of 900 m that came afterwards, seed 61 takes 16.5 s, or 74 µs for each owed report, and seed 63 takes 12 s, or 175 µs.
+Seed 63 then leaves 0.037% of its sounds doubled. Its small parts do not wait, and each late batch of arrays has its own pass over their past.
+
+## An outage
+
+All 2,000 arrays of seed 71 were cut off for 100 s, under their true calibration. This is with the quicker locator. The replay's jobs take no time on its clock.
+
+| Windows | µs for each owed report | Sounds missed, of 7,448 | Twins in the run | 99.9% located, after the link came back |
+|---|---|---|---|---|
+| 30 s | 57 | 1 | 3 | 47 s |
+| 120 s | 51 | 2 | 2 | 51 s |
+
 ## Seams
 
 Each district's first solve moved its quiet ground by 20 to 180 m. That strained the distances of 190 to 320 arrays by over 10 m, and each owed twelve minutes.
@@ -67,5 +79,5 @@ The calibrator's solves differed between those two runs.
 
 ## What stands in the way
 
-Before any solve the live backfill took 3 to 9 µs a report, which is near its floor. Association alone takes 34 µs for each report that it is given, and publishing a sound takes
-9 µs for each owed report, so a cold start cannot go under about 50. A look at a few arrays still unpacks about 0.25 s of blocks for each window, and sifts the whole feed's lines once, since lines are not stored by ground.
+Before any solve the live backfill took 3 to 9 µs a report, which is near its floor. Association takes 20 µs for each report that it is given, with the quicker locator, and publishing takes
+6 µs for each owed report. A look at a few arrays still unpacks about 0.25 s of blocks for each window, and sifts the whole feed's lines once, since lines are not stored by ground.
