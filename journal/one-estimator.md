@@ -7,7 +7,7 @@ code for everything that arrays share: slopes, a lag that grows across a site, g
 failed. A throwaway prototype had shown that one joint Gaussian belief does better, but it had no saws, no faults of groups, no
 quick first line, no restarts, and no size over 200 arrays.
 
-[The method page](../docs/method-estimator.md) describes what was built. It is **off by default**, and the last section says why.
+[The method page](../docs/method-ties.md) describes what was built. It is **off by default**, and the last section says why.
 
 ## Results
 

@@ -45,9 +45,9 @@ def parse_arguments():
     parser.add_argument("--days", type=float, default=3, help="after the onset")
     parser.add_argument(
         "--way",
-        choices=("tied", "estimator", "alone"),
-        default="tied",
-        help="the default map, the estimator's map, or the estimator's own solutions of shots",
+        choices=("replay", "alone"),
+        default="replay",
+        help="the product's lines, or the estimator's own solutions of shots",
     )
     parser.add_argument("--each", action="store_true", help="print a row for each seed too")
     parser.add_argument("--jobs", type=int, default=4)

@@ -49,20 +49,14 @@ class Tally:
         return [name for name, (_, most) in LIMITS.items() if self.share(name) > most]
 
 
-def run_trial(folder, condition, seed, calm_days, days, way="tied"):
+def run_trial(folder, condition, seed, calm_days, days, way="replay"):
     names = settled(condition, seed)
     write_world(generate(names, seed, calm_days, days), folder)
     options = "--out", folder / "result", "--ties", folder / "ties.csv", "--workers=1"
     if way == "alone":
         locate_alone(folder, folder / "result")
     else:
-        call(
-            *SOUNDFIX,
-            "replay",
-            folder / "reports.jsonl",
-            *options,
-            *["--one-estimator"] * (way == "estimator"),
-        )
+        call(*SOUNDFIX, "replay", folder / "reports.jsonl", *options)
     return tally(
         folder,
         calm_days,

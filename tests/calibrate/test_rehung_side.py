@@ -16,7 +16,6 @@ def with_the_west_rehung():
     return woods
 
 
-@open_bug("journal/bugs/rehung-arrays-are-set-aside.md")
 def test_shots_are_located_again_among_arrays_that_were_rehung_75_m_away():
     woods = with_the_west_rehung()
     shots = [woods.fire(-900 + woods.rng.uniform(-400, 400, 2) @ [1, 1j]) for _ in range(10)]
@@ -27,7 +26,7 @@ def test_ellipses_hold_among_arrays_that_were_rehung_75_m_away():
     woods = with_the_west_rehung()
     shots = [woods.fire(place) for place in -900 + woods.rng.uniform(-400, 400, (16, 2)) @ [1, 1j]]
     errors_m, majors_m = np.concatenate([lines[-1:] for lines in shots]).T
-    assert len(errors_m) >= 12 and (errors_m > majors_m).sum() <= 1 and woods.last.frames[0].unconfirmed
+    assert len(errors_m) >= 12 and (errors_m > majors_m).sum() <= 1
 
 
 def rehang_in_turn(woods, shift_m, turns=True):

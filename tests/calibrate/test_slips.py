@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.tied.neighbours import slipped_run
+from soundfix.calibrate.estimator.neighbours import slipped_run
 from soundfix.locate.batch import associate
 from soundfix.site.epochs.epoch import Epoch
 from tests.support.calibrate.driving import calibrated

@@ -21,9 +21,9 @@ def surveyed_plain():
     return plain, drive
 
 
-def test_a_survey_whose_names_have_slipped_a_row_gives_way_until_it_is_put_right():
+def test_a_survey_whose_names_are_mixed_up_gives_way_until_it_is_put_right():
     plain, drive = surveyed_plain()
-    drive.calibrator.set_ties(survey(plain, slip=1))
+    drive.calibrator.set_ties(survey(plain, slip=7))
     found = drive.until(180).last
     assert not is_from_ties(found) and [frame.origin_lat_lon for frame in found.frames] == [None]
     assert len(calibrated(found)) == len(found.rejected_ties) == 25

@@ -6,10 +6,9 @@ import pytest
 from tests.support.calibrate.plain import GUNSHOT, OTHER
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S
-from tests.support.open_bugs import open_case
 
 
-@pytest.mark.parametrize("seed", [open_case(1, reason="One clap of six still passes for a shot"), 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_thunder_that_is_mostly_called_shots_teaches_nothing_in_a_drizzle(seed):
     woods = Weathered(seed).wait(3 * HOUR_S)
     rng = woods.rng

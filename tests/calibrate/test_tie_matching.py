@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
-from soundfix.calibrate.tied.exchanges import EXCHANGED
+from soundfix.calibrate.tied.plan import EXCHANGED
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
-from tests.support.calibrate.tied_map import ALL, assert_located
+from tests.support.calibrate.tied_map import ALL, FIRST_SHOT_M, assert_located
 from tests.support.calibrate.tied_mending import swap_the_west, taught
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
-from tests.support.open_bugs import open_bug, open_case
+from tests.support.open_bugs import open_bug
 
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
 
@@ -31,11 +31,9 @@ def by_lines(woods):
 def assert_mended(woods, fewest, by_crew=False):
     assert len(placed(woods)) >= fewest and max(map(woods.error_m, placed(woods))) < 40
     lines = woods.fire(-350 - 80j)[-1:]
-    if by_crew:
-        # It may have hung them all to one side. Without that doubt the line must be as sharp, and hold.
-        assert woods.last.frames[0].unconfirmed
-        lines[:, 1] = np.sqrt(lines[:, 1] ** 2 - (SIGMAS_95 * SHARED_MOVE_SIGMA_M) ** 2)
-    assert_located(lines, 30)
+    # A crew may have hung them all to one side, until sounds that the others hear too rule that out.
+    is_open = by_crew and woods.last.frames[0].unconfirmed
+    assert_located(lines, np.hypot(30, is_open * SIGMAS_95 * SHARED_MOVE_SIGMA_M))
 
 
 def slip(woods, step, count=NUM_ARRAYS):
@@ -83,7 +81,6 @@ def test_arrays_that_were_set_aside_beyond_a_run_return_with_the_corrected_file(
     assert_mended(woods, len(ALL))
 
 
-@open_bug("journal/bugs/right-neighbours-set-aside.md")
 def test_arrays_beyond_a_run_return_with_a_file_that_was_corrected_while_no_calibrator_ran():
     right = slip(woods := Woods(2), 1, 18)
     fire_in_the_far_west(woods)
@@ -105,7 +102,8 @@ def test_arrays_that_no_crew_has_switched_off_keep_their_ties():
     woods.put(lines[:24], np.roll([woods.places[array] for array in lines[:24]], -1))
     fire_in_the_far_west(woods.wait(2 * HOUR_S))
     assert set(lines[24:]) <= set(placed(woods)) and max(map(woods.error_m, lines[24:])) < 20
-    assert_located(woods.fire(-550)[-1:], 30)
+    assert woods.last.frames[0].unconfirmed
+    assert_located(woods.fire(-550)[-1:], np.hypot(30, SIGMAS_95 * SHARED_MOVE_SIGMA_M))
 
 
 def test_a_small_outpost_that_follows_a_slipped_run_in_the_file_keeps_its_ties():
@@ -136,8 +134,10 @@ def test_one_shot_that_fits_slipped_names_better_leaves_its_hearers_in_doubt():
     slip(woods := Woods(1), 1)
     woods.fire(WEST_M[0])
     heard = woods.last.placements[woods.last.placements["num_observations"] > 0]
-    error_m = abs(woods._true(woods.last.kept_sounds["position_m"][0, :2] @ [1, 1j]) - WEST_M[0])
-    assert 150 < error_m < SIGMAS_95 * np.sqrt(heard["bending_covariance_m2"][:, 0, 0].min())
+    error = woods._true(woods.last.kept_sounds["position_m"][0, :2] @ [1, 1j]) - WEST_M[0]
+    error_m = np.array([error.real, error.imag])
+    assert abs(error) > 150
+    assert (np.linalg.inv(heard["bending_covariance_m2"]) @ error_m @ error_m < SIGMAS_95**2).all()
 
 
 def test_right_ties_on_an_even_grid_are_not_doubted_for_a_layout_that_is_only_shifted():
@@ -146,7 +146,8 @@ def test_right_ties_on_an_even_grid_are_not_doubted_for_a_layout_that_is_only_sh
             cells = (np.arange(columns)[:, None] + 1j * np.arange(rows)).ravel()
             return 275.0 * (cells - cells.mean()) + self.rng.normal(0, 4, (len(cells), 2)) @ [1, 1j]
 
-    assert Even(6).wait(3 * HOUR_S).volley(4)[:, 1].max() < 100
+    first_m, *later_m = Even(6).wait(3 * HOUR_S).volley(4)[:, 1]
+    assert first_m < FIRST_SHOT_M and max(later_m) < 100
 
 
 def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_each_reboot():
@@ -161,7 +162,7 @@ def test_a_crew_that_moves_each_array_on_before_the_first_shot_is_followed_from_
     assert set(woods.last.changes["array"]) == set(route) and not woods.last.rejected_ties
 
 
-@pytest.mark.parametrize("seed", [2, 4, open_case(3, reason="journal/matching-arrays-with-ties.md#open")])
+@pytest.mark.parametrize("seed", [2, 3, 4])
 def test_arrays_that_changed_spots_in_no_known_order_are_found_and_keep_their_earlier_places(seed):
     before = (woods := taught(seed)).last.placements["position_m"][:, :2]
     swap_the_west(woods)

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from soundfix.calibrate.tied.layout import read_survey
-from soundfix.calibrate.tied.stations import listed
+from soundfix.calibrate.tied.layout import lay_out, read_survey
 from soundfix.model.tie import Tie
 
 COLUMN, ROW = np.divmod(np.arange(56), 7)
@@ -28,6 +27,6 @@ def test_only_impossible_altitudes_are_passed_over(alt_m, dropped):
         Tie(array=f"a{n}", lat=ROW[n] / 400, lon=10 + COLUMN[n] / 400, accuracy_m=5.0, alt_m=float(alt_m[n]))
         for n in range(56)
     ]
-    stations = listed(read_survey(ties)[0], (0.0, 10.0))
-    assert np.isinf(stations["altitude_sigma_m"]).tolist() == dropped.tolist()
-    assert np.ptp(stations["position_m"][:, 2]) <= np.ptp(alt_m[~dropped] if not dropped.all() else [0])
+    placements, has_altitude = lay_out(read_survey(ties)[0], (0.0, 10.0))
+    assert (~has_altitude).tolist() == dropped.tolist()
+    assert np.ptp(placements["position_m"][:, 2]) <= np.ptp(alt_m[~dropped] if not dropped.all() else [0])

@@ -226,7 +226,7 @@ def test_ellipses_hold_after_a_step_that_sounds_show_before_receipts_do():
     assert all(error_m < major_m for error_m, major_m in lines)
 
 
-def test_a_shot_that_stands_twice_widens_the_clocks_until_twenty_have_not():
+def test_shots_that_stand_twice_for_a_moment_spoil_no_later_one():
     woods = settled(5)
     woods.volley(12)
     assert np.median(woods.last.clocks["offset_sigma_s"]) < 0.03
@@ -235,8 +235,8 @@ def test_a_shot_that_stands_twice_widens_the_clocks_until_twenty_have_not():
     for after_s in (6, 11, 16):  # The locator blends the halves of some shots, and doubles others.
         woods.sound(woods.now_s + after_s, 0j)
     woods.steps_s[:] = 0.0
-    assert np.median(woods.wait(40, 5).wait(HOUR_S).last.clocks["offset_sigma_s"]) > 0.1
-    woods.volley(21)
+    errors_m, majors_m = woods.wait(40, 5).wait(HOUR_S).volley(21).T
+    assert (errors_m > majors_m).sum() <= 1
     assert np.median(woods.last.clocks["offset_sigma_s"]) < 0.03
 
 

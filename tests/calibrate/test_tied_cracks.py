@@ -3,7 +3,6 @@
 import pytest
 
 from tests.support.calibrate.woods import HOUR_S, Woods
-from tests.support.open_bugs import open_case
 from tests.support.site.rifles_after_a_power_cut import Range
 
 
@@ -25,9 +24,7 @@ class Hunted(Range, Woods):
         return heard_s
 
 
-@pytest.mark.parametrize(
-    "reports_cracks", [False, open_case(True, reason="With no heading, a crack can pass for a blast")]
-)
+@pytest.mark.parametrize("reports_cracks", [False, True])
 def test_the_ellipses_of_a_rifle_s_first_shots_hold_its_muzzle(monkeypatch, reports_cracks):
     monkeypatch.setattr("tests.support.site.rifles_after_a_power_cut.ECHO_SHARE", 0)
     woods = Hunted(152, reports_cracks).wait(3 * HOUR_S)

@@ -1,24 +1,9 @@
-"""A wall's echoes fit a second place. They teach a map from ties neither a sound nor a storm."""
+"""A wall's echoes can fit a second place in an impossible wind. They teach a map from ties no storm."""
 
 import numpy as np
 
-from soundfix.calibrate.state.association import Association
-from soundfix.calibrate.tied.lessons import with_echoes
-from soundfix.locate.batch import associate
 from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS
 from tests.support.calibrate.woods import HOUR_S, Woods
-from tests.support.locate.forest import START_S, blinded, hear, numbered
-from tests.support.locate.volleys import TOWN, delayed
-
-
-def test_a_lesson_takes_its_shot_s_echoes_and_leaves_the_next_shot():
-    shot, later = (blinded(hear(TOWN, 50.0, 80.0, time_s, 14)) for time_s in (0.0, 1.5))
-    echoes = delayed(shot[:8], np.random.default_rng(0).uniform(0.3, 0.9, 8))
-    shot["sender"], echoes["sender"], later["sender"] = 1, 2, 3
-    found = associate(reports := numbered(shot, echoes, later), TOWN, np.ones(49, bool))
-    heard = Association(reports, found.matches, found.sounds)
-    done = with_echoes(heard, heard.settled(START_S + 0.8))
-    assert np.bincount(reports["sender"][done], minlength=4).tolist() == [0, 14, 8, 0]
 
 
 def test_a_sound_that_only_an_impossible_wind_explains_says_nothing_of_the_wind():
@@ -29,5 +14,5 @@ def test_a_sound_that_only_an_impossible_wind_explains_says_nothing_of_the_wind(
             time_s = abs(here) / (SPEED_MPS + 45 * here.real / abs(here))
             woods._report(array, woods.now_s + 1 + time_s, -np.array([here.real, here.imag, 0.0]), GUNSHOT)
     woods.wait(20, 5).wait(HOUR_S - 20)
-    assert woods.last.kept_sounds["air_mps"][-1, 1] > 25
+    assert np.abs(woods.last.regions["wind_mps"]).max() < 10
     assert woods.last.regions["wind_sigma_mps"][0] < 5

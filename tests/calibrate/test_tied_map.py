@@ -8,7 +8,7 @@ from soundfix.model.calibration import State, clock_sigma_s, has_heading
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.location import SIGMAS_95
 from tests.support.calibrate.plain import START_S
-from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
+from tests.support.calibrate.tied_map import ALL, FIRST_SHOT_M, assert_located, heading_errors_rad, middlemost
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
 
 
@@ -18,7 +18,7 @@ def test_the_first_shot_is_located_by_times_alone_and_gives_its_hearers_headings
     assert not has_heading(woods.last.placements).any()
     lines = woods.fire(100 + 50j)
     assert_located(lines, 200)
-    assert lines[-1, 0] < 40 and lines[-1, 1] < 70
+    assert lines[-1, 0] < 40 and lines[-1, 1] < FIRST_SHOT_M
     assert len(errors_rad := heading_errors_rad(woods)) >= 10 and np.median(errors_rad) < 0.1
 
 
@@ -115,7 +115,7 @@ def test_one_heartbeat_with_a_wild_time_costs_its_array_no_more_than_an_hour_or_
     woods.clocks[0] = boot, offset_s
     clock = woods.wait(2 * HOUR_S).last.clocks[woods.last.arrays["clock"][0]]
     assert clock["offset_s"] == pytest.approx(offset_s + woods.drifts[0] * woods.now_s, abs=0.5)
-    assert_located(woods.fire(0j), 100)
+    assert_located(woods.fire(0j), FIRST_SHOT_M)
 
 
 def noted(woods, place):

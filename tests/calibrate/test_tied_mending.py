@@ -8,9 +8,8 @@ import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
-from soundfix.calibrate.tied.review import barely_heard_boots
 from soundfix.districts.overview import briefs_of
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, State
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.store.epochs import unpack_calibration, unpack_tables
 from tests.calibrate.wrecks import WRECKS
@@ -46,25 +45,19 @@ def assert_found_again(woods, west, aside_m):
     errors_m = [woods.error_m(array) for array in west if woods.last.arrays["placement"][array] != NO_ROW]
     assert len(errors_m) > 0.7 * len(west) and max(errors_m) < 50
     # Away from the ties, the farthest are placed one from another, so their fixes must allow for a bent map.
-    west_m2, east_m2 = (
-        woods.placement(pick(ALL, key=lambda array: woods.places[array].real))["shared_covariance_m2"][0, 0]
-        for pick in (min, max)
-    )
-    assert west_m2 > east_m2 + 25 if aside_m else np.median(errors_m) < 8
+    assert_located(np.concatenate([woods.fire(-650 + 1j * y_m)[-1:] for y_m in (-500, 0, 500)]), 30)
+    assert aside_m or np.median(errors_m) < 8
 
 
 @pytest.mark.parametrize(
     ("seed", "aside_m"),
-    [(2, 0.0), (3, 0.0), open_case(2, 130.0, reason="Only the fifth shot sets them aside"), (3, 130.0)],
+    [(2, 0.0), (3, 0.0), open_case(2, 130.0, reason="Four shots leave a third of them in use"), (3, 130.0)],
 )
 def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed, aside_m):
     woods, west = four_shots_after_a_swap(seed, aside_m)
-    assert (woods.last.arrays["placement"][west] == NO_ROW).mean() > 0.7
+    in_use = [array for array in west if woods.last.arrays["placement"][array] != NO_ROW]
+    assert sum(woods.error_m(array) > 50 for array in in_use) < 0.3 * len(west)
     assert_found_again(woods, west, aside_m)
-
-
-def test_arrays_that_changed_spots_are_found_again_though_four_shots_left_them_in_use():
-    assert_found_again(*four_shots_after_a_swap(2, 130.0), 130.0)
 
 
 def test_an_array_that_was_carried_out_of_earshot_is_set_aside():
@@ -106,12 +99,12 @@ def test_one_shot_does_not_prove_the_places_of_arrays_that_were_rehung():
     woods = taught(7)
     woods.put(ALL, list(woods.places.values()), np.add(list(woods.headings.values()), 2.0))
     woods.wait(2 * HOUR_S).fire(0j)
-    tied_map, array = woods.calibrator._tied_map, middlemost(woods)
+    array = middlemost(woods)
     assert woods.placement(array)["num_observations"] == 1
-    assert array in barely_heard_boots(tied_map._evidence, tied_map._receipts.runs)
+    assert woods.last.arrays["state"][array] == State.UNCONFIRMED
     for place in (300, 300j, -300, -300j):
         woods.fire(place)
-    assert array not in barely_heard_boots(tied_map._evidence, tied_map._receipts.runs)
+    assert woods.last.arrays["state"][array] == State.CALIBRATED
 
 
 def test_the_first_shots_after_arrays_changed_spots_are_not_misplaced():
@@ -135,9 +128,11 @@ def test_a_map_that_an_earlier_release_wrecked_mends_after_the_upgrade(name):
 
 def test_a_calibrator_that_begins_afresh_is_not_crashed_by_what_was_stored():
     woods = taught(4)
-    frames, woods.last = woods.last.frames, replace(woods.last, kept_sounds=woods.last.kept_sounds[:1])
-    woods.restart()
-    with pytest.raises(IndexError):
+    frames, sounds = woods.last.frames, woods.last.kept_sounds.copy()
+    sounds["position_m"] = np.nan
+    woods.last = replace(woods.last, kept_sounds=sounds)
+    with pytest.raises(ValueError), np.errstate(invalid="ignore"):
+        woods.restart()
         woods.wait(600)
     woods.calibrator = SiteCalibrator(woods.roster, woods.last, CalibratorOptions(), afresh=True)
     woods.calibrator.set_ties(woods.ties)

@@ -16,7 +16,7 @@ def among_strangers(woods):
 
 
 def test_strangers_do_not_keep_a_site_from_its_first_map():
-    error_m, major_m = among_strangers(Woods(1)).fire()[-1]
+    error_m, major_m = among_strangers(Woods(1)).fire(100j)[-1]
     assert error_m < major_m < 150
 
 

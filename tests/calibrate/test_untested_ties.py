@@ -5,6 +5,7 @@ import pytest
 
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import State
+from soundfix.model.fix_error import bias_sigma_m
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.epochs.epoch import Epoch
 from tests.support.calibrate.plain import START_S
@@ -29,11 +30,11 @@ def test_sounds_from_one_side_do_not_confirm_a_tie_however_many_spots_they_have(
 
 def test_an_array_that_has_learned_nothing_shares_the_error_that_its_neighbours_have_learned():
     woods = Woods(1).wait(6 * HOUR_S)
-    deaf = min(woods.places, key=lambda array: abs(woods.places[array]))
-    before_m2, place = woods.placement(deaf)["shared_covariance_m2"][0, 0], woods.places.pop(deaf)
-    woods.fire(place)
-    assert woods.placement(deaf)["num_observations"] == 0
-    assert woods.placement(deaf)["shared_covariance_m2"][0, 0] > 4 * before_m2
+    deaf, other = sorted(woods.places, key=lambda array: abs(woods.places[array]))[:2]
+    woods.fire(woods.places.pop(deaf))
+    assert woods.placement(deaf)["num_observations"] == 0 < woods.placement(other)["num_observations"]
+    deaf_m2, other_m2 = (np.trace(woods.placement(each)["shared_covariance_m2"]) for each in (deaf, other))
+    assert deaf_m2 > max(other_m2 / 2, 8 * bias_sigma_m(6.0) ** 2)
 
 
 @pytest.mark.parametrize("slip", [0, 1])

@@ -35,13 +35,6 @@ class CalibratorOptions:
     """Receipts were measured. Those of a recording without `received` are made up, and show no clock."""
     shares_cores: bool = False
     """It is one of several districts, and may have so little of a core that any solve would hold it up."""
-    one_estimator: bool = False
-    """The map from ties is kept by `calibrate.estimator`, and not by `calibrate.tied`.
-
-    On quiet sites its ellipses are a fifth smaller, and it loses fewer shots. It is off because it is worse
-    on busy traffic and under some faults of groups, and takes up to twice the CPU. Turn it on to compare the
-    two maps on a quiet site's recording. journal/one-estimator.md has the figures, and what it still lacks.
-    """
     dead_time_s: float | None = None
     """How long the detectors are deaf after a report. A quiet site has too few volleys to learn that."""
 

@@ -71,7 +71,6 @@ class _Logged(core.Inline):
 @click.option("--dead-time", type=float, help="Seconds for which the detectors are deaf after a report.")
 @click.option("--true-clocks", is_flag=True, help="The arrays' clocks are right, as from GPS.")
 @click.option("--left-handed", is_flag=True, help="The arrays give their directions in left-handed axes.")
-@click.option("--one-estimator", is_flag=True, help="Keep the map from ties with the experimental estimator.")
 @click.option("--workers", type=click.IntRange(1), help="Processes and threads. Default: by the file's size.")
 def replay(
     reports: Path,
@@ -84,7 +83,6 @@ def replay(
     dead_time: float | None,
     true_clocks: bool,
     left_handed: bool,
-    one_estimator: bool,
     workers: int | None,
 ) -> None:
     """Run the service's logic over REPORTS, a JSON Lines file, never looking ahead."""
@@ -94,7 +92,6 @@ def replay(
         true_clocks=true_clocks,
         left_handed=left_handed,
         thermometer_error_c=thermometer_error,
-        one_estimator=one_estimator,
         dead_time_s=dead_time,
     )
     fixes = parse_ties(ties.read_bytes()) if ties else []

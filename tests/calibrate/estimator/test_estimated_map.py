@@ -1,6 +1,6 @@
 """The estimator keeps a quiet site's map, and a live locator reads reports by its epochs."""
 
-from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -9,26 +9,18 @@ from soundfix.calibrate.estimator import fit
 from soundfix.calibrate.estimator.belief import TERMS
 from soundfix.calibrate.estimator.gaussians import inverse_by_parts
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.model.calibration import State, has_heading
+from soundfix.model.calibration import has_heading
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
+from soundfix.site.epochs.epoch import Epoch
+from soundfix.store.epochs import unpack_calibration, unpack_tables
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.support.calibrate.woods import HOUR_S, Woods, lat_lon
 
-ON = CalibratorOptions(one_estimator=True)
-
-
-def test_the_first_shot_is_located_by_times_alone_and_each_one_sharpens_the_map():
-    woods = Woods(1, options=ON).wait(6 * HOUR_S)
-    assert not has_heading(woods.last.placements).any()
-    assert_located(woods.fire(100 + 50j), 200)
-    assert len(errors_rad := heading_errors_rad(woods)) >= 10 and np.median(errors_rad) < 0.1
-    assert_located(woods.volley(10), 18)
-
 
 def test_restarts_count_no_evidence_twice():
-    woods = Woods(3, options=ON).wait(6 * HOUR_S)
+    woods = Woods(3).wait(6 * HOUR_S)
     woods.volley(8)
     before = woods.last
     for _ in range(4):
@@ -41,40 +33,21 @@ def test_restarts_count_no_evidence_twice():
     assert_located(woods.volley(3), 18)
 
 
-def test_it_takes_over_the_default_map_with_what_that_has_learned():
-    woods = Woods(4).wait(6 * HOUR_S)
+def test_it_takes_over_the_map_of_0_7_0_with_what_that_has_learned():
+    """The epoch is the last that release 0.7.0 made of the same eight shots."""
+    woods, block = Woods(4).wait(6 * HOUR_S), Path(__file__).with_name("taught-0.7.0.epoch").read_bytes()
     woods.volley(8)
-    before, woods.options = woods.last, ON
+    before = woods.last = unpack_calibration(block, unpack_tables([block], {}))
     woods.restart()
     assert woods.wait(60, 10).last.frames == before.frames and len(woods.last.kept_sounds) == 8
+    assert not len(Epoch(2, woods.last).discredited_since(Epoch(1, before)))
+    assert np.abs((woods.last.placements["position_m"] - before.placements["position_m"])[:, :2]).max() < 10
     assert len(errors_rad := heading_errors_rad(woods)) > 30 and np.median(errors_rad) < 0.04
     assert_located(woods.volley(3), 18)
 
 
-def test_sounds_place_an_array_with_no_tie_and_one_whose_tie_is_a_blunder():
-    untied, wrong = sorted(ALL, key=lambda array: abs(Woods(5).places[array]))[:2]
-    woods = Woods(5, untied=[untied], wrong_m={wrong: 200j}, options=ON).wait(6 * HOUR_S)
-    assert woods.last.arrays["state"][untied] == State.CALIBRATING
-    assert_located(woods.volley(12), 20)
-    for _ in range(2):
-        assert woods.error_m(untied) < 20 and woods.error_m(wrong) < 20
-        assert [array for array, _ in woods.last.rejected_ties] == [wrong]
-        woods.restart()
-        woods.wait(HOUR_S)
-
-
-def test_a_moved_array_gets_a_new_placement_and_its_tie_stays_with_the_old():
-    woods = Woods(7, options=ON).wait(6 * HOUR_S)
-    woods.volley(8)
-    array = middlemost(woods)
-    woods.put([array], [woods.places[array] + 150 - 100j])
-    assert_located(woods.wait(HOUR_S).volley(10), 20)
-    assert woods.error_m(array) < 25 and not woods.last.rejected_ties
-    assert (woods.last.placements["array"] == array).sum() == 2
-
-
 def test_a_survey_with_true_clocks_heights_and_compasses_is_sharp_before_any_sound():
-    woods = Woods(2, options=replace(ON, true_clocks=True))
+    woods = Woods(2, options=CalibratorOptions(true_clocks=True))
     woods.clocks, woods.drifts = dict.fromkeys(ALL, (1, 0.0)), np.zeros(len(ALL))
     for array, tie in enumerate(woods.ties):
         heading_deg = float(90 - np.degrees(woods.headings[array])) % 360
@@ -87,7 +60,7 @@ def test_a_survey_with_true_clocks_heights_and_compasses_is_sharp_before_any_sou
 
 
 def test_a_dated_tie_begins_a_placement_and_earlier_sounds_keep_the_old_one():
-    woods = Woods(6, options=ON).wait(6 * HOUR_S)
+    woods = Woods(6).wait(6 * HOUR_S)
     woods.volley(4)
     array, moved_s = middlemost(woods), START_S + woods.now_s
     woods.put([array], [woods.places[array] + 120j])
@@ -98,7 +71,7 @@ def test_a_dated_tie_begins_a_placement_and_earlier_sounds_keep_the_old_one():
 
 
 def test_a_test_sound_that_three_arrays_heard_gives_them_headings():
-    woods = Woods(11, options=ON).wait(6 * HOUR_S)
+    woods = Woods(11).wait(6 * HOUR_S)
     near = sorted(ALL, key=lambda array: abs(woods.places[array]))[:3]
     everyone, woods.places = woods.places, {array: woods.places[array] for array in near}
     test = KnownSound(*lat_lon(0j), 4.0, START_S + woods.now_s + 20)
@@ -117,7 +90,7 @@ class NoDirections(Woods):
 
 
 def test_arrays_with_no_directions_are_calibrated_by_their_times():
-    woods = NoDirections(2, options=ON).wait(6 * HOUR_S)
+    woods = NoDirections(2).wait(6 * HOUR_S)
     assert_located(woods.volley(14)[8:], 25)
     assert not has_heading(woods.last.placements).any()
 
@@ -129,7 +102,7 @@ def test_a_sound_of_a_long_site_is_fitted_in_a_patch_and_leaves_the_far_end_alon
         "inverse_by_parts",
         lambda matrix, own: sizes.append(len(matrix)) or inverse_by_parts(matrix, own),
     )
-    woods = Woods(3, columns=40, options=ON).wait(2 * HOUR_S)
+    woods = Woods(3, columns=40).wait(2 * HOUR_S)
     before = woods.last.placements
     lines = np.array([woods.fire(-4800 + place)[-1] for place in (0, 300j, -300j, 400, -300, 200 + 200j)])
     assert_located(lines[2:], 30)
@@ -139,7 +112,7 @@ def test_a_sound_of_a_long_site_is_fitted_in_a_patch_and_leaves_the_far_end_alon
 
 
 def test_compasses_that_are_all_wrong_are_dropped_at_the_first_sound():
-    woods = Woods(2, options=ON)
+    woods = Woods(2)
     for array, tie in enumerate(woods.ties):
         woods.ties[array] = msgspec.structs.replace(
             tie, heading_deg=float(-np.degrees(woods.headings[array])) % 360
@@ -153,7 +126,7 @@ def test_compasses_that_are_all_wrong_are_dropped_at_the_first_sound():
 
 
 def test_a_restart_takes_up_no_compass_that_sounds_had_discredited():
-    woods = Woods(2, options=ON)
+    woods = Woods(2)
     for array, tie in enumerate(woods.ties):
         woods.ties[array] = msgspec.structs.replace(
             tie, heading_deg=float(-np.degrees(woods.headings[array])) % 360
@@ -172,7 +145,7 @@ def test_a_large_site_is_not_fitted_again_for_each_array_that_joins_it(monkeypat
         "inverse_by_parts",
         lambda matrix, own: sizes.append(len(matrix)) or inverse_by_parts(matrix, own),
     )
-    woods = Woods(3, columns=80, options=ON)
+    woods = Woods(3, columns=80)
     ties, woods.ties = woods.ties, woods.ties[:-40]
     woods.restart()
     woods.wait(700, 10)

@@ -5,15 +5,13 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
-from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.tied.exchanges import EXCHANGED
+from soundfix.calibrate.tied.plan import EXCHANGED
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import SIGMAS_95
 from tests.support.calibrate.tied_map import ALL, assert_located
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
 
-ON = CalibratorOptions(one_estimator=True)
 WEST_M = (-400 + 100j, -400 - 300j, -250, -450 + 400j)
 
 
@@ -33,7 +31,7 @@ def fire_in_the_west(woods):
 
 @pytest.mark.parametrize("step", [0, 1, -1])
 def test_names_that_have_slipped_a_row_are_put_back_and_right_ones_are_left(step):
-    woods = Woods(1, options=ON)
+    woods = Woods(1)
     right = [woods.ties[array] for array in by_lines(woods)]
     names = np.roll([tie.array for tie in right], step).tolist()
     woods.ties = [msgspec.structs.replace(tie, array=name) for tie, name in zip(right, names, strict=True)]
@@ -50,7 +48,7 @@ def test_names_that_have_slipped_a_row_are_put_back_and_right_ones_are_left(step
 
 
 def test_a_crew_that_hangs_each_array_on_the_next_tree_is_followed_by_its_reboots():
-    woods = Woods(2, options=ON).wait(3 * HOUR_S)
+    woods = Woods(2).wait(3 * HOUR_S)
     route = by_lines(woods)[:18]
     for array, place in zip(route, np.roll([woods.places[array] for array in route], -1), strict=True):
         woods.put([array], [place])
@@ -75,7 +73,7 @@ class SlowEast(Woods):
 
 
 def test_one_sound_tells_a_slower_link_from_a_step_of_its_arrays_clocks():
-    woods = SlowEast(1, options=ON).wait(6 * HOUR_S)
+    woods = SlowEast(1).wait(6 * HOUR_S)
     woods.volley(6)
     woods.link_s = 1.5
     woods.wait(2 * HOUR_S).sound(woods.now_s + 1, 100j)
@@ -87,12 +85,12 @@ def test_one_sound_tells_a_slower_link_from_a_step_of_its_arrays_clocks():
 
 @pytest.mark.parametrize("spell", [lambda woods: woods.storm(8), lambda woods: woods.saw(90, (150, -200))])
 def test_thunder_and_saws_teach_nothing_and_move_no_array(spell):
-    woods = spell(Weathered(1, options=ON).wait(3 * HOUR_S))
+    woods = spell(Weathered(1).wait(3 * HOUR_S))
     assert not len(woods.last.kept_sounds) and not woods.last.rejected_ties
 
 
 def test_arrays_that_were_set_aside_beyond_a_run_return_with_the_corrected_file():
-    woods = Woods(2, options=ON)
+    woods = Woods(2)
     right = [woods.ties[array] for array in by_lines(woods)]
     names = np.roll([tie.array for tie in right[:18]], 1).tolist()
     woods.ties = [

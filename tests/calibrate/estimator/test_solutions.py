@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.options import CalibratorOptions
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.backfill.solutions import new_solutions
@@ -13,7 +12,7 @@ from tests.support.calibrate.woods import HOUR_S, Woods
 
 
 def test_each_shot_of_a_volley_is_proposed_with_its_own_reports_and_an_ellipse_that_holds_it():
-    woods = Woods(1, options=CalibratorOptions(one_estimator=True)).wait(6 * HOUR_S)
+    woods = Woods(1).wait(6 * HOUR_S)
     woods.volley(6)
     before, place, shots = woods.wait(6 * HOUR_S).last, 200 - 100j, []
     for gap_s in (1.0, 1.7, 2.9):

@@ -2,11 +2,14 @@
 
 import numpy as np
 
-from soundfix.calibrate.tied.headings import heading_rad, wrapped
+from soundfix.calibrate.estimator.laws import wrapped
+from soundfix.calibrate.tied.moves import heading_rad
 from soundfix.model.calibration import has_heading
 from tests.support.calibrate.woods import NUM_ARRAYS
 
 ALL = range(NUM_ARRAYS)
+FIRST_SHOT_M = 150
+"""Until a second shot, an ellipse must allow for a radio whose delay grows across the site."""
 
 
 def assert_located(lines, major_m):

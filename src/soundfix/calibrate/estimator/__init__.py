@@ -1,1 +1,1 @@
-"""One Bayesian estimator of a site's map, for sites where sounds are rare. See docs/method-estimator.md."""
+"""One Bayesian estimator of a site's map, for sites where sounds are rare. See docs/method-ties.md."""

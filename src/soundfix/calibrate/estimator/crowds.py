@@ -128,6 +128,10 @@ class Crowds:
         self._arrays["absence"][arrays] = 0.0
         return arrays
 
+    def forget(self) -> None:
+        """Drop the counts against arrays, which were made on a layout that has since been refuted."""
+        self._arrays["absence"] = 0.0
+
     def _of(self, arrays: Ints) -> Table:
         if (count := int(arrays.max(initial=-1)) + 1) > len(self._arrays):
             self._arrays = widened(self._arrays, count)
@@ -139,10 +143,7 @@ class Crowds:
         return np.asarray(is_matched & (placements[count] >= self._options.proving_sounds))
 
     def _associate(self, patch: Belief, reports: Table, now_s: float, effort: Effort) -> Lesson:
-        # The rates of a quiet site would make a crowd pass for one sound and a noise.
-        noise, busy = self.calibration.noise, Noise()
-        rates = {name: max(getattr(noise, name), getattr(busy, name)) for name in _RATES}
-        calibration = replace(self.calibration, noise=replace(noise, **rates))
+        calibration = with_busy_rates(self.calibration)
         working_map = WorkingMap.resume(calibration)
         # A heading or a lag that few sounds have borne out may be wrong, and keep others from showing it.
         aimed, timed = (
@@ -203,6 +204,13 @@ class Crowds:
         is_stray = (matches["sound"] == NO_ROW) & ~matches["lasting"] & ~matches["echo"]
         own["yields"] = is_stray.mean(), len(heard.sounds) / len(heard.reports)
         self._arrays[arrays] = own
+
+
+def with_busy_rates(calibration: Calibration) -> Calibration:
+    """The rates of a quiet site would make a crowd pass for one sound and a noise."""
+    noise, busy = calibration.noise, Noise()
+    rates = {name: max(getattr(noise, name), getattr(busy, name)) for name in _RATES}
+    return replace(calibration, noise=replace(noise, **rates))
 
 
 def aim(patch: Belief, sounds: list[Sound]) -> None:

@@ -19,9 +19,10 @@ from soundfix.calibrate.georeference.carrying import SHARED_MOVE_SIGMA_M
 from soundfix.calibrate.georeference.eras import LATER_TIES
 from soundfix.calibrate.georeference.georeference import project, sigmas_m
 from soundfix.calibrate.tied.layout import Stay
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.fix_error import SIGMAS_68, bias_sigma_m
+from soundfix.model.location import SIGMAS_95
 
 _NEIGHBOURS = 12  # A new tie has shifted with its survey if most of so many new ones round it moved alike.
 _ALIKE_SIGMAS, _SHIFTED_SIGMAS = 3.0, 4.0
@@ -77,11 +78,15 @@ def doubts_of(
     return Doubts(covariance_m2, unconfirmed)
 
 
-def disputes_m2(placements: Table) -> Floats:
-    """Return what covers the layouts that the next bursts will prove or refute."""
-    disputed_m = placements["disputed_m"]
-    across_m2 = (_ACROSS_SHARE / _COVERED_SIGMAS) ** 2 * np.vecdot(disputed_m, disputed_m)
-    return np.asarray(_covering_m2(disputed_m) + np.multiply.outer(across_m2, np.eye(2)))
+def disputes_m2(belief: Belief, suspects: Ints) -> Floats:
+    """Return what covers the layouts that the next sounds will prove or refute.
+
+    A fix among the `suspects`, whose names may have slipped, may be anywhere in earshot.
+    """
+    disputed_m, is_suspect = belief.placements["disputed_m"], np.isin(belief.placements["array"], suspects)
+    round_m2 = (belief.options.groups.cell_m / _COVERED_SIGMAS) ** 2 * disputed_m.any(axis=1)
+    round_m2 += is_suspect * (belief.learned.half_range_m / SIGMAS_95) ** 2
+    return np.asarray(_covering_m2(disputed_m) + np.multiply.outer(round_m2, np.eye(2)))
 
 
 def _covering_m2(shifts_m: Floats) -> Floats:

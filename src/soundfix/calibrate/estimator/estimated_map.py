@@ -14,6 +14,8 @@ from soundfix.calibrate.estimator.detectors import Detectors
 from soundfix.calibrate.estimator.estimator import Estimator
 from soundfix.calibrate.estimator.options import EstimatorOptions
 from soundfix.calibrate.estimator.reboots import reboots_of
+from soundfix.calibrate.estimator.runs import refute_ties
+from soundfix.calibrate.estimator.slips import Slips
 from soundfix.calibrate.estimator.solutions import solutions_of
 from soundfix.calibrate.estimator.survey import Survey
 from soundfix.calibrate.options import CalibratorOptions
@@ -38,7 +40,6 @@ from soundfix.model.calibration import (
 )
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import HEARTBEAT_KIND, Roster
-from soundfix.model.tables import extended, recast
 from soundfix.model.tie import Tie
 
 _DEFAULTS = EstimatorOptions()
@@ -78,6 +79,7 @@ class EstimatedMap:
         self._estimator, self._habits = Estimator(self.belief, self._receipts), Habits(options)
         self._detectors, self._straying = Detectors(previous, self._habits), Straying(previous)
         self._shared_names, self._absences = SharedNames(), Absences(previous)
+        self._slips = Slips()
         self._test_sounds: Sequence[KnownSound] = ()
         self._read_s = float(previous.regions["air_time_s"].max(initial=-math.inf)) - _UNREAD_S
         """The reports of before this time were examined before a restart."""
@@ -128,6 +130,11 @@ class EstimatedMap:
         if self._absences.is_any_back:
             self._review_absences(now_s, effort)
         self._has_learned |= estimator.examine(now_s, effort)
+        rows, num_suspects = estimator.detections.rows, len(self._slips.suspects)
+        if len(slipped := self._slips.slipped(belief, rows, self._last, effort)):
+            refute_ties(belief, slipped)
+            estimator.crowds.forget()
+        is_due |= len(self._slips.suspects) != num_suspects
         if estimator.is_mirrored:
             self._survey.set_ties(self._hand.reflect_ties())
             estimator.is_mirrored, self._is_told, is_due = False, True, True
@@ -226,7 +233,7 @@ class EstimatedMap:
         reboots = reboots_of(self._receipts.runs)
         visited = crews.are_visited(belief, reboots)
         shifts = doubts.doubts_of(belief, self._survey.stays, frame.origin_lat_lon, visited, now_s)
-        disputes_m2 = doubts.disputes_m2(belief.placements)
+        disputes_m2 = doubts.disputes_m2(belief, self._slips.suspects)
         placements["shared_covariance_m2"] += shifts.covariance_m2 + disputes_m2
         placements["bending_covariance_m2"] += disputes_m2
         self._absences.mark(placements)
@@ -249,8 +256,6 @@ class EstimatedMap:
         arrays["reason"][shared] = Reason.SHARED_NAME
         arrays["state"][shared[arrays["state"][shared] == State.CALIBRATED]] = State.UNCONFIRMED
         (ties, rejected), (sounds, sightings) = survey.verdicts(belief), stored.evidence_of(belief)
-        stations = recast(placements, extended(placements.dtype, ("placed", "?")))
-        stations["placed"] = True
         return Calibration(
             (frame,),
             tables.regions_of(
@@ -261,7 +266,7 @@ class EstimatedMap:
             clocks,
             self._detectors.noise(belief),
             rejected,
-            moves_of(stations, self._last.changes),
+            moves_of(placements, self._last.changes),
             last_numbers=dict(survey.numbers),
             ties=ties,
             radio_delays_s=receipts.known_delays_s,

@@ -73,20 +73,28 @@ def change_shares(belief: Belief, rows: Ints, misfits: Floats, now_s: float) -> 
     return np.asarray((shares - belief.options.faults.usual_misfit_share).clip(0))
 
 
-def pointing_away(belief: Belief, sound: Sound) -> tuple[Ints, Mask]:
-    """Return the placements that gave a proposed sound a time and a direction, and which point elsewhere."""
+def _turns_rad(belief: Belief, sound: Sound) -> tuple[Ints, Floats]:
+    """Return the placements that gave a proposed sound a time and a direction, and its errors."""
     own = sound.direct[~np.isnan(sound.direct["azimuth_rad"])]
     rows = belief.rows_at(own["array"], sound.time_s)
     states = belief.placements["state"][rows]
     paths_m = sound.state[:2] - states[:, :2]
     turns_rad = wrapped(np.arctan2(paths_m[:, 1], paths_m[:, 0]) - states[:, HEADING] - own["azimuth_rad"])
-    return rows, np.abs(turns_rad) > 2 * belief.options.faults.same_heading_rad
+    return rows, turns_rad
 
 
 def doubts_compasses(belief: Belief, sound: Sound) -> bool:
     """Return whether most untested compasses point away from a sound that was proposed by its times."""
-    rows, is_wrong = pointing_away(belief, sound)
-    return _are_most(is_wrong[_have_untested_compasses(belief)[rows]], belief)
+    rows, turns_rad = _turns_rad(belief, sound)
+    turns_rad, limit_rad = (
+        turns_rad[_have_untested_compasses(belief)[rows]],
+        belief.options.faults.same_heading_rad,
+    )
+    # They may all be out alike by a little, as when the declination was left out.
+    return any(
+        _are_most(each, belief)
+        for each in (np.abs(turns_rad) > 2 * limit_rad, turns_rad > limit_rad / 2, -turns_rad > limit_rad / 2)
+    )
 
 
 def doubts_headings(belief: Belief, burst: Burst) -> bool:
@@ -118,7 +126,8 @@ def turn_hearers(belief: Belief, sound: Sound, reboots: Table) -> float:
 
     If they have rebooted, a crew has been round, so the same goes for all that no sound has tested since.
     """
-    options, (rows, is_wrong), own = belief.options.faults, pointing_away(belief, sound), belief.placements
+    options, (rows, turns_rad), own = belief.options.faults, _turns_rad(belief, sound), belief.placements
+    is_wrong = np.abs(turns_rad) > 2 * options.same_heading_rad
     is_open = (
         (own["num_aimed"][rows] > 0)
         & (sighted_s(own[rows]) < sound.time_s)

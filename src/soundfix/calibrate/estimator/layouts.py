@@ -47,7 +47,8 @@ class Layouts:
             own = burst.onsets[np.isin(burst.onsets["array"], arrays)]
             at = arrays.searchsorted(own["array"]), column
             self._heard_s[at], self._azimuths_rad[at] = own["time_s"] - lags_s[at], own["azimuth_rad"]
-        self.has_heard = np.asarray(~np.isnan(self._heard_s).all(axis=1))
+        self.heard = ~np.isnan(self._heard_s)
+        self.has_heard = np.asarray(self.heard.any(axis=1))
         """An array that has heard no burst is far from them all, wherever it is."""
         ties_m = belief.ties["prior_m"][np.isin(belief.ties["array"], arrays), :2]
         places_m = np.vstack(

@@ -86,10 +86,10 @@ class PriorOptions:
     own_lag_share: float = 0.7
     own_lag_log_sigma: float = 0.6
     """The likeliest of those is that share of what receipts suggest, give or take this logarithm."""
-    lag_field_sigmas_s: tuple[tuple[float, float], ...] = ((0, 0), (0.05, 0.05), (0.1, 0.15), (0.15, 0.6))
+    lag_field_sigmas_s: tuple[tuple[float, float], ...] = ((0, 0), (0.05, 0.05), (0.1, 0.15), (0.3, 0.55))
     """A radio's lag may grow with the distance from its gateway. Each pair is over `lag_field_scales_m`."""
     lag_field_scales_m: tuple[float, float] = (450.0, 900.0)
-    lag_field_shares: tuple[float, ...] = (0.3, 0.4, 0.25, 0.05)
+    lag_field_shares: tuple[float, ...] = (0.3, 0.4, 0.24, 0.06)
     true_lag_sigma_s: float = 0.002
     """Detectors with true clocks still differ in how soon they notice an onset."""
     speed_swing_mps: float = 1.5

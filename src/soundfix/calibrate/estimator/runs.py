@@ -111,6 +111,15 @@ def take_run(belief: Belief, run: Run) -> float:
     return float(since_s.min())
 
 
+def refute_ties(belief: Belief, arrays: Ints) -> None:
+    """Leave some arrays with no place since their newest ties. Those that the slip had ousted return."""
+    ties = belief.ties[(belief.ties["until_s"] == np.inf) & (belief.ties["array"] != NO_ROW)]
+    is_refuted = np.isin(ties["array"], arrays)
+    ties["state"][is_refuted] = np.nan
+    rows = np.flatnonzero(is_refuted | ~np.isin(ties["array"], belief.placements["array"]))
+    take_run(belief, Run(Order(ties["array"], ties, ties["from_s"], 0.0), rows, 0.0, 0.0, np.zeros(2)))
+
+
 def set_unexplained_aside(belief: Belief, bursts: list[Burst], reboots: Table) -> bool:
     """Set aside the arrays that have fitted no burst since they rebooted, if several have misfitted two.
 
@@ -291,6 +300,8 @@ def _shuffled(belief: Belief, layouts: Layouts, crew: Order, present: Floats, ef
     apart_m = np.nan_to_num(cdist(former_m, spots_m), nan=options.shuffled_m)
     log_priors = log_softmax(-apart_m / options.shuffled_m, axis=1)
     stayed = layouts.log_likelihoods(layouts.present_m, present, since_s).sum()
+    lost_m = laid_out(np.nan * former_m)
+    lost = layouts.log_likelihoods(lost_m, layouts.locate(lost_m, effort), since_s).sum()
     spacing_m, runs = np.median(np.sort(cdist(spots_m, spots_m))[:, 2]), list[Run]()
     # The first fixes are by the other arrays alone, or with the whole round one spot to some side.
     for shift_m in spacing_m * np.array([(np.nan, np.nan), (1, 0), (-1, 0), (0, 1), (0, -1)]):
@@ -306,24 +317,30 @@ def _shuffled(belief: Belief, layouts: Layouts, crew: Order, present: Floats, ef
             fixes = layouts.locate(layout_m := laid_out(targets["state"][:, :2]), effort)
         if layouts.timed_share(layout_m, fixes) < options.explained_share:
             continue
-        evidence = float(layouts.log_likelihoods(layout_m, fixes, since_s).sum() - stayed)
+        total = float(layouts.log_likelihoods(layout_m, fixes, since_s).sum())
         is_sure = softmax(logs, axis=1)[own, spot] > options.sure_chance
+        is_sure &= (layouts.heard[rows] & is_later).sum(axis=1)[own] >= options.misfits_to_move
         targets["state"][own[~is_sure]] = np.nan
         is_there = (
             np.linalg.norm(targets["state"][:, :2] - now_m, axis=1) < belief.options.faults.same_place_m
         )
         changed = np.flatnonzero(~is_there & ~(np.isnan(now_m[:, 0]) & np.isnan(targets["state"][:, 0])))
+        total += log_priors[own, spot][
+            (softmax(logs, axis=1)[own, spot] > 1 / 2) & layouts.has_heard[rows[own]] & np.isin(own, changed)
+        ].sum()
         goes_on = np.isnan(now_m[:, 0]).sum() >= options.shortest_run
-        log_prior = log_priors[own, spot][is_sure & np.isin(own, changed)].sum() + (
-            options.longer_run_log_odds if goes_on else options.run_log_odds
+        # The other rival is that they were moved to new places, where they would fit any burst a little.
+        log_odds = (
+            min(total - stayed + options.run_log_odds * (not goes_on), total - lost)
+            + options.longer_run_log_odds
         )
         if np.isfinite(targets["state"][changed, 0]).any():
             runs.append(
                 Run(
                     crew._replace(targets=targets),
                     changed,
-                    evidence + log_prior,
-                    evidence + log_prior,
+                    log_odds,
+                    log_odds,
                     fixes[-1, :2] - present[-1, :2],
                 )
             )

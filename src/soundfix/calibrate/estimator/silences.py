@@ -1,4 +1,4 @@
-"""Sets aside an array that keeps missing the sounds round its place, or hears those that are far from it."""
+"""Sets aside an array that keeps missing or mistiming the sounds round its place, or hears far ones."""
 
 import math
 
@@ -23,13 +23,12 @@ def set_absent_aside(belief: Belief, reboots: Table) -> bool:
         since_s[is_direct] = np.maximum(since_s[is_direct], sound.last_s + options.ahead_s)
     for sound in from_distinct_spots([each for each in belief.sounds if not each.is_sampled], belief):
         ranges_m = np.linalg.norm(own["state"][:, :3] - sound.state[:3], axis=1)
-        here = (
-            detection(ranges_m, sound.half_range_m, VAGUE_FADE) * (1 - options.shadowed_share)
-            + options.stray_share
-        )
+        heard = detection(ranges_m, sound.half_range_m, VAGUE_FADE) * (1 - options.shadowed_share)
+        # None of these reports was direct, so from its place it would have to be an echo or a stray.
+        silent, misfit = 1 - heard - options.stray_share, options.shadowed_share * heard + options.stray_share
         anywhere = len(sound.direct) / max(len(sound.listening), len(sound.direct) + 1) + options.stray_share
         has_reported = np.isin(own["array"], sound.candidates["array"][sound.candidates["log_gain"] > 0])
-        ratios = np.where(has_reported, anywhere / here, (1 - min(anywhere, 1 / 2)) / (1 - here))
+        ratios = np.where(has_reported, anywhere / misfit, (1 - min(anywhere, 1 / 2)) / silent)
         log_odds += np.log(ratios) * (np.isin(own["array"], sound.listening) & (sound.time_s > since_s))
     has_changed = False
     for row, placement, odds, from_s in zip(rows, own, log_odds, since_s, strict=True):

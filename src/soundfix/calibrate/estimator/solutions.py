@@ -5,11 +5,13 @@ from itertools import compress
 import numpy as np
 
 from soundfix.calibrate.estimator.association import ellipse_covariance_m2
-from soundfix.calibrate.estimator.belief import HEIGHT, Belief
+from soundfix.calibrate.estimator.belief import HEIGHT, Belief, Sound
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.sightings import SOLUTION
 from soundfix.model.tables import joined
+
+_SURPRISING_LOG_GAIN = 2.0
 
 
 def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s: float) -> Table:
@@ -19,15 +21,18 @@ def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s:
         direct = sound.direct
         # Until the locator has finished with a sound, its next line would replace the solution.
         is_due = options.solved_after_s < now_s - sound.last_s < options.solved_until_s
-        if not is_due or sound.is_sampled or not len(direct):
+        if not is_due or sound.is_sampled or len(direct) < options.fewest_solved:
             continue
-        doubt_m2 = doubts_m2[belief.rows_at(direct["array"], sound.time_s)].mean(axis=0)
+        hearers = belief.rows_at(direct["array"], sound.time_s)
+        if not _is_sole_reading(belief, sound, belief.placements[hearers]):
+            continue
+        doubt_m2 = doubts_m2[hearers].mean(axis=0)
         (xx, xy), (_, yy) = ellipse_covariance_m2(sound, belief.options) + doubt_m2
         # Where detectors are known to fire twice, only the locator may call a close follower a shot.
         is_close = np.diff(sound.gaps_s, prepend=-np.inf) < belief.options.clutter.retrigger_s
         is_offered = ~(is_close & bool(belief.learned.retriggers_s))
         for gap_s, ids in compress(zip(sound.gaps_s, direct["shot_ids"].T, strict=False), is_offered):
-            if (count := int((ids != NO_ROW).sum())) >= options.fewest_solved:
+            if (count := int((ids != NO_ROW).sum())) >= belief.options.association.fewest_hearers:
                 rows = np.zeros(count, SOLUTION)
                 rows["array"], rows["report_id"] = direct["array"][ids != NO_ROW], ids[ids != NO_ROW]
                 rows["num_reports"], rows["kind"] = count, sound.kind
@@ -38,3 +43,16 @@ def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s:
                 )
                 tables.append(rows)
     return joined(*tables)
+
+
+def _is_sole_reading(belief: Belief, sound: Sound, hearers: Table) -> bool:
+    """Return whether no place far from a solution may be the true one. If so, the locator's line is wider.
+
+    Hearers in a line fit its mirror image. Untested ones that leave many reports over may be misread.
+    """
+    options, own = belief.options.groups, sound.candidates
+    if np.linalg.eigvalsh(np.cov(hearers["state"][:, :2].T))[0] < options.least_width_m**2:
+        return False
+    reporting = np.union1d(own["array"][own["log_gain"] > _SURPRISING_LOG_GAIN], hearers["array"])
+    is_tested = np.median(hearers["num_direct"]) >= options.testing_sounds
+    return bool(is_tested or len(hearers) >= options.explained_share * len(reporting))

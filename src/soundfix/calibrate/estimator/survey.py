@@ -20,18 +20,16 @@ from soundfix.calibrate.estimator.laws import wrapped
 from soundfix.calibrate.estimator.prediction import angles_of
 from soundfix.calibrate.georeference.carrying import taken_s
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of, read_survey
 from soundfix.calibrate.tied.loans import Loans
-from soundfix.calibrate.tied.plan import REFUTED, is_from_ties
+from soundfix.calibrate.tied.plan import EXCHANGED, REFUTED, is_from_ties, survey_frame
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, Frame, has_heading, last_numbers
+from soundfix.model.calibration import NO_ROW, SURVEY_LETTER, Calibration, has_heading, last_numbers
 from soundfix.model.fix_error import own_sigma_m
 from soundfix.model.report import Roster
 from soundfix.model.tables import equal_pairs, joined
 from soundfix.model.tie import Tie, judged
 
-_AIR_LASTS_S = 86_400.0  # The air's spread is learned over days, so it does not grow within one.
 _OWN_TIE_M, _OWN_TIE_SIGMAS = 50.0, 4.0  # A placement that is farther from its array's tie is not at it.
 _OTHER_TIE_M = 30.0
 _COMPASS_SIGMAS = 4.0
@@ -128,10 +126,7 @@ class Survey:
         if origin == before and 2 * (has_moved & ~np.array(is_known)[rows[new]]).sum() <= len(old):
             return False
         self.numbers[SURVEY_LETTER] = max(self.numbers[SURVEY_LETTER], self._options.frame_floor) + 1
-        name = f"{SURVEY_LETTER}{self.numbers[SURVEY_LETTER]}"
-        self.frames = (
-            Frame(name, origin, air_lasts_s=_AIR_LASTS_S, by_receipts=not self._options.true_clocks),
-        )
+        self.frames = (survey_frame(self.numbers[SURVEY_LETTER], origin, self._options),)
         belief.placements, belief.sounds, self._used = belief.placements[:0], [], set()
         return True
 

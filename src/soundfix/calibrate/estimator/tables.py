@@ -29,6 +29,7 @@ _VAGUEST_HEADING_RAD = 0.5  # A heading with a larger sigma is of no use to a lo
 # tie, and a slight one. The figures are in journal/trusting-ties.md.
 _CONFIRMING, _TESTING = (4, 17.0), (7, 7.0)
 _UNHEARD_S = 86_400.0  # A run may have begun this long before it was first heard.
+_COVERED_SHARE = 0.6  # Neighbours step alike, so only this share of a step, as a sigma, covers a fix.
 _WIND_SOUNDS = 20
 _WIND_SIGMA_MPS = 1.5  # One sound shows its wind about so well.
 
@@ -70,6 +71,8 @@ def clocks_of(belief: Belief, receipts: Receipts) -> Table:
         times_s = runs["reference_array_time_s"][:, None] + [0.0, AHEAD_S]
         write_lines(clocks, times_s[:, 0], *foretell(receipts, run, own, times_s))
         clocks["offset_s"] += receipts.usual_delay_s
+        unclear_s = _COVERED_SHARE * receipts.unclear_step_s * is_newest
+        clocks["offset_sigma_s"] = np.hypot(clocks["offset_sigma_s"], unclear_s)
         clocks[runs["stored"]] = recast(runs[runs["stored"]], CLOCK)
     else:
         clocks["offset_sigma_s"] = np.sqrt(clocks["offset_sigma_s"] ** 2 + own["own_variance"][:, LAG])

@@ -32,7 +32,6 @@ from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
 from soundfix.calibrate.tied.plan import is_from_ties, survey_frame
 from soundfix.calibrate.tied.receipts import MEMORY_S
 from soundfix.calibrate.tied.rush import Rush
-from soundfix.calibrate.tied.tied_map import TiedMap
 from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
 from soundfix.model import earth
@@ -76,9 +75,8 @@ class SiteCalibrator:
             Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
         )
         self._calibrator = Calibrator(roster, self._from_sounds, options, workers)
-        self._new_map = EstimatedMap if options.one_estimator else TiedMap
         self._tied_map = (
-            self._new_map(roster, previous, options, (), afresh) if is_from_ties(previous) else None
+            EstimatedMap(roster, previous, options, (), afresh) if is_from_ties(previous) else None
         )
         """None unless it is the one that is published."""
         self._traffic, self._contest = Traffic(previous), Contest()
@@ -313,7 +311,7 @@ class SiteCalibrator:
 
     def _start_from_ties(self, previous: Calibration, reports: Table, refuted: set[int]) -> None:
         refuted -= self._moved_unheard()
-        self._tied_map = self._new_map(self._roster, previous, self._options, refuted)
+        self._tied_map = EstimatedMap(self._roster, previous, self._options, refuted)
         self._tied_map.set_ties(self._ties)
         self._tied_map.set_test_sounds(self._test_sounds)
         self._tied_map.observe(reports)

@@ -1,4 +1,4 @@
-"""Notices that the ties are the mirror image of what the arrays hear, and then takes the map off the Earth.
+"""Takes the map off the Earth if its ties are the mirror image of what the arrays hear.
 
 Either the ties have lost their minus signs or are swapped, or the arrays' axes are not of the stated hand.
 Arrays that hang upside down give the same bearings as those of the other hand.
@@ -12,32 +12,10 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from soundfix.calibrate.tied.evidence import Evidence
 from soundfix.model.arrays import Floats, Table
-from soundfix.model.calibration import MIRROR, NO_ROW, UNKNOWN_HEADING_RAD, Calibration, are_mirrored
+from soundfix.model.calibration import MIRROR, UNKNOWN_HEADING_RAD, Calibration, are_mirrored
 from soundfix.model.tables import renumbering
 from soundfix.model.tie import MIRRORED, Tie, in_one_site
-
-_CLEAR_MARGIN = 0.7  # A station votes if one hand suits it by this much more, as two sounds 25° apart do.
-_LEAST_VOTES = 8  # So many stations must vote for the mirror image.
-_VOTES_PER_RIVAL = 3.0  # Arrays that hang upside down, and echoes, give up to a fifth of the votes to it.
-
-
-def looks_mirrored(evidence: Evidence) -> bool:
-    """Return whether most stations' directions turn against the bearings of their sounds."""
-    stations, seen = evidence.stations, evidence.seen
-    seen = seen[
-        (seen["station"] != NO_ROW) & stations["anchored"][seen["station"]] & (seen["reliability"] > 0)
-    ]
-    paths_m = evidence.sounds["position_m"][seen["sound"]] - stations["position_m"][seen["station"]]
-    bearings_rad, heard_rad = (np.arctan2(each[:, 1], each[:, 0]) for each in (paths_m, seen["doa"]))
-    # With the right hand, all of a station's sightings give one heading, so their unit vectors add up.
-    sums = np.zeros((len(stations), 2), complex)
-    np.add.at(sums, seen["station"], np.exp(1j * (bearings_rad[:, None] + np.outer(heard_rad, [-1, 1]))))
-    leads = np.abs(sums) ** 2 @ [-1, 1]
-    return bool(
-        (leads > _CLEAR_MARGIN).sum() >= max(_LEAST_VOTES, _VOTES_PER_RIVAL * (leads < -_CLEAR_MARGIN).sum())
-    )
 
 
 class Handedness:

@@ -14,10 +14,8 @@ from soundfix.calibrate.georeference.georeference import sigmas_m
 from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.working_map import PLACED
-from soundfix.calibrate.tied.evidence import SPOT_M
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.calibrate.tied.stations import SAME_PLACE_M
 from soundfix.locate.batch import associate
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, Calibration, Frame
@@ -27,6 +25,8 @@ from soundfix.model.tables import find_rows, joined, ranks, recast
 
 _REPORTS_PER_ARRAY = 80  # So many of a spell's last reports are matched again.
 _BEST_SOUNDS = 8  # An array keeps so many, and about as many again stay for its neighbours' sake.
+_SPOT_M = 40.0  # Sounds within this distance of each other share their paths' errors.
+_SAME_PLACE_M = 50.0  # An array that the two maps put farther apart has moved.
 _CROSSING_S = 5.0  # A sound has reached all its hearers within this time.
 _LEAD_SIGMA_S = 0.1  # of a lead that rests on one spell's receipts, until the heartbeats have been fitted
 
@@ -100,7 +100,7 @@ def _sightings(found: Calibration, reports: Table) -> tuple[Table, Table]:
     usual_s = np.asarray(ndimage.median(lags_s, own, np.arange(len(arrays))))
     leads_s = heard.reports["array_time_s"] - heard.matches["site_time_s"] - usual_s[own]
     order, sound = np.argsort(-heard.sounds["support"], kind="stable"), heard.matches["sound"]
-    cells = np.floor(heard.sounds["position_m"][order, :2] / SPOT_M) @ [1, 1j]
+    cells = np.floor(heard.sounds["position_m"][order, :2] / _SPOT_M) @ [1, 1j]
     merit = np.full(len(order), -np.inf)
     firsts = np.unique(cells, return_index=True)[1]
     merit[order[firsts]] = -firsts
@@ -129,7 +129,7 @@ def _carried(earlier: Calibration, found: Calibration) -> tuple[Table, Table]:
         return np.zeros(0, KEPT_SOUND), np.zeros(0, SIGHTING)
     then, now = earlier.placements[rows[0][both]], found.placements[rows[1][both]]
     shift_m = np.median(now["position_m"] - then["position_m"], axis=0)
-    stayed = np.linalg.norm((now["position_m"] - then["position_m"] - shift_m)[:, :2], axis=1) < SAME_PLACE_M
+    stayed = np.linalg.norm((now["position_m"] - then["position_m"] - shift_m)[:, :2], axis=1) < _SAME_PLACE_M
     since_s = np.full(len(earlier.arrays), np.inf)
     since_s[then["array"][stayed]] = then["from_s"][stayed]
     sounds, seen = earlier.kept_sounds.copy(), earlier.sightings

@@ -1,37 +1,17 @@
-"""Tells a slight step of some clocks from a change in their link's delay, which receipts show alike.
+"""Reads a slight step of some leads as their clocks' or as their link's, until a sound shows which.
 
-The two readings date those arrays' reports differently. So a sound that other arrays heard too is one sound
-by the right reading, and two by the wrong one. Every such burst is tried both ways, and no verdict is final.
+Receipts show the two alike. `estimator/links.py` lets sounds overturn these readings.
 """
-
-from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.state.association import Association
-from soundfix.calibrate.state.effort import Effort
-from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.calibrate.tied.bursts import FEWEST_HEARERS, Burst
 from soundfix.calibrate.tied.slight_steps import SLIGHT_S
 from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.sightings import LINK_DELAY
 from soundfix.model.tables import recast
 
 _ALIKE_S = 0.2  # Steps of one cause are measured to within this of each other,
 _TOGETHER_S = 3 * 3600.0  # and their first receipts come within this time.
-_OPEN_S = 14 * 86_400.0  # An older step has had its sounds, and is not tried again.
-_MOST_TRIALS = 3  # for one burst
-_LEAST_GAIN = 2.0  # The other reading must join more than so many times as many hearers.
-_FEWEST_JOINED, _LEAST_NATS = 3, 4.0  # Or else it must join so many, and fit them so much better.
-
-
-class _Sound(NamedTuple):
-    hearers: int
-    joined: int
-    """The lesser of the numbers of hearers inside and outside a group of arrays."""
-    log_odds: float
 
 
 def link_delays_of(runs: Table) -> Table:
@@ -80,43 +60,6 @@ def _slightly_changed_s(row: int, slower_s: float, runs: Table) -> float:
         if abs(last_s + slower_s) < abs(last_s) / 2:
             return former_s - float(last_s)
     return former_s + slower_s
-
-
-def misread_steps(
-    burst: Burst, runs: Table, present: Ints, calibration: Calibration, effort: Effort
-) -> tuple[Ints, Floats]:
-    """Return the `present` runs whose steps a burst shows to be misread, and their right `link_s`."""
-    rows = present[present != NO_ROW]
-    rows = rows[runs["step_s"][rows] != 0]
-    since_s = burst.time_s - stepped_s(runs[rows])
-    rows = rows[((since_s > 0) & (since_s < _OPEN_S)) | (runs["from_array_time_s"][rows] == -np.inf)]
-    for _ in range(_MOST_TRIALS):
-        stepped = runs[rows]
-        if not len(hearers := stepped[np.isin(stepped["array"], burst.reports["array"])]):
-            break
-        typical = max(hearers, key=lambda run: are_read_alike(hearers, run).sum())
-        group = stepped[together := are_read_alike(stepped, typical)]
-        by_clock = typical["link_s"] == typical["former_link_s"]
-        links_s = group["former_link_s"] - by_clock * np.median(group["step_s"])
-        clocks, own = calibration.clocks.copy(), calibration.arrays["clock"][group["array"]]
-        clocks["offset_s"][own[own != NO_ROW]] += (links_s - group["link_s"])[own != NO_ROW]
-        now = _largest_sound(burst, group["array"], calibration, effort)
-        other = _largest_sound(burst, group["array"], replace(calibration, clocks=clocks), effort)
-        joins = other.hearers > now.hearers and other.joined > max(_LEAST_GAIN * now.joined, len(group) > 1)
-        # A slight step leaves the sound whole by either reading, but it fits the right one better.
-        fits = other.joined >= _FEWEST_JOINED and other.log_odds > now.log_odds + _LEAST_NATS
-        if other.hearers >= max(FEWEST_HEARERS, now.hearers) and (joins or fits):
-            return rows[together], links_s
-        rows = rows[~together]
-    return rows[:0], np.zeros(0)
-
-
-def _largest_sound(burst: Burst, group: Ints, calibration: Calibration, effort: Effort) -> _Sound:
-    heard = Association.of(burst.reports, WorkingMap.resume(calibration), effort).trusted()
-    largest = np.bincount(heard.matches["sound"], minlength=1).argmax()
-    inside = np.isin(np.unique(heard.reports["array"][heard.matches["sound"] == largest]), group)
-    log_odds = float(heard.sounds["log_odds"][largest]) if len(inside) else 0.0
-    return _Sound(len(inside), int(min(inside.sum(), (~inside).sum())), log_odds)
 
 
 def stepped_s(runs: Table) -> Floats:

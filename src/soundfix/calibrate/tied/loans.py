@@ -10,9 +10,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from soundfix.calibrate.tied.exchanges import EXCHANGED
 from soundfix.calibrate.tied.layout import SHARED_SHARE, Stay, agree
-from soundfix.calibrate.tied.search import FEWEST_SIGHTINGS
+from soundfix.calibrate.tied.plan import EXCHANGED
 from soundfix.model import earth
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import (
@@ -26,6 +25,8 @@ from soundfix.model.calibration import (
 from soundfix.model.fix_error import SIGMAS_68
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
+
+_PLACING_SIGHTINGS = 3  # With fewer, some place always fits.
 
 
 class Loans:
@@ -41,7 +42,7 @@ class Loans:
         wanting = np.setdiff1d(timed, list((set(used["array"].tolist()) | exchanged) - refuted))
         # An array that the lender's own sightings place needs no loan.
         wanting = wanting[
-            np.bincount(lender.sightings["array"], minlength=len(lender.arrays))[wanting] < FEWEST_SIGHTINGS
+            np.bincount(lender.sightings["array"], minlength=len(lender.arrays))[wanting] < _PLACING_SIGHTINGS
         ]
         rows = np.flatnonzero(np.isin(lender.placements["array"], wanting) & bool(self._ground))
         self._stays = [stay for row in rows.tolist() if (stay := _stay_of(lender, row, roster))]

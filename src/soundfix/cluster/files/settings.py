@@ -108,7 +108,6 @@ class CalibrationSettings(Section, frozen=True):
     dead_time_s: float | None = None
     true_clocks: bool = False
     left_handed: bool = False
-    one_estimator: bool = False
     district_arrays: Annotated[int, Meta(ge=20, le=500_000)] = DistrictOptions().own_arrays
     district_margin_m: Annotated[float, Meta(ge=100, le=20_000)] = DistrictOptions().margin_m
 
@@ -129,7 +128,6 @@ class CalibrationSettings(Section, frozen=True):
             true_clocks=self.true_clocks,
             left_handed=self.left_handed,
             thermometer_error_c=self.thermometer_error_c,
-            one_estimator=self.one_estimator,
             dead_time_s=self.dead_time_s,
         )
 
@@ -348,8 +346,6 @@ listen = {_toml(http.listen)}
 # true_clocks = false
 # Whether the arrays' axes are left-handed. Without it, their ties are set aside as the map's mirror image.
 # left_handed = false
-# Whether the experimental estimator keeps the map from ties. See docs/method-estimator.md.
-# one_estimator = false
 
 [site]
 # A GeoJSON, KML or KMZ file of named polygons, such as rangers' beats. Alerts and tokens can ask for them.

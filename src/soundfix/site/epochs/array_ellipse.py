@@ -10,6 +10,7 @@ import math
 
 import numpy as np
 
+from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration, position_covariance_m2
 from soundfix.model.location import SIGMAS_95
@@ -26,6 +27,12 @@ _LEAST_WIDTH_SHARE = 0.1
 
 def vouched_covariance_m2(calibration: Calibration, placements: Table) -> Floats:
     """Return (n, 2, 2), whose 95% regions are the ellipses of some of a calibration's `PLACEMENT` rows."""
+    # On a young map from ties, most of the bending is that of unknown lags, which move fixes and no array.
+    by_receipts = np.array([frame.by_receipts for frame in calibration.frames], bool)
+    is_young = placements["provisional"] & by_receipts[calibration.regions["frame"][placements["region"]]]
+    placements = placements.copy()
+    rest_m2 = placements["shared_covariance_m2"] - placements["bending_covariance_m2"]
+    placements["shared_covariance_m2"][is_young] = positive_part(rest_m2[is_young])
     confirmed = placements.copy()
     # The doubt of a provisional placement is a bound on the worst case already, so it is not widened.
     confirmed["provisional"] = False
