@@ -8,12 +8,24 @@ cores at a load of 20 to 40, so two runs differ by a tenth. **Figures in one row
 
 | Cores of one node | Before | After |
 |---|---|---|
-| Province: loop; all its processes | 0.51; 0.60 | 0.35; 0.43 |
-| The same for all six nodes, µs a report | 74 | 53 |
-| Reserve, over TLS, at half speed and doubled: loop; all its processes | 1.20; 1.63 | 0.78; 1.17 |
+| Province, in three rounds: the loop | 0.58, 0.55, 0.55 | 0.38, 0.37, 0.37 |
+| All six nodes, µs a report | 83, 79, 79 | 59, 56, 57 |
+| Reserve, over TLS, at half speed and doubled: the loop; all its processes | 1.20; 1.63 | 0.78; 1.17 |
 
-The last trims below came after those pairs. Later runs gave 49 to 57 µs at the province, and a loop of 0.70 at the reserve.
-The aims were 45 µs and 0.6, and **neither is met**.
+Single runs at other moments gave 49 to 57 µs at the province. The reserve's pair came before the last trims, and later runs gave a loop of
+0.70 to 0.80, or 0.62 without TLS. The aims were 45 µs and 0.6, and **neither is met**.
+
+Small sites pay nothing that shows. These pairs of three nodes also differ by other work of the same hours.
+
+| | Before | After |
+|---|---|---|
+| Fernmoor at its peak: third report to feed, p50 / p99 | 16 / 29 ms | 16 / 92 ms |
+| Newest report to feed, p99, which leaves out the locator's wait for evidence | 26 ms | 27 ms |
+| An acknowledgement, p50 / p99 | 9.1 / 19.6 ms | 9.0 / 19.5 ms |
+| The three node processes: cores; the largest | 0.74; 325 MB | 0.71; 329 MB |
+| An idle site of 800 arrays: a node process's share of a core | 1.2 to 1.3% | 1.2 to 1.3% |
+
+The rise of the first p99 was not traced. Another seed gave 147 ms before the change.
 
 ## What each change gained
 
@@ -92,6 +104,7 @@ At the province it gained nothing: 50 µs a report with it, and 49 without. At t
 | Applying and routing the site | 0.13 | Cache misses in compiled code, and a long tail |
 | The archive | 0.07 | Compression and SQLite are over half. |
 
+- **Huge pages for the ledger's tables gained nothing:** 0.75 and 0.76 of a core at the reserve, for 190 MB more.
 - **One compiled call for an entry was not built.** A record of one report takes 17 µs warm, and a batch of one line 38. With records made late, the reserve has
   760 and 450 of them a second. So at most 0.03 of a core is to be had warm, and perhaps twice that in a real node.
 - **A process for the sockets was built, and is not shipped.** [The patch](not-shipped/socket-process.patch) lends each connection's socket to a child, which reads, writes and
