@@ -1,11 +1,14 @@
 """The leader cuts a site into parts and places them by itself, through losses and arrivals of nodes."""
 
 import time
+from dataclasses import asdict
 
 import numpy as np
 import pytest
 
+from soundfix.cli.status import _capacity
 from soundfix.cluster.roles import placer
+from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import usage
 from soundfix.districts.plan import Plan
@@ -189,3 +192,29 @@ def test_a_machine_offers_no_more_than_its_container_allows(monkeypatch, tmp_pat
     worker, replica = (usage.ThisMachine(runs_etcd)() for runs_etcd in (False, True))
     assert (worker.cores < 0.5 and worker.memory_bytes < 4e9) == is_limited == (worker.cores != whole.cores)
     assert replica.memory_bytes < worker.memory_bytes
+
+
+def test_status_says_whether_the_site_would_survive_a_loss(monkeypatch, tmp_path):
+    world = make_world("grove", 6, duration_s=20)
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        cluster.hardware = lambda: Usage(1.5, 1.0, 14e9, serving_cores=0.5, all_cores=2.0)
+        run = Run(cluster, world)
+        witness, lost = cluster.nodes[0].service, cluster.nodes[-1]
+        run.until(lambda: witness.capacity().survives_loss and witness.capacity().used_share == 0.25, 15)
+        assert "It would survive losing any one, at 31%." in _capacity(asdict(witness.capacity()))
+        lost.kill()
+        run.until(lambda: not witness.capacity().survives_loss, 15)
+        assert "the log would lose its majority" in _capacity(asdict(witness.capacity()))
+
+
+def test_a_node_begins_no_standby_while_another_of_its_cores_catches_up(monkeypatch, tmp_path):
+    world = make_world("fernmoor", 6, duration_s=6, events_per_array_s=0.008)
+    monkeypatch.setattr(Core, "is_catching_up", True)
+    with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:
+        cluster.parts = PartOptions(arrays=350)
+        run = Run(cluster, world)
+        run.until(lambda: run.ledger.setting(PARTS_PLAN_KEY).version >= 2, 30)
+        assert all(run.ledger.state.seats[seat].node == nodes[0] for seat, nodes in run.crews().items())
+        assert not run.is_placed()
+        monkeypatch.setattr(Core, "is_catching_up", False)
+        run.until(run.is_placed, 10)
