@@ -57,6 +57,10 @@ fixed length would have made every loud shot its own storm.
 A new leader first took its own start for a peal, once its reports ended, and its revisions broke an order rule from a stale view of the feed.
 The tests of takeovers and parts found both.
 
+Counts alone took any loud bang labelled `other` for a peal, and doubted the next ten minutes of shots. Now the reports that a located bang among the arrays explains do not count.
+On a live province, false peals then stalled cores for 0.5 to 3.6 s, some 20 s after traffic began. We did not trace them. A part that loses ground hears its arrays fall silent, which fits,
+so any change of ground now restarts the count. Ground with over three located bangs in a step has no peal of labels either. A storm's last peals are in the checkpoint.
+
 Every real shot of a storm says that it may be thunder, which was 28 of 28. Telling the plain ones apart is what the locator's vetoes already try.
 
 ### Weak lines
