@@ -8,8 +8,6 @@ report by report and know neither, so both are judged by how many sounds have la
 import math
 
 from soundfix.locate.associate.evidence import nearest_listener, neighbours
-from soundfix.locate.associate.volleys import is_on_quiet_site
-from soundfix.locate.clutter.rain import is_in_rain
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.state.memory import AWAITED, NOBODY, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
@@ -19,7 +17,6 @@ LONE_HZ = 0.4
 FIRST_CHECK_S = 0.12
 """Most true tracks have had a fourth report by now, and the silence around a false one begins to tell."""
 _LATELY_S = 10.0
-_ROUTINE_HZ_PER_KM2 = 0.05  # a tenth of Fernmoor's peak
 # Sounds that are spread over a district begin to trade reports at this rate. Fernmoor's peak is 0.5.
 _BUSY_HZ_PER_KM2 = 1.25
 # Where arrays make many strays, whole tracks begin to be mixtures at this rate of sounds.
@@ -73,16 +70,6 @@ def _mixing(scene: Scene, memory: Memory, track: Record) -> float:
 @kernel
 def _district_hz_per_km2(scene: Scene, memory: Memory, track: Record) -> float:
     return float(nearest_listener(scene, memory, track)["activity"] * scene.laws["sounds_hz_per_km2"])
-
-
-@kernel
-def is_routine(scene: Scene, memory: Memory, track: Record) -> bool:
-    """Return whether a track is one of many, in fair weather and on sharp clocks.
-
-    Only such tracks make up a core's load. They are spared the work that hardly ever changes their lines.
-    """
-    is_hard = is_on_quiet_site(track) or is_in_rain(memory, at(memory.heard, track["members"][0]))
-    return bool(not is_hard and _district_hz_per_km2(scene, memory, track) > _ROUTINE_HZ_PER_KM2)
 
 
 @kernel

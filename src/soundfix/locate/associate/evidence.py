@@ -10,6 +10,7 @@ import numpy as np
 
 from soundfix.compiler.simd import from_index, put, total, where
 from soundfix.locate.associate.radio import share_delivered
+from soundfix.locate.associate.routine import is_routine
 from soundfix.locate.associate.volleys import is_shot_among_arrays
 from soundfix.locate.clutter.rain import count_missing, is_in_rain
 from soundfix.locate.clutter.singers import chorus
@@ -61,7 +62,7 @@ _BOUT_SOUNDS, _BOUT_S = 0.4, 20.0
 _SPOT_VAR_M2 = 4.0**2
 # This share of the recent sounds are taken to mark a camp of this radius, where others will be made.
 _CAMP_SHARE, _CAMP_M = 0.5, 30.0
-# A sound this far off, in radii of a camp and sigmas of two such fits, adds next to nothing to the rate.
+# A sound this far off, in radii of a camp and sigmas of the fits, adds next to nothing to the rate.
 _FAR_SIGMAS = 10
 ECHO_WINDOW_S = 2.0
 # The images of each kind that a sound has, counting only those that several arrays report.
@@ -118,10 +119,11 @@ def find_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
 
 @kernel
 def find_due_witnesses(scene: Scene, memory: Memory, track: Record) -> None:
-    """Do the same with only those that can have delivered a report of it by now. At first they are few."""
+    """Do the same, but for a routine track only with those that can have delivered it. At first few can."""
     lasted_s = memory.scratch["now_s"] - memory.scratch["least_delay_s"] - track["source"][3]
     lasted_s += window_s(track, nearest_listener(scene, memory, track))
-    _find_within(scene, memory, track, _FOLLOWING_WIND * track["speed_mps"] * max(lasted_s, 0.0))
+    reached_m = _FOLLOWING_WIND * track["speed_mps"] * max(lasted_s, 0.0)
+    _find_within(scene, memory, track, reached_m if is_routine(scene, memory, track) else math.inf)
 
 
 @kernel
@@ -318,7 +320,9 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
     rate += revs_hz_per_m2(scene, memory, array, track["family"], source[0], source[1])
     raining = is_in_rain(memory, at(memory.heard, track["members"][0]))
     known_s = _BOUT_WINDOW_S if raining else _KNOWN_FOR_S
+    # Routine fits are alike, so most others can be passed over before their covariance is read.
     far_m2 = _FAR_SIGMAS**2 * (2 * (covariance[0, 0] + covariance[1, 1] + _SPOT_VAR_M2) + _CAMP_M**2)
+    far_m2 = far_m2 if is_routine(scene, memory, track) else math.inf
     serials, places = neighbours(scene, memory, track, known_s, _KNOWN_FOR_S)
     for place in places:
         serial = serials[place % AWAITED]
@@ -331,6 +335,8 @@ def _sounds_hz_per_m2(scene: Scene, memory: Memory, track: Record) -> float:
         xx = covariance[0, 0] + other["covariance"][0, 0] + _SPOT_VAR_M2
         xy = covariance[0, 1] + other["covariance"][0, 1]
         yy = covariance[1, 1] + other["covariance"][1, 1] + _SPOT_VAR_M2
+        if x_m**2 + y_m**2 > _FAR_SIGMAS**2 * (xx + yy + _CAMP_M**2):
+            continue
         determinant = xx * yy - xy * xy
         q = (yy * x_m * x_m - 2 * xy * x_m * y_m + xx * y_m * y_m) / determinant
         density = (1 + q / 4) ** -3 / (2 * math.pi * math.sqrt(determinant))

@@ -72,7 +72,7 @@ def admit(scene: Scene, memory: Memory, report: Record, clock_row: int, time_s: 
     memory.reports[serial & (len(memory.reports) - 1)] = report
     heard["serial"] = scratch["last_heard"] = serial
     heard["track"], heard["event"], heard["usable"] = NOBODY, NOBODY, True
-    settle_reports(scene.laws, memory, listener, time_s)
+    settle_reports(scene, memory, listener, time_s)
     heard["stray_focus"] = stray_focus(listener, report) if report["reliability"] > 0 else 1.0
     read(scene, heard, report, clock_row, time_s)
     heard["stray"] = heard["work"] = 0.0

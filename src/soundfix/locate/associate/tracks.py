@@ -7,7 +7,7 @@ three members or more, or two in a degraded region. Until it is closed it has ex
 import math
 
 from soundfix.locate.associate.activity import note_sound
-from soundfix.locate.associate.crowds import FIRST_CHECK_S, is_routine
+from soundfix.locate.associate.crowds import FIRST_CHECK_S
 from soundfix.locate.associate.drafts import YOUNG, absorb_twin, best_report, gain_by_joining
 from soundfix.locate.associate.events import abandon, inheritance, orphan
 from soundfix.locate.associate.evidence import (
@@ -24,6 +24,7 @@ from soundfix.locate.associate.evidence import (
 from soundfix.locate.associate.overlap import deal_anew, find_overlap, is_strained
 from soundfix.locate.associate.receipt_clocks import is_displaced
 from soundfix.locate.associate.rivals import note_directions
+from soundfix.locate.associate.routine import is_routine
 from soundfix.locate.associate.spots import start_at_known_spots
 from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.clutter.clutter_rates import clear_strays

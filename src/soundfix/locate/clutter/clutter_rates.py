@@ -10,6 +10,7 @@ import math
 
 from soundfix.locate.associate.activity import pool_activity, stretch_cues
 from soundfix.locate.associate.budget import refund
+from soundfix.locate.associate.routine import is_routine_at
 from soundfix.locate.associate.volleys import is_later_round
 from soundfix.locate.clutter.clutter_features import is_raining, learn_marks, weigh_marks
 from soundfix.locate.fit.measure import cue_density
@@ -98,10 +99,8 @@ def note_stray(scene: Scene, memory: Memory, heard: Record) -> None:
     listener, clutter_hz = memory.listeners[heard["array"]], heard["clutter_hz"]
     heard["stray"] = clutter_hz / (clutter_hz + heard["echo_hz"] + heard["lasting_hz"])
     _count(memory, heard, heard["stray"])
-    if (
-        heard["stray"] > _TELLING_STRAY
-        and not memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S
-    ):
+    is_echo = heard["stray"] <= _TELLING_STRAY and is_routine_at(scene, memory, heard)
+    if not (is_echo or memory.scratch["now_s"] - listener["pooled_s"] < _STRAY_STALE_S):
         _pool(scene, memory, heard)
         for place in heard_between(listener, heard["time_s"] - _REWEIGHED_S, math.inf):
             serial = listener["heard"][place % RECENT]

@@ -6,6 +6,7 @@ take over as soon as they show more.
 
 import math
 
+from soundfix.locate.associate.routine import is_routine_at
 from soundfix.locate.associate.tracks import dismiss
 from soundfix.locate.clutter.retriggers import (
     FASTEST_FIRE_S,
@@ -20,7 +21,7 @@ from soundfix.locate.clutter.retriggers import (
 from soundfix.locate.clutter.strays import count_stray
 from soundfix.locate.fit.measure import compare
 from soundfix.locate.kernels.kernel import Record, kernel
-from soundfix.locate.state.memory import NOBODY, RECENT, Memory, at, heard_between
+from soundfix.locate.state.memory import MAX_MEMBERS, NOBODY, RECENT, Memory, at, heard_between
 from soundfix.locate.state.scene import Scene
 from soundfix.model.noise import LONGEST_DEAD_S
 from soundfix.model.report import GUNSHOT_KIND
@@ -38,13 +39,13 @@ _SETTLED_S = 5.0
 _CHANCE_HZ = 1.0
 # Among thousands of busy arrays, a few prove a window by chance. They are far fewer than this share.
 _LEAST_PROVEN_SHARE = 0.03
-_MOST_ASKED = 7  # A shot's first few arrays show whether a second shot followed it.
+_MOST_ASKED = 7  # A routine shot's first few arrays show whether a second shot followed it.
 _SEEN_KEPT = 0.998  # That share is of about the last 500 reports.
 _NEVER_ZERO = 1e-30  # A count that faded for ever would reach the tiniest floats, which are slow.
 
 
 @kernel
-def settle_reports(laws: Record, memory: Memory, listener: Record, time_s: float) -> None:
+def settle_reports(scene: Scene, memory: Memory, listener: Record, time_s: float) -> None:
     """Learn from the array's reports that have settled since this was last called for it."""
     for place in heard_between(listener, listener["settled_s"], time_s - _SETTLED_S):
         serial = listener["heard"][place % RECENT]
@@ -53,7 +54,7 @@ def settle_reports(laws: Record, memory: Memory, listener: Record, time_s: float
             track, bearing_rad, unshared = at(memory.tracks, heard["track"]), math.nan, False
             if heard["track"] != NOBODY and track["serial"] == heard["track"] and track["number"] != NOBODY:
                 bearing_rad = math.atan2(track["source"][1] - heard["y_m"], track["source"][0] - heard["x_m"])
-                unshared = report["kind"] == GUNSHOT_KIND and _has_unshared_gap(laws, memory, track, heard)
+                unshared = report["kind"] == GUNSHOT_KIND and _has_unshared_gap(scene, memory, track, heard)
             follow_chains(listener["chains"], report, memory.scratch["retrigger_s"], bearing_rad, unshared)
             count_stray(listener, heard, report)
     _share_window(memory.scratch, listener["chains"])
@@ -73,13 +74,14 @@ def _share_window(scratch: Record, chains: Record) -> None:
 
 
 @kernel
-def _has_unshared_gap(laws: Record, memory: Memory, track: Record, heard: Record) -> bool:
+def _has_unshared_gap(scene: Scene, memory: Memory, track: Record, heard: Record) -> bool:
     """Return whether a member's array reported again at a gap that few of the track's other arrays have."""
     gap_s = _next_gap_s(memory, heard)
     if gap_s == math.inf:
         return False
+    laws, most = scene.laws, _MOST_ASKED if is_routine_at(scene, memory, heard) else MAX_MEMBERS
     onset_var, num_sharing, num_others = compare(laws, track, heard).time.variance, 0, 0
-    for k in range(min(track["count"], _MOST_ASKED)):
+    for k in range(min(track["count"], most)):
         other = at(memory.heard, track["members"][k])
         if other["serial"] == track["members"][k] != heard["serial"]:
             slack_s = gap_slack_s(onset_var, compare(laws, track, other).time.variance)

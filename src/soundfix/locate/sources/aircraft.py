@@ -8,6 +8,7 @@ So do those of thunder, and of any other far source that is not yet known.
 import math
 
 from soundfix.locate.associate.drafts import is_readable
+from soundfix.locate.associate.routine import is_routine
 from soundfix.locate.beams import USUAL_HZ
 from soundfix.locate.clutter.singers import chorus
 from soundfix.locate.fit.measure import arrival, bearing_odds
@@ -62,8 +63,8 @@ def odds_to_beat_aircraft(scene: Scene, memory: Memory, track: Record, young: bo
             continue
         if young and anchor["kind"] == OTHER_KIND and _listened_s(memory, anchor) < _UNHINTED_S:
             return math.inf
-        if num_rays < 0:
-            # The members are neighbours, so one's district serves for all.
+        if num_rays < 0 or not is_routine(scene, memory, track):
+            # The members are neighbours, so one's district mostly serves for all.
             num_rays, num_arrays = _gather_rays(scene, memory, track, anchor)
         least_m = _BEYOND * arrival(track, anchor)[0]
         for range_m in _RANGES_M:

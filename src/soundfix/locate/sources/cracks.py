@@ -10,6 +10,7 @@ import math
 from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.events import event_of
 from soundfix.locate.associate.evidence import find_witnesses
+from soundfix.locate.associate.routine import ROUTINE_HZ_PER_KM2
 from soundfix.locate.fit.measure import arrival
 from soundfix.locate.kernels.ahead import fetch_reports
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -75,10 +76,11 @@ def has_rifles(scratch: Record, family: int) -> bool:
 def may_be_rifle(scene: Scene, scratch: Record, kind: int) -> bool:
     """Return whether a sound with this label may have a bullet.
 
-    Where detectors do call some sounds shots, another label is cleared once a dozen sounds have had none.
+    On a busy site whose detectors name shots, another label is cleared once a dozen sounds have had none.
     """
     families = scene.laws["family"]
     names_shots = scratch["shots_seen"][families[GUNSHOT_KIND]] > _SHOTS_NAMED
+    names_shots &= scene.laws["sounds_hz_per_km2"] > ROUTINE_HZ_PER_KM2
     return bool(kind == GUNSHOT_KIND or not names_shots or has_rifles(scratch, families[kind]))
 
 

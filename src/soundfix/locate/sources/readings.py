@@ -7,10 +7,10 @@ unknown, and judged like the bang by what the arrays about that muzzle have repo
 
 import math
 
-from soundfix.locate.associate.crowds import is_routine
 from soundfix.locate.associate.drafts import YOUNG, gain_by_joining
 from soundfix.locate.associate.evidence import find_witnesses, place_of_array
 from soundfix.locate.associate.radio import share_delivered
+from soundfix.locate.associate.routine import is_routine
 from soundfix.locate.fit.measure import Row, arrival, detection, spread
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.sources.bullets import (

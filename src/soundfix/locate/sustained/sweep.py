@@ -6,6 +6,7 @@ cut into calls. A run takes no report from a bang: it only makes the bang's case
 
 import math
 
+from soundfix.locate.associate.routine import is_routine_at
 from soundfix.locate.beams import SEED_WAIT_S, next_sweep_s
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.kernels.reference import by_reference
@@ -20,7 +21,8 @@ from soundfix.model.jit import compiled_whole
 
 # Known runs explain a report at the edge of a beam with this rate. It may be that of a second saw near by.
 _OFF_BEAM_HZ = 1.5
-# A run makes many reports. So where chance ones come at this rate, those that may be echoes are not tried.
+# A run makes many reports, so one that is likelier a routine sound's echo is not tried. But that takes this
+# rate of chance reports too, since elsewhere the supposed sounds may be the run's own.
 _BUSY_HZ = 0.1
 # The share of runs among all sounds follows this many of the newest tracks.
 _TRACKS_REMEMBERED = 20_000.0
@@ -59,7 +61,7 @@ def _sweep(scene: Scene, memory: Memory, work: Record, drafts: Table) -> None:
         seed = at(memory.heard, serial)
         if (
             is_loose(seed, serial, seed["frame"])
-            and not _BUSY_HZ < seed["clutter_hz"] < seed["echo_hz"]
+            and not (_BUSY_HZ < seed["clutter_hz"] < seed["echo_hz"] and is_routine_at(scene, memory, seed))
             and seed["lasting_hz"] < chance_hz(scene.laws, seed) + _OFF_BEAM_HZ
         ):
             try_seed(scene, memory, work, drafts, seed)
