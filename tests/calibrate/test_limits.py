@@ -77,12 +77,15 @@ def test_a_clock_step_of_5_ms_is_recorded():
     assert np.isfinite(churn.relearned_s(trial, churn.calibrate(trial.world, trial.reports))[stepped]).all()
 
 
-@pytest.fixture(scope="module")
-def step_on_a_slow_radio(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("step")
-    world = make_world("quiet", 1, folder, num_arrays=60, duration_s=600, silence_s=0.0)
+def stepped_on_a_slow_radio(folder, seed):
+    world = make_world("quiet", seed, folder, num_arrays=60, duration_s=600, silence_s=0.0)
     clock_steps.spoil(folder, world, clock_steps.draw_steps(world, 0.5, 1.0, []), [])
     return replay_and_score(folder)
+
+
+@pytest.fixture(scope="module")
+def step_on_a_slow_radio(tmp_path_factory):
+    return stepped_on_a_slow_radio(tmp_path_factory.mktemp("step"), 1)
 
 
 def test_the_copies_that_a_step_of_a_second_makes_on_a_slow_radio_say_so(step_on_a_slow_radio):
@@ -97,8 +100,9 @@ def test_the_copies_that_a_step_of_a_second_makes_on_a_slow_radio_say_so(step_on
 
 
 @known("r16-r35-r36-slight-steps-and-quiet-time")
-def test_a_slow_radio_s_step_of_a_second_leaves_every_sound_its_position(step_on_a_slow_radio):
-    assert step_on_a_slow_radio.figures["recall.four"] >= 0.995
+def test_a_slow_radio_s_step_of_a_second_leaves_every_sound_its_position(step_on_a_slow_radio, tmp_path):
+    for trial in (step_on_a_slow_radio, stepped_on_a_slow_radio(tmp_path, 2)):
+        assert trial.figures["recall.four"] >= 0.995
 
 
 @known("r39-crowd")
