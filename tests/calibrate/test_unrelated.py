@@ -8,7 +8,6 @@ from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.working_map import WorkingMap
 from tests.support.calibrate.map_evidence import LATER_S, calibrated_plain
 from tests.support.locate.forest import CHAINSAW
-from tests.support.open_bugs import open_case
 
 
 @pytest.fixture
@@ -42,15 +41,12 @@ def test_no_clock_is_learned_from_a_running_saw(quiet):
     assert hear(*quiet, saw) == 0
 
 
-@pytest.mark.parametrize(
-    "most", [15, open_case(0, reason="journal/bugs/saws-in-a-quiet-forest-unplace-arrays.md")]
-)
-def test_few_clocks_are_learned_from_two_saws_at_once(quiet, most):
+def test_no_clock_is_learned_from_two_saws_at_once(quiet):
     def saws(plain, since_s, place):
         for aside_m in (-150, 150):
             saw(plain, since_s, place + aside_m)
 
-    assert hear(*quiet, saws) <= most
+    assert hear(*quiet, saws) == 0
 
 
 def test_clocks_are_learned_from_every_shot_of_a_volley(quiet):

@@ -131,7 +131,7 @@ class _Share:
             regions["frame"][in_regions] = alignment.frame
             if piece.frame.is_surveyed:
                 sounds["position_m"] = alignment.site_from_district.apply(sounds["position_m"])
-                solutions["position_m"] = alignment.site_from_district.apply(solutions["position_m"])
+            solutions["position_m"] = alignment.site_from_district.apply(solutions["position_m"])
         whole = replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)
         return replace(whole, solutions=_with_seams(solutions, numbers, found, whole))
 

@@ -34,6 +34,11 @@ def are_unrelated(reports: Table, sound: Ints, num_sounds: int) -> Mask:
     num_repeated, support = (
         np.bincount(each, minlength=num_sounds) for each in (sound[np.unique(rows)], sound[sound != NO_ROW])
     )
+    # Some of a saw's many gaps are alike by chance, and it fires no volleys.
+    num_saws = np.bincount(
+        sound[(sound != NO_ROW) & (reports["kind"] == CHAINSAW_KIND)], minlength=num_sounds
+    )
+    num_alike[2 * num_saws > support] = 0
     return np.asarray((num_repeated >= _REPEATED_SHARE * support) & (num_repeated >= 2 * num_alike.clip(1)))
 
 
