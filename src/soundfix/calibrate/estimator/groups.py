@@ -51,6 +51,10 @@ class GroupFaults:
             return math.inf
         if not (bursts := self._keep(burst)):
             return math.inf
+        # One that was heard mostly beyond the patch says next to nothing of it.
+        bursts = [each for each in bursts[:-1] if np.isin(each.onsets["array"], arrays).mean() > 1 / 2] + [
+            burst
+        ]
         sounds, reboots = burst.sounds_among(belief.sounds), reboots_of(self._receipts.runs)
         is_explained = bool(sounds) and burst.share_of(sounds[0]) >= options.explained_share
         # On an even grid, arrays that each stand one place along explain their first sounds too.

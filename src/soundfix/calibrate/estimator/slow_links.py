@@ -17,11 +17,13 @@ from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.receipts import Receipts
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import NO_ROW
+from soundfix.model.jit import compiled
 
 _SIGMA_S = 0.11  # of the difference between two onsets behind one link
 _ALIKE_S = 0.22  # A rough fix and its own lag put an onset up to this far from its link's delay.
 _EMPTY_S, _LEAST_GAP_S = 0.25, 0.5  # Two links have no array between them, and differ by more than lags do.
 _LONE_HZ = 0.05  # The density of an onset that is like no other.
+_FARTHEST_SIGMAS = 5.0
 _SPOT_M = 150.0  # Sounds that are nearer to each other may share their echoes.
 _LEAST_ARRAYS, _LEAST_WITNESSES, _NEIGHBOURS = 3, 2, 3
 _STEADY_SHARE = 0.75  # Where fewer arrays are late alike twice, something else is wrong.
@@ -74,7 +76,7 @@ def _lateness_s(
     times_s = times_s - receipts.posterior(run, times_s[:, None])[0][:, 0] - burst.time_s
     cells_m = grid.lattice_m(places_m, belief.options.search.cell_m, belief.options.groups.reach_m)
     late_s = times_s - (ranges_m := cdist(cells_m, places_m)) / air.speed_mps
-    alike = normal(late_s[:, :, None] - late_s[:, None], _SIGMA_S**2).sum(axis=2) - normal(0.0, _SIGMA_S**2)
+    alike = _densities_hz(late_s)
     heard = detection(ranges_m, air.half_range_m, VAGUE_FADE)
     working_m = belief.placements["state"][
         np.setdiff1d(belief.rows_at(burst.listening, burst.time_s), NO_ROW)
@@ -83,6 +85,20 @@ def _lateness_s(
     best = np.argmax(scores + grid.log_silence(cells_m, working_m, air.half_range_m))
     effort.spend(Task.SEARCH_PAIR, late_s.size * len(run))
     return run, late_s[best], cells_m[best]
+
+
+@compiled
+def _densities_hz(times_s: Floats) -> Floats:
+    """Return the density that the other times of its row give each."""
+    densities_hz = np.zeros(times_s.shape)
+    for row in range(len(times_s)):
+        for one in range(times_s.shape[1]):
+            for other in range(one):
+                if abs(apart_s := times_s[row, one] - times_s[row, other]) < _FARTHEST_SIGMAS * _SIGMA_S:
+                    density_hz = normal(apart_s, _SIGMA_S**2)
+                    densities_hz[row, one] += density_hz
+                    densities_hz[row, other] += density_hz
+    return densities_hz
 
 
 def _aligned_s(late_s: Floats, links_s: Floats) -> Floats:
