@@ -94,7 +94,8 @@ def _densities_hz(times_s: Floats) -> Floats:
     for row in range(len(times_s)):
         for one in range(times_s.shape[1]):
             for other in range(one):
-                if abs(apart_s := times_s[row, one] - times_s[row, other]) < _FARTHEST_SIGMAS * _SIGMA_S:
+                apart_s = times_s[row, one] - times_s[row, other]
+                if abs(apart_s) < _FARTHEST_SIGMAS * _SIGMA_S:
                     density_hz = normal(apart_s, _SIGMA_S**2)
                     densities_hz[row, one] += density_hz
                     densities_hz[row, other] += density_hz
