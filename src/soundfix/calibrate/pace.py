@@ -10,7 +10,7 @@ from soundfix.calibrate.calibrator import Round
 from soundfix.calibrate.signs import Sign
 from soundfix.model.arrays import Table
 
-_AWAKE_S = 20.0  # after a sound, by when all but its latest reports have come and been weighed
+AWAKE_S = 20.0  # after a sound, by when all but its latest reports have come and been weighed
 _REST_PER_QUIET = 2.0  # a rest lasts this many times as long as the site has been quiet
 _LONGEST_REST_S = 1800.0  # an unknown drift of 20 ppm costs 36 ms in this time
 _EPOCH_GAP_S = 1500.0  # the mean gap between epochs, below which new clocks wait for one another
@@ -33,7 +33,7 @@ class Pace:
     @property
     def due_s(self) -> float:
         """The time before which no round is needed, unless more signs come. It may be in the past."""
-        if self._is_urgent or self._has_changed or self._ran_s < self._stirred_s + _AWAKE_S:
+        if self._is_urgent or self._has_changed or self._ran_s < self._stirred_s + AWAKE_S:
             return -math.inf
         rested_s = self._ran_s + min(_REST_PER_QUIET * (self._ran_s - self._stirred_s), _LONGEST_REST_S)
         affordable_s = self._paid_until_s - _EPOCH_BURST * _EPOCH_GAP_S

@@ -11,6 +11,7 @@ from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from soundfix.calibrate.pace import AWAKE_S
 from soundfix.cluster.roles.forgetting import changes_with
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.worker import Crashes, Worker, WorkerEnded
@@ -162,7 +163,8 @@ class Supervisor:
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
                 return result
             await self.pause(result.pause_s)
-            if result.pause_s and rest.woken_s < round_began_s:
+            # A sound is learned from only once its last reports have come.
+            if result.pause_s and rest.woken_s < round_began_s - AWAKE_S:
                 await rest.sleep(0.0, _RESTING_ROUND_S)
             # A district judges for itself whether a withdrawal concerns it.
             if not prepare.district and changes_with(self._node.census.withdrawals) != names:
