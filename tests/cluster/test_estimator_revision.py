@@ -18,11 +18,7 @@ def test_later_shots_sharpen_the_line_of_an_earlier_one_from_its_own_reports(sit
     (node,) = site.nodes
     site.kill(node)
     settings = site.folder / "soundfix.toml"
-    settings.write_text(
-        settings.read_text()
-        .replace("# true_clocks = false", "true_clocks = true")
-        .replace("# one_estimator = false", "one_estimator = true")
-    )
+    settings.write_text(settings.read_text().replace("# true_clocks = false", "true_clocks = true"))
     site.restart(node)
     rows = (f"{name},{','.join(map(str, EARTH(*xy, inverse=True)))},20" for name, xy in PLACES_M.items())
     site.call(node, "/v1/ties", "admin", "\n".join(["array,lon,lat,accuracy_m", *rows]).encode(), "PUT")
