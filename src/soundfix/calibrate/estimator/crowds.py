@@ -109,9 +109,7 @@ class Crowds:
             stirred_s = self._arrays["stirred_s"][arrays]
             self._arrays["stirred_s"][arrays] = stirred_s[stirred_s > 0].min(initial=now_s)
             return None
-        # A saw's onset is too blurred to learn from.
         is_sure = is_ample & np.isin(heard.sounds["time_s"], heard.trusted().sounds["time_s"])
-        best = _best_of_each_spot(heard.sounds, is_sure & (heard.sounds["kind"] != CHAINSAW_KIND), options)
         self._count_absences(patch, window, heard, np.flatnonzero(is_sure))
         self._note(heard, now_s)
         self._arrays[["untried_s", "retry_s", "stirred_s"]][np.union1d(arrays, window.listening)] = 0.0
@@ -119,8 +117,11 @@ class Crowds:
         self.lessons += [lesson] * (len(heard.sounds) >= options.teaching_sounds)
         spread_m2 = np.linalg.det(np.cov(heard.sounds["position_m"][:, :2].T)) ** 0.5
         log_rate = math.log(len(heard.sounds) / (np.ptp(window.rows["time_s"]) * 2 * math.tau * spread_m2))
-        found = (_sound(patch, window, heard, row, told_speed_mps) for row in best)
-        return [replace(sound, log_rate=log_rate) for sound in found if sound][: options.most_sounds]
+        # A saw's onset is too blurred. Lessons overlap, and a known sound must not stand for its spot.
+        rows = np.flatnonzero(is_sure & (heard.sounds["kind"] != CHAINSAW_KIND)).tolist()
+        found = {row: sound for row in rows if (sound := _sound(patch, window, heard, row, told_speed_mps))}
+        best = _best_of_each_spot(heard.sounds, np.isin(np.arange(len(is_sure)), list(found)), options)
+        return [replace(found[row], log_rate=log_rate) for row in best[: options.most_sounds].tolist()]
 
     def take_absent(self) -> Ints:
         """Return the arrays that the lessons have newly shown not to be at their places."""
