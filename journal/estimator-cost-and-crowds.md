@@ -67,6 +67,8 @@ The figure was not fitted: it was tried once.
 Two points also had two spare events. A solution took a few reports from the `delayed` line that held its shot's echoes, and the arbiter then located
 what was left. A solution no longer revises a located line at another event's expense.
 
+Later, five right ties of one point were taken for a slipped run, since eight bursts from one spot counted as eight proofs. Each spot now counts once.
+
 ## Cost
 
 ### The floor
@@ -95,7 +97,9 @@ From the 15th minute, all 40 shots were located, with a median semi-major of 34 
 
 ### What stands in the way
 
-RESULT
+The day now takes 132 s, beside 144 s at the start, and the target is 60. The gains above were nearly used up by proposals for faults of groups, which were added meanwhile.
+Under a profiler those took 28 of 150 s, before bursts beyond a patch were left out. The site's own work took 62 s: its chores 31, second looks 21 and locating 8.
+So even a free estimator would only just meet the target. Most of that work is repeated for the whole site every few seconds, whatever has happened.
 
 Of that day's 66 shots, 79% were located within 2 s of their third report. The estimator has no part in a first line. The late ones are mostly the later
 rounds of volleys, and fixes of over 100 m, which the locator holds back on a map with few headings.

@@ -14,6 +14,7 @@ from soundfix.calibrate.estimator.options import GroupOptions
 from soundfix.model.arrays import Floats, Ints, Table
 
 _MOMENT_S = 8.0
+_SAME_SPOT_S, _ALIKE_SHARE = 0.05, 2 / 3  # So many hearers' times agree so well for one spot.
 
 
 class Burst(NamedTuple):
@@ -42,3 +43,18 @@ def find_burst(window: Window, centre_m: Floats, options: GroupOptions) -> Burst
     time_s = float(np.median(onsets["time_s"]))
     onsets = onsets[np.abs(onsets["time_s"] - time_s) < options.crossing_s]
     return Burst(time_s, centre_m, onsets, window.listening) if len(onsets) >= options.burst_hearers else None
+
+
+def of_distinct_spots(bursts: list[Burst]) -> list[Burst]:
+    """Return each spot's newest burst. All from one spot have the same shadows and echoes, and count once."""
+    return [
+        one for at, one in enumerate(bursts) if not any(_are_alike(one, each) for each in bursts[at + 1 :])
+    ]
+
+
+def _are_alike(one: Burst, other: Burst) -> bool:
+    _, rows, others = np.intersect1d(one.onsets["array"], other.onsets["array"], return_indices=True)
+    if 2 * len(rows) <= max(len(one.onsets), len(other.onsets)):
+        return False
+    apart_s = one.onsets["time_s"][rows] - other.onsets["time_s"][others]
+    return bool(np.mean(np.abs(apart_s - np.median(apart_s)) < _SAME_SPOT_S) >= _ALIKE_SHARE)

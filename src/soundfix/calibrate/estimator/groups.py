@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from soundfix.calibrate.estimator.belief import LAG, Belief
-from soundfix.calibrate.estimator.bursts import Burst
+from soundfix.calibrate.estimator.bursts import Burst, of_distinct_spots
 from soundfix.calibrate.estimator.grid import Air
 from soundfix.calibrate.estimator.layouts import Layouts
 from soundfix.calibrate.estimator.links import misread_step
@@ -65,7 +65,11 @@ class GroupFaults:
         if is_doubted or not np.isin(tied, belief.placements["array"]).all():
             is_lost = not sounds or burst.share_of(sounds[0]) < options.whole_share
             run = likeliest_run(
-                belief, Layouts(belief, bursts, arrays, reboots, air.speed_mps), reboots, is_lost, effort
+                belief,
+                Layouts(belief, of_distinct_spots(bursts), arrays, reboots, air.speed_mps),
+                reboots,
+                is_lost,
+                effort,
             )
             belief.placements["disputed_m"][np.isin(belief.placements["array"], arrays)] = 0.0
             if run and run.log_odds > 0:

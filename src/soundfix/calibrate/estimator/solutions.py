@@ -12,6 +12,7 @@ from soundfix.model.sightings import SOLUTION
 from soundfix.model.tables import joined
 
 _SURPRISING_LOG_GAIN = 2.0
+_LEAST_HEARING_SHARE = 1 / 3
 
 
 def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s: float) -> Table:
@@ -31,8 +32,10 @@ def solutions_of(belief: Belief, doubts_m2: Floats, usual_delay_s: float, now_s:
         # Where detectors are known to fire twice, only the locator may call a close follower a shot.
         is_close = np.diff(sound.gaps_s, prepend=-np.inf) < belief.options.clutter.retrigger_s
         is_offered = ~(is_close & bool(belief.learned.retriggers_s))
+        # A few of many hearers' echoes may agree on a further shot by chance.
+        fewest = max(belief.options.association.fewest_hearers, _LEAST_HEARING_SHARE * len(direct))
         for gap_s, ids in compress(zip(sound.gaps_s, direct["shot_ids"].T, strict=False), is_offered):
-            if (count := int((ids != NO_ROW).sum())) >= belief.options.association.fewest_hearers:
+            if (count := int((ids != NO_ROW).sum())) >= fewest:
                 rows = np.zeros(count, SOLUTION)
                 rows["array"], rows["report_id"] = direct["array"][ids != NO_ROW], ids[ids != NO_ROW]
                 rows["num_reports"], rows["kind"] = count, sound.kind
