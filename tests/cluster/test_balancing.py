@@ -218,3 +218,20 @@ def test_a_node_begins_no_standby_while_another_of_its_cores_catches_up(monkeypa
         assert not run.is_placed()
         monkeypatch.setattr(Core, "is_catching_up", False)
         run.until(run.is_placed, 10)
+
+
+@pytest.mark.parametrize(("serving_cores", "is_wary"), [(1.5, True), (0.5, False)])
+def test_on_full_machines_a_slow_successor_keeps_its_seat_and_a_lost_one_does_not(
+    monkeypatch, tmp_path, serving_cores, is_wary
+):
+    world = make_world("grove", 6, duration_s=30)
+    with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=4) as cluster:
+        cluster.hardware = lambda: Usage(0.5, 1.0, 14e9, serving_cores=serving_cores, all_cores=2.0)
+        run = Run(cluster, world)
+        run.until(lambda: cluster.wall_s > world.header.start + 8, 30)
+        (lost := cluster.leader()).kill()
+        run.until(lambda: cluster.leader() not in (None, lost), 0.6)
+        (slow := cluster.leader()).paused, paused_s = True, cluster.now_s
+        witness = next(node for node in cluster.nodes if node not in (lost, slow))
+        run.until(lambda: witness.service._state.seats[LEADER].node != slow.name, 5)
+        assert (cluster.now_s - paused_s > 2) == is_wary

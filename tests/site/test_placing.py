@@ -176,3 +176,15 @@ def test_standbys_move_so_that_no_loss_overloads_a_node():
     }
     after = placed(before, jobs, machines, may_move=True)
     assert {after["part/0"][1], after["part/1"][1]} == {"b", "c"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_loss_leaves_one_of_five_nodes_with_three_of_nine_parts(seed):
+    site, draw = Site([2.5, 2.35, 2.5, 2.5, 2.5, 2.75], 0, 0), np.random.default_rng(seed)
+    site.jobs = {
+        f"part/{number}": Job(is_part=True, is_heavy=True, cores=cores, memory_bytes=GB, able=site.machines)
+        for number, cores in enumerate(draw.uniform(0.55, 0.65, 9))
+    }
+    site.settle()
+    for lost in site.machines:
+        assert max(Counter(nodes[nodes[0] == lost] for nodes in site.placing.values()).values()) == 2

@@ -127,6 +127,7 @@ class Service(SendersDesk, HistoryDesk):
             HostNode(replica, presence, census, metrics, prepare), options.start_worker, options.searches
         )
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: self._calibrator})
+        self._seats.used_share = lambda: usages.used_share(presence.peers.beats(time.monotonic()))
         self._seats.on_silence = self._core.expect
         self._leader_work = self._core.leader_work
         self._leader_work.append(self._run_leader_tasks)

@@ -19,7 +19,7 @@ from soundfix.cluster.roles.calibration.district_seat import DistrictSeat, commi
 from soundfix.cluster.roles.calibration.shared_processes import SharedProcesses
 from soundfix.cluster.roles.calibration.supervisor import STUCK_S, HostNode, Supervisor
 from soundfix.cluster.roles.messages import Calibrated, Searches, Seek, Stitch, Stitched
-from soundfix.cluster.roles.worker import CALIBRATOR, StartWorker, Worker, WorkerEnded
+from soundfix.cluster.roles.worker import CALIBRATOR, DISTRICTS, StartWorker, Worker, WorkerEnded
 from soundfix.cluster.serving.search_port import Searcher, SearchPort
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
@@ -28,7 +28,6 @@ from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_kind, seat_number
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
-DISTRICTS = "calibration.districts_process"
 PLANNER = "calibration.planner_process"
 STITCHER = "calibration.stitcher_process"
 

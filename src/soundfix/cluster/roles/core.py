@@ -45,6 +45,7 @@ from soundfix.store.feed.following import Follower
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Feed, SeatName, seat_number
+from soundfix.store.state import NOBODY
 from soundfix.store.tail import Tail
 
 # A busy core that is silent this long loses its seat to a standby that is ready. After the next time it loses
@@ -59,6 +60,8 @@ _LEAST_OWED_S = 0.5
 _SLOWEST_HALF_LIFE_S = 1800.0
 # A core that has begun has this long to load its ground. Any other node's would have to do the same.
 _STARTING_S = 10.0
+# New standbys wait until a node's other cores have been on time for so long, but no longer than the next.
+_ON_TIME_S, _CATCHING_UP_S = 3.0, 30.0
 # A core is ready while it is less than this far behind the log, which is more than a standby's reports wait.
 _READY_LAG_S = 0.5
 # While a holder is this far behind on less than this share of a processor, and for so long afterwards, its
@@ -99,6 +102,11 @@ class Surroundings:
     """When a core that leads was last behind for want of a whole processor."""
     holds_old_debts: Callable[[], bool] = bool
 
+    def is_unheld(self, seat: SeatName) -> bool:
+        """Return whether no other node holds a seat, so that a core which begins here is awaited."""
+        state = self.replica.ledger.state.seats.get(seat)
+        return state is None or state.origin == NOBODY or state.node == self.presence.name
+
     def exclusions(self) -> Exclude:
         """Return what does not count at present."""
         return Exclude.of(self.census.withdrawals, self.census.absent())
@@ -132,7 +140,7 @@ class Core:
         self._worker = worker
         self._is_closed = False
         self._begun_s = time.monotonic()
-        self._pulsed_s = self._sent_s = self._yielded_s = -math.inf
+        self._pulsed_s = self._sent_s = self._yielded_s = self._behind_s = -math.inf
         self._asked_s = math.inf
         """When it was sent the first status since it last spoke, other than at rest."""
         self._slowest_s = 0.0
@@ -168,6 +176,7 @@ class Core:
                 holds_backfill=self.holds_backfill,
                 exclude=self._exclude,
                 planned=self._planned,
+                is_awaited=node.is_unheld(seat),
             )
         )
         self.send_ties()
@@ -201,10 +210,10 @@ class Core:
 
     @property
     def is_catching_up(self) -> bool:
-        """Whether it has lately begun or taken its part over, and is still behind."""
-        since_s = self._begun_s if self._term is None else self._led_s
-        is_behind = self.is_starting or self.lag_s >= _READY_LAG_S
-        return is_behind and time.monotonic() - since_s < _STARTING_S
+        """Whether it has lately begun or taken its part over, and has not yet been on time for a while."""
+        now_s, since_s = time.monotonic(), self._begun_s if self._term is None else self._led_s
+        is_behind = self.is_starting or self.lag_s >= _READY_LAG_S or now_s - self._behind_s < _ON_TIME_S
+        return is_behind and now_s - since_s < _CATCHING_UP_S
 
     @property
     def lag_s(self) -> float:
@@ -236,6 +245,7 @@ class Core:
         if _SLOW_S <= silent_s < math.inf:
             _logger.warning("the core of %s was silent for %.1f s", self.seat, silent_s)
         if isinstance(message, Pulse):
+            self._behind_s = self._pulsed_s if self.lag_s >= _READY_LAG_S else self._behind_s
             self._count_cpu(message.cpu_s - self.pulse.cpu_s)
             self.read_id, self.pulse = message.next_report_id, message
             while self._unread and self._unread[0].stop_id <= self.read_id:

@@ -27,7 +27,7 @@ from soundfix.cluster.roles.messages import (
     Tied,
     Warm,
 )
-from soundfix.cluster.roles.priorities import yield_to_node
+from soundfix.cluster.roles.priorities import yield_to_cores, yield_to_node
 from soundfix.cluster.roles.worker import Parent, run_child, shorten_pauses
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.site.parts.ground import Ground
@@ -48,6 +48,7 @@ _QUIET_TICK_S = 0.1
 # Longer than a standby's reports are held back, so that it does not take them for silence.
 _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
+_COLLECT_AFTER_S = 90.0  # A part's term mostly ends when the machines have no second to spare.
 _NEVER = 2**31 - 1
 
 _logger = logging.getLogger(__name__)
@@ -81,6 +82,7 @@ class CoreHost:
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
         self.has_failed = False
+        self._is_awaited, self._is_ready = begin.is_awaited, False
         self._take(begin.exclude)
 
     @property
@@ -104,6 +106,11 @@ class CoreHost:
         if not self.leading:
             return _STANDBY_TICK_S
         return _TICK_S if active else _QUIET_TICK_S
+
+    def can_wait(self, messages: Sequence[Message]) -> bool:
+        """Return whether the next step is only that of a standby which has yet to catch up."""
+        is_called = any(isinstance(each, Lead | Suspected) for each in messages)
+        return not (self.leading or is_called or self._is_awaited or self._is_ready or self.reads_all)
 
     def step(self, messages: Sequence[Message]) -> list[Message]:
         """Take the messages that have come, if any, and return what to say."""
@@ -132,9 +139,9 @@ class CoreHost:
             )
         if started_s - self._pulsed_s >= _PULSE_S:
             self._pulsed_s = started_s
-            site = self._site
+            site, self._is_ready = self._site, self._site.is_ready
             replies.append(
-                Pulse(site.located_id, site.take_ignored(), site.is_cold, site.is_ready, time.process_time())
+                Pulse(site.located_id, site.take_ignored(), site.is_cold, self._is_ready, time.process_time())
             )
         return replies
 
@@ -171,7 +178,7 @@ class CoreHost:
             case Suspected():
                 self._site.expect_to_lead()
             case Lead(term=None):
-                self._term = None
+                self._term, self._is_awaited = None, False
                 self._site.stand_by()
             case Lead(term=int(term)):
                 self._adopt(wait=True)
@@ -209,28 +216,36 @@ def _serve(parent: Parent) -> None:
     gc.set_threshold(*gc.get_threshold()[:2], _NEVER)
     parent.send(Warm())
     threads = ThreadPoolExecutor(1, "core")
-    backfill = BackfillProcess()
+    threads.submit(int)  # A thread has the priority of the one that starts it.
+    backfill, aside = BackfillProcess(), ThreadPoolExecutor(1, "aside", initializer=yield_to_cores)
     messages: list[Message] = []
     while True:
         if not messages:
             messages = parent.receive(None)
         elif isinstance(begin := messages.pop(0), Begin):
-            messages = _run(parent, CoreHost(begin, backfill, threads), backfill, messages)
+            messages = _run(parent, CoreHost(begin, backfill, threads), backfill, aside, messages)
 
 
-def _run(parent: Parent, host: CoreHost, backfill: BackfillProcess, messages: list[Message]) -> list[Message]:
+def _run(
+    parent: Parent, host: CoreHost, backfill: BackfillProcess, aside: Executor, messages: list[Message]
+) -> list[Message]:
     """Work until the host has failed, and return the messages that it has not been given."""
     gc.collect()  # That frees a host which has failed.
+    collect_s = math.inf
     while not host.has_failed:
         if not (backfill.is_of_part or host.reads_all):
             backfill.is_of_part = True
             yield_to_node()
-        replies = host.step(messages)
+        replies = (
+            aside.submit(host.step, messages).result() if host.can_wait(messages) else host.step(messages)
+        )
         backfill.raise_damage()
         for reply in replies:
             parent.send(reply)
         if Lead(None) in messages and not host.leading:
-            gc.collect()
+            collect_s = min(collect_s, time.monotonic() + _COLLECT_AFTER_S * (not host.reads_all))
+        if time.monotonic() >= collect_s and not host.leading:
+            collect_s, _ = math.inf, gc.collect()
         messages = parent.receive(host.wait_s)
     return messages
 

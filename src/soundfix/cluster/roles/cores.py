@@ -208,7 +208,8 @@ class CoreRole:
 
     def _may_begin(self, seat: SeatName) -> bool:
         """A new core first reads seconds of the past. So standbys begin one by one, and after the holders."""
-        if seat in self._presence.holds or self._state.placing.get(seat, [])[:1] == [self._presence.name]:
+        is_first = self._state.placing.get(seat, [])[:1] == [self._presence.name]
+        if seat in self._presence.holds or (is_first and self._node.is_unheld(seat)):
             return True
         return not any(core.is_catching_up for core in self.cores.values())
 

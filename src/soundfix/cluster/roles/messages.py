@@ -130,6 +130,8 @@ class Begin(_Message):
     """Whether even the backfill must wait, because its sounds may be what crashes the core."""
     exclude: Exclude
     planned: Planned
+    is_awaited: bool = True
+    """Whether its part has no other holder. If it has, the core catches up at a low priority."""
 
 
 class Heard(_Message):

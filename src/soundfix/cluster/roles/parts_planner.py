@@ -43,6 +43,10 @@ _FULL_SHARE = 0.6  # The machines are full when the parts' holders alone take th
 _SHARE_AMONG_SEVERAL = 0.8
 _LEAST_IDLE_SHARE = 0.1
 _STARTING_S = 20.0  # Nodes that are started together have loaded their code within this long of each other.
+_FULL_USE = 0.8  # So they are if all live work takes this share of any one.
+_LARGE_ARRAYS = 10_000
+# A term mostly begins with the loss of a machine, after which the loads mislead for this long.
+_SETTLING_S = 20.0
 _BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
 
 _logger = logging.getLogger(__name__)
@@ -76,6 +80,8 @@ class PartsPlanner:
         self.loads, self._counts, self._is_counting = Loads(self._options.settle_s), self._counts[:0], True
         self._counted_s = self._split_s = self._recut_s = time.monotonic()
         self._num_surveyed = len(self.plan.home)
+        if self._is_large():
+            self._surveyed_s = time.monotonic() + _SETTLING_S
         try:
             while True:
                 await self._replica.rest.sleep(_LOOK_EVERY_S, _RESTING_COUNT_EVERY_S)
@@ -97,6 +103,10 @@ class PartsPlanner:
         """Return whether part 0 is being given more new arrays than it can hold, as at a large cold start."""
         num_new = len(self._ledger.roster.arrays) - self._num_surveyed
         return self.plan.default_home == 0 and not is_small(num_new, 0.0, self._options)
+
+    def _is_large(self) -> bool:
+        """Return whether the site is cut already, and is so large that a survey would hold the node up."""
+        return len(self.plan.margins) > 1 and len(self._ledger.roster.arrays) > _LARGE_ARRAYS
 
     def _beats(self) -> list[Beat]:
         return self._presence.peers.beats(time.monotonic())
@@ -158,11 +168,12 @@ class PartsPlanner:
             for seat in holds
             if seat_kind(seat) == LEADER
         )
-        return num_parts if held_cores > _FULL_SHARE * spare_cores else int(spare_cores)
+        is_full = held_cores > _FULL_SHARE * spare_cores or self._usages.used_share(self._beats()) > _FULL_USE
+        return num_parts if is_full else int(spare_cores)
 
     async def _steps(self, survey: Survey) -> list[tuple[list[int], bytes]]:
         try:
-            return await self._replica.archiver.search(_packed_steps, survey)
+            return await self._replica.archiver.search(_packed_steps, survey, is_long=self._is_large())
         except Unavailable as error:
             _logger.warning("the parts' plan stays as it is for now: %s", error)
         except Exception:  # The site can go on with the plan that it has, and could not without a leader.
@@ -190,7 +201,8 @@ class PartsPlanner:
             if time.monotonic() > began_s + _LONGEST_WAIT_S:
                 return False
             await asyncio.sleep(_LOOK_EVERY_S)
-        await asyncio.sleep(_READ_AHEAD_S)
+        if self.loads.total_hz or self._counts.any():
+            await asyncio.sleep(_READ_AHEAD_S)
         return True
 
 

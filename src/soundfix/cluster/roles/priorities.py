@@ -16,7 +16,8 @@ from soundfix.cluster.children import lower_priority
 from soundfix.cluster.roles.spare_cpus import keep_to_spare_cpus
 
 _CORE_NICENESS = 4  # A node then gets two and a half times a core's share of a processor.
-_DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
+_ASIDE_NICENESS = 10
+DISTRICT_NICENESS = 12  # A district then gets a sixteenth of a processor that another program fills.
 _LEAST_CORES = 0.05  # A district needs about this much to follow its clocks.
 _LOOKS = 6  # A process is judged by so many looks, so far apart.
 _LOOK_S = 0.5
@@ -29,6 +30,11 @@ def yield_to_node() -> None:
         lower_priority(thread.native_id or 0, _CORE_NICENESS)
 
 
+def yield_to_cores() -> None:
+    """Lower this thread, which does work for a core that nobody waits for."""
+    lower_priority(0, _ASIDE_NICENESS)
+
+
 @functools.cache
 def use_spare_time() -> None:
     """Have this process give way at once to any other work, unless that leaves it almost no time.
@@ -36,7 +42,7 @@ def use_spare_time() -> None:
     The idle policy would stop it for as long as other programs fill its cores, while the clocks drift. So it
     is used only if the process may leave it again, which takes a privilege or a `LimitNICE`.
     """
-    lower_priority(0, _DISTRICT_NICENESS)
+    lower_priority(0, DISTRICT_NICENESS)
     keep_to_spare_cpus()
     threading.Thread(target=_keep_from_starving, daemon=True).start()
 

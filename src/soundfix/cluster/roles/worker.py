@@ -19,11 +19,13 @@ from typing import Protocol
 
 from soundfix.cluster import children
 from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
+from soundfix.cluster.roles.priorities import DISTRICT_NICENESS
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.rest import LOOK_S
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
+DISTRICTS = "calibration.districts_process"
 _SPARE_CORE = "core_process_spare"
 
 _READ_BYTES = 1 << 20
@@ -94,6 +96,8 @@ async def start_process(module: str) -> AsyncIterator[Worker]:
         argv = [sys.executable, "-P", _QUIET_TRACKER, "-m", f"{__package__}.{module}", str(theirs.fileno())]
         child = children.spawn(argv, pass_fds=[theirs.fileno()])
         theirs.close()
+        if module == DISTRICTS:
+            children.lower_priority(child.pid, DISTRICT_NICENESS)  # Its code takes seconds to load.
         try:
             reader, writer = await asyncio.open_unix_connection(sock=ours, limit=_READ_BYTES)
             try:

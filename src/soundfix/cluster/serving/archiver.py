@@ -59,8 +59,11 @@ class _Thread(Generic[_Resource]):
         self.connection: Offloaded[_Resource] = connection
         self._executor = ThreadPoolExecutor(1, "archive")
 
-    async def call(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
-        run = self.connection.anywhere if may_move else self.connection.here
+    async def call(
+        self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False, is_long: bool = False
+    ) -> _Result:
+        connection = self.connection
+        run = connection.elsewhere if is_long else connection.anywhere if may_move else connection.here
         return await asyncio.get_running_loop().run_in_executor(self._executor, run, work, *arguments)
 
     def stop(self) -> None:
@@ -164,9 +167,11 @@ class Archiver:
         """Return `work(archive, *arguments)`, run in a thread on one moment of the archive."""
         return await self._read(lambda: self._readers[slow].call(in_snapshot, work, arguments))
 
-    async def search(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+    async def search(self, work: Callable[..., _Result], *arguments: Any, is_long: bool = False) -> _Result:
         """Like `read`, for work that may be long. Its arguments and result may have to be pickled."""
-        return await self._read(lambda: self._historian.call(in_snapshot, work, arguments, may_move=True))
+        return await self._read(
+            lambda: self._historian.call(in_snapshot, work, arguments, may_move=True, is_long=is_long)
+        )
 
     async def chore(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
         """Return `work(archive, *arguments)`, run where no client waits. If it `may_move`, as `search`."""

@@ -27,6 +27,9 @@ _HALF_LIFE_S = 60.0
 _PROBATION_S = 30.0
 _LONGEST_PROBATION_S = 240.0
 _FORGIVEN_S = 300.0
+# Once full machines have lost one of their number, the others may be silent for seconds as they take on its
+# work. A further takeover would only add to that, so they are given this much more patience for this long.
+_WARY_EXTRA_S, _WARY_S = 3.0, 30.0
 
 
 class Damping:
@@ -38,12 +41,21 @@ class Damping:
         self._needless: deque[tuple[float, float]] = deque(maxlen=_NUM_NEEDLESS)
         """When each needless takeover was found out, and how long the silence had been."""
         self._extra_s, self._raised_s = 0.0, -math.inf
+        self._lost_origin, self._wary_until_s = 0, -math.inf
         self._losses: dict[SeatName, tuple[float, float]] = {}
         """When this node last lost each seat, and how long it waits from then."""
 
     def extra_patience_s(self, now_s: float) -> float:
         """Return how much longer than usual a holder may be silent."""
         return self._extra_s * math.exp2((self._raised_s - now_s) / _HALF_LIFE_S)
+
+    def wariness_s(self, origin: int, now_s: float) -> float:
+        """Return how much longer still this holder may be silent, because another has just been lost."""
+        return _WARY_EXTRA_S if now_s < self._wary_until_s and origin != self._lost_origin else 0.0
+
+    def note_loss_when_full(self, origin: int, now_s: float) -> None:
+        """Note that a seat was taken from a silent holder while the machines were full."""
+        self._lost_origin, self._wary_until_s = origin, now_s + _WARY_S
 
     def note_takeover(self, origin: int, heard_s: float, now_s: float) -> None:
         """Note that a seat was taken from a holder that had been silent since `heard_s`."""

@@ -6,7 +6,6 @@ or stalls. A small site never starts one.
 """
 
 import contextlib
-import os
 import time
 from collections.abc import Callable
 from multiprocessing.connection import Connection
@@ -16,6 +15,8 @@ from weakref import WeakSet
 from soundfix.cluster import children
 from soundfix.cluster.helpers import Helper, receive_large
 from soundfix.cluster.vitals import LOOK_EVERY_S
+
+_STARTING_S = 30.0
 
 
 class _Closable(Protocol):
@@ -51,7 +52,7 @@ class Offloaded(Generic[_Resource]):
         self.resource = opener()
         self.helpers_cpu_s = 0.0
         """The CPU time of all the work that helpers have done."""
-        self._start, self._terms = (opener, warm_up, terms.niceness), terms
+        self._start, self._terms = (opener, warm_up), terms
         self._spent_s, self._counted_s = 0.0, time.monotonic()
         self._helper: Helper | None = None
         self._helper_is_up = False
@@ -73,6 +74,14 @@ class Offloaded(Generic[_Resource]):
             raise result
         return result
 
+    def elsewhere(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+        """The same for work that is known to be long. It waits for a helper to start."""
+        with contextlib.suppress(OSError):
+            helper = self._helper = self._helper or self._new_helper()
+            if not self._helper_is_up:
+                helper.pipe.poll(_STARTING_S)
+        return self.anywhere(work, *arguments)
+
     def close(self) -> None:
         """End the process, and release the resource."""
         self._end_helper()
@@ -88,7 +97,7 @@ class Offloaded(Generic[_Resource]):
     def _ask_helper(self, *question: object) -> tuple[Any, float] | None:
         try:
             if self._helper is None and self._spent_s >= self._terms.worth_s:
-                self._helper = Helper(_serve, *self._start, look_every_s=self._terms.look_every_s)
+                self._helper = self._new_helper()
             if self._helper is not None and (self._helper_is_up or self._helper.pipe.poll()):
                 self._helper_is_up = self._helper_is_up or self._helper.receive()
                 self._helper.send_large(question)
@@ -97,6 +106,11 @@ class Offloaded(Generic[_Resource]):
         except (EOFError, OSError):
             self._end_helper()
         return None
+
+    def _new_helper(self) -> Helper:
+        helper = Helper(_serve, *self._start, look_every_s=self._terms.look_every_s)
+        children.lower_priority(helper.process.pid or 0, self._terms.niceness)
+        return helper
 
     def _end_helper(self) -> None:
         """It has gone when this returns, so it can write no more."""
@@ -121,11 +135,8 @@ def _timed(work: Callable[..., object], resource: object, arguments: tuple[Any, 
         return error, time.thread_time() - began_s
 
 
-def _serve(
-    pipe: Connection, opener: Callable[[], _Closable], warm_up: Callable[[], object], niceness: int
-) -> None:
+def _serve(pipe: Connection, opener: Callable[[], _Closable], warm_up: Callable[[], object]) -> None:
     children.die_with_parent()
-    os.nice(niceness)
     with contextlib.suppress(EOFError, ConnectionError), contextlib.closing(opener()) as resource:
         warm_up()
         pipe.send(True)

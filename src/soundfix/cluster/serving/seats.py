@@ -64,6 +64,7 @@ _LEAVING_S = 5.0
 _STEADY_S = 3.0
 # A site that was at rest so recently is not overloaded, so its takeovers add nothing to anyone's patience.
 _JUST_WOKEN_S = 5.0
+_FULL_SHARE = 0.6  # Machines that are fuller than this have little to spare once one is lost.
 
 _logger = logging.getLogger(__name__)
 
@@ -170,6 +171,8 @@ class Seats:
         self, replica: Replica, presence: Presence, metrics: Metrics, roles: Mapping[SeatName, Role]
     ) -> None:
         """`roles` is by kind of seat."""
+        self.used_share: Callable[[], float] = float
+        """Gives the share of the busiest machine that live work takes."""
         self.on_silence: Callable[[SeatName], None] = lambda _: None
         """Is told of each seat that this node is about to compete for."""
         self._replica = replica
@@ -303,6 +306,8 @@ class Seats:
         is_telling = self._presence.current and now_s - self._woken_s > _JUST_WOKEN_S
         if claim.pulse is not None and former.origin not in (NOBODY, claim.origin) and is_telling:
             self._damping.note_takeover(former.origin, former.heard_s, now_s)
+            if seat_kind(claim.seat) == LEADER and self.used_share() > _FULL_SHARE:
+                self._damping.note_loss_when_full(former.origin, now_s)
 
     def _note(self, name: SeatName, heard_s: float) -> None:
         if (seat := self._state.seats.get(name)) is None:
@@ -323,7 +328,9 @@ class Seats:
             return []
         extra_s = self._damping.extra_patience_s(now_s)
         due_s = {
-            name: now_s if self._is_vacant(name) else self._due_s(sign) + extra_s
+            name: now_s
+            if self._is_vacant(name)
+            else self._due_s(sign) + extra_s + self._damping.wariness_s(sign.origin, now_s)
             for name, sign in self._signs.items()
             if name not in self._engaged
         }

@@ -120,6 +120,10 @@ class Usages:
         """Return that of the site whose live nodes last said this."""
         return capacity_of({beat.node: _load_of(beat, self.of(beat.node)) for beat in beats}, num_replicas)
 
+    def used_share(self, beats: list[Beat]) -> float:
+        """Return `Capacity.used_share`, or 0 if the nodes do not measure it."""
+        return self.capacity([beat for beat in beats if self.of(beat.node).all_cores], 0).used_share
+
     def if_due(self) -> Usage | None:
         """Return this node's, if the next beat should carry it."""
         if self._hardware is None or (now_s := time.monotonic()) < self._told_s + _EVERY_S:

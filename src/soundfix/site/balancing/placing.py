@@ -18,6 +18,9 @@ Placing = dict[str, list[str]]
 
 _HOT_SHARE = 0.75  # A hot standby does this much of its holder's work, since it does not arbitrate.
 _WARM_SHARE = 0.35  # A warm one does not search either.
+# A node that cannot keep up after a loss can stop its standbys, but not its holders. So in the choice of a
+# standby, this share of the others is left out.
+_SHED_SHARE = 0.3
 _WORTH_A_MOVE = 1.25  # Work moves when its node is this much more strained than the new one would be.
 _STRAINED = 0.7  # A district leaves only a node with more strain than this.
 _FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while another node has room.
@@ -199,6 +202,10 @@ class _Placer:
             is_alike = self._jobs[other].is_part == job.is_part and theirs[:1] == nodes[:1]
             if is_alike and len(theirs) > 1 and theirs[1] in inherited:
                 inherited[theirs[1]] += self._jobs[other].cores
+
+        for other, theirs in self.placing.items() if rank and job.is_part else ():
+            if self._jobs[other].is_part and len(theirs) > 1 and theirs[1] in inherited:
+                inherited[theirs[1]] -= _SHED_SHARE * _cores(self._jobs[other], 1)
 
         def unfitness(node: str) -> tuple[bool, float, str]:
             return (
