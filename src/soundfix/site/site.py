@@ -261,6 +261,7 @@ class Site:
         self._resume(REPLAY_S)
         self._tracks.add(self._take_unread())
         self._follow_leader()
+        self._follow_checkpoint()
         self._witnessed(self._tracks.follow() if self._tracks.told else self._tracks.step(self._heard_s))
         self._tracks.told = None
         self._lateness.judge_afresh()
@@ -426,6 +427,8 @@ class Site:
             tracks.told = ToldLines(tracks.locator.new_number)
             since_s = max(tracks.reached_s(self._heard_s), self._heard_s - REREAD_S) - CUT_SHORT_S
             tracks.told.add(self._published.between(since_s, self._heard_s), self._labels.is_home)
+
+    def _follow_checkpoint(self) -> None:
         stored = self._history.head().checkpoints
         if stored.get(self.ground.part) != self._checkpoint:
             self._checkpoint = stored.get(self.ground.part)
@@ -461,6 +464,8 @@ class Site:
 
     def _do_chores(self, now_s: float) -> None:
         self._chores_s, epoch, reached_s = now_s, self._epoch, self._tracks.reached_s(self._heard_s)
+        if not self._leader:
+            self._follow_checkpoint()
         self._labels.trim(self._heard_s)
         self._tracks.forget(self._heard_s)
         self._bursts.advance(reached_s, len(self._roster.arrays), epoch)

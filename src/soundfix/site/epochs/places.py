@@ -21,6 +21,8 @@ class Places:
         self._known_for: tuple[Epoch, int] | None = None
         self.lat_lon, self.xyz_m = np.zeros((0, 2)), np.zeros((0, 3))
         """By array, NaN where unknown. The second is from the centre of the Earth."""
+        self._tied = self.lat_lon
+        """The same by the ties alone, which no epoch changes."""
 
     def set_ties(self, read_ties: Callable[[], Sequence[Tie]]) -> None:
         """Replace the ties. They are read only when a burst needs them, which on a busy site is never."""
@@ -31,10 +33,11 @@ class Places:
         if self._known_for == (epoch, len(self._roster.arrays)):
             return
         names = list(self._roster.arrays.names)
-        self._known_for = epoch, len(names)
-        ties = sorted(self._read_ties(), key=lambda tie: tie.time or 0.0)
-        newest = {tie.array: (tie.lat, tie.lon) for tie in ties}
-        self.lat_lon = np.array([newest.get(name, (np.nan, np.nan)) for name in names]).reshape(-1, 2)
+        if self._known_for is None or self._known_for[1] != len(names):
+            ties = sorted(self._read_ties(), key=lambda tie: tie.time or 0.0)
+            newest = {tie.array: (tie.lat, tie.lon) for tie in ties}
+            self._tied = np.array([newest.get(name, (np.nan, np.nan)) for name in names]).reshape(-1, 2)
+        self._known_for, self.lat_lon = (epoch, len(names)), self._tied.copy()
         calibration = epoch.calibration
         placements = calibration.placements[calibration.arrays["placement"][epoch.placed]]
         for row, frame in enumerate(calibration.frames):

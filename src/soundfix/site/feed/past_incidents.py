@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from soundfix.site.feed.grouping import LONGEST_GAP_S
+from soundfix.site.storage.history import CLOCK_SLACK_S
 
 _STRETCH_S = 4.0
 _REACH = math.ceil(LONGEST_GAP_S / _STRETCH_S) + 1
@@ -47,7 +48,10 @@ class PastIncidents:
         """Have every stretch read again."""
         self._read.clear()
 
-    def age(self) -> None:
-        """Call it about once a second."""
+    def age(self, now_s: float) -> None:
+        """Call it about once a second, with a time that no line so far was published after."""
+        if math.isfinite(now_s):
+            # The caller is told of every line that is still to come, so their stretch need not be read.
+            self._read.setdefault(math.ceil((now_s + CLOCK_SLACK_S) / _STRETCH_S), self._age)
         self._age, self.num_events, self._num_steps = self._age + 1, 0, 0.0
         self._read = {number: age for number, age in self._read.items() if self._age - age < INCIDENT_AGES}

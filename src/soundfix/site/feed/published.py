@@ -195,7 +195,7 @@ class Published:
         if self.step_s < _REACH_BUCKETS * _BUCKET_S:
             # A quiet part of a busy site would otherwise have all this to read at its next sound.
             self.recall(now_s, thoroughly=False)
-        self._past_incidents.age()
+        self._past_incidents.age(max(now_s, self._history.head().published_s))
         if self._age % INCIDENT_AGES == 0:
             self.incidents.sweep()
 
