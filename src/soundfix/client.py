@@ -20,7 +20,7 @@ import statistics
 import time
 import uuid
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -101,6 +101,26 @@ class ClientOptions:
     """How much longer it waits for a node that has taken the request, as for a search of a long history."""
 
 
+class BatchSize:
+    """How many reports go in one request. It shrinks until the link carries that, and then grows again."""
+
+    def __init__(self, most: int, options: ClientOptions) -> None:
+        self.reports = self._most = most
+        self._quick_s = options.give_up_s / 2
+
+    @contextlib.contextmanager
+    def trying(self, num_reports: int) -> Iterator[None]:
+        """Learn from a request of so many."""
+        began_s = time.monotonic()
+        try:
+            yield
+        except _Unanswered:
+            self.reports = max(1, num_reports // 2)
+            raise
+        if time.monotonic() - began_s < self._quick_s:
+            self.reports = min(2 * self.reports, self._most)
+
+
 class Client:
     """One token's connection to a site. Use it with `async with`.
 
@@ -120,7 +140,7 @@ class Client:
         """When the budget of hedges will be whole again."""
         self._returning: asyncio.Task[None] | None = None
         self._num_returns = 0
-        self._batch_reports = _BATCH_REPORTS
+        self._batch = self.batch_size(_BATCH_REPORTS)
         self._stalled = False
         self._session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {token}"},
@@ -140,6 +160,10 @@ class Client:
         """Return how long calls have lately taken, as their median."""
         return statistics.median(self._answers_s[method] or [0.0])
 
+    def batch_size(self, most: int) -> BatchSize:
+        """Return a size for a sender's batches, which begins at this."""
+        return BatchSize(most, self._options)
+
     async def post(self, lines: bytes, *, is_backlog: bool = False) -> Any:
         """Offer reports as JSON Lines, and return the receipt. A backlog lets all live reports go first."""
         response = await self._ask("POST", _REPORTS, {}, lines, is_backlog)
@@ -149,26 +173,22 @@ class Client:
         """Resend until every report is durable or refused. Return the refused ones, numbered from 1."""
         rejected: list[Rejection] = []
         start = 0
-        while batch := reports[start : start + self._batch_reports]:
+        while batch := reports[start : start + self._batch.reports]:
             if receipt := await self._send_once(batch):
                 rejected += [Rejection(start + item["line"], item["error"]) for item in receipt["rejected"]]
                 start += len(batch)
         return rejected
 
     async def _send_once(self, batch: Sequence[Report]) -> Any:
-        """Return the receipt, or None. Batches shrink until the link carries one, and then grow again."""
-        began_s = time.monotonic()
+        """Return the receipt, or None."""
         try:
-            receipt = await self.post(msgspec.json.Encoder().encode_lines(batch))
+            with self._batch.trying(len(batch)):
+                receipt = await self.post(msgspec.json.Encoder().encode_lines(batch))
         except Unreachable as error:
-            if isinstance(error, _Unanswered):
-                self._batch_reports = max(1, len(batch) // 2)
             if not self._stalled:
                 _logger.warning("reports are not acknowledged, and will be sent again: %s", error)
             self._stalled = True
             return None
-        if time.monotonic() - began_s < self._options.give_up_s / 2:
-            self._batch_reports = min(2 * self._batch_reports, _BATCH_REPORTS)
         self._stalled = False
         return receipt
 

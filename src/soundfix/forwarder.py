@@ -7,9 +7,13 @@
 
 A report that could not be delivered while it was fresh joins the backlog. That is sent beside the fresh
 reports, oldest first and at a low priority, so new sounds are on time as soon as an outage is over.
+
+The queue is in memory, and has no bound. A gateway that must outlast its own restart also keeps each report
+on its disk until `on_receipt` names it, and puts what is left again when it starts.
 """
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 import time
@@ -62,6 +66,8 @@ class Forwarder(Generic[Key]):
         self._fresh = deque[_Queued[Key]]()
         self._backlog: list[_Queued[Key]] = []
         """A heap."""
+        self._batch = client.batch_size(_MOST_REPORTS)
+        """The most of the backlog that the link has lately carried in one request."""
         self._open_since_s: list[float] = []
         """When each request of fresh reports was sent that still awaits its answer."""
         self._may_send = asyncio.Event()
@@ -110,14 +116,16 @@ class Forwarder(Generic[Key]):
 
     async def _drain(self) -> None:
         while backlog := self._backlog:
-            count = min(max(_FEW_REPORTS, len(backlog) // _BACKLOG_REQUESTS), _MOST_REPORTS, len(backlog))
+            wanted = max(_FEW_REPORTS, len(backlog) // _BACKLOG_REQUESTS)
+            count = min(wanted, self._batch.reports, len(backlog))
             await self._post([heapq.heappop(backlog) for _ in range(count)], is_backlog=True)
         self._is_draining = False
 
     async def _post(self, reports: Sequence[_Queued[Key]], *, is_backlog: bool) -> None:
         body, sent_s = b"".join([each.line for each in reports]), time.time()
         try:
-            receipt = await self._client.post(body, is_backlog=is_backlog)
+            with self._batch.trying(len(reports)) if is_backlog else contextlib.nullcontext():
+                receipt = await self._client.post(body, is_backlog=is_backlog)
         except Unreachable as error:
             self._on_stall(error)
             self._put_off(reports)

@@ -155,3 +155,25 @@ def test_reports_that_no_node_took_join_the_backlog_and_are_delivered():
         assert acknowledged == [1] and server.requests[-1] == ([b"shot"], "u=7")
 
     with_servers(1, test)
+
+
+def test_a_backlog_goes_in_requests_that_a_slow_link_can_carry(monkeypatch):
+    async def carry(server, request):
+        if len((await request.read()).split()) > 100:
+            await asyncio.sleep(DEADLINE_S)
+        return await answer(server, request)
+
+    async def test(urls, _):
+        acknowledged = []
+        async with (
+            Client(urls, "device", ClientOptions(give_up_s=0.5)) as gateway,
+            asyncio.TaskGroup() as tasks,
+        ):
+            queue = Forwarder(gateway, tasks, lambda keys, *_: acknowledged.extend(keys), print)
+            for number in range(600):
+                queue.put(b"%d\n" % number, number)
+        assert acknowledged == list(range(600))
+
+    answer = Server.answer
+    monkeypatch.setattr(Server, "answer", carry)
+    with_servers(1, test)
