@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 import zlib
 from pathlib import Path
@@ -16,6 +17,18 @@ from bench.promises.site import Site
 PROGRESS_S = 90.0
 """What has not happened in this long, with no fault in force, is taken never to."""
 _EPOCHS_FETCHED = 100
+
+
+def epochs_made(lines: list[dict], answered: set[int]) -> list[int]:
+    """Return every epoch up to the feed's last, but for the numbers that a new log has jumped over.
+
+    Cursors jump with them. An epoch within the jump was made if a look-up has named it.
+    """
+    epochs = set(range(1, 1 + max((line["epoch"] for line in lines), default=0)))
+    for before, line in itertools.pairwise(lines):
+        if int(line["cursor"]) > int(before["cursor"]) + 1:
+            epochs -= set(range(before["epoch"] + 1, line["epoch"])) - answered
+    return sorted(epochs)
 
 
 class Reader:
@@ -73,9 +86,11 @@ class Reader:
         """The scorer needs each frame's first epoch, and enough others to time the cold start."""
         lines = msgspec.json.Decoder().decode_lines((self._folder / f"feeds/{nodes[0]}.jsonl").read_bytes())
         firsts = {line["frame"]: line["solved_epoch"] for line in lines[::-1] if "solved_epoch" in line}
-        last = max((line["epoch"] for line in lines), default=0)
+        answers = (each.answer for each in record.read(self._folder, record.Lookup) if each.status == 200)
+        epochs = epochs_made(lines, {answer["epoch"] for answer in answers if "epoch" in answer})
+        some = epochs[:: 1 + len(epochs) // _EPOCHS_FETCHED]
         with (self._folder / "result/calibration.jsonl").open("wb") as file:
-            for epoch in sorted({*range(1, last, 1 + last // _EPOCHS_FETCHED), *firsts.values(), last}):
+            for epoch in sorted({*some, *firsts.values(), *epochs[-1:]}):
                 bodies = await asyncio.gather(
                     *(self.call(n, f"GET /v1/calibration?epoch={epoch}") for n in nodes)
                 )

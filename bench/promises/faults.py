@@ -81,6 +81,7 @@ class Machine:
 
     def __init__(self, site: Site, name: str, command: Sequence[str]) -> None:
         self._command = command
+        self._recovery = ["recover", "--settings", str(site.folder / "soundfix.toml"), "--from-archive", name]
         self._data = site.folder / site.settings[name]["dir"]
         self._old_copy = self._data.with_suffix(".old")
         self.filler = self._data.with_suffix(".filler")
@@ -145,6 +146,9 @@ class Machine:
     def kill_calibration(self) -> None:
         """The processes of the districts, the planner and the stitcher."""
         self._signal_children("roles.calibration.", signal.SIGKILL)
+
+    def recover(self) -> None:
+        subprocess.run([sys.executable, "-m", "soundfix", *self._recovery], check=True)
 
     def wipe(self) -> None:
         shutil.rmtree(self._data)
@@ -236,6 +240,8 @@ def script(kind: str, victims: list[str], site: Site) -> list[Step]:
         return [step for name in victims for step in (Step(0, name, do), Step(lasts_s, name, undo))]
     if kind in _DISK_ACTIONS:
         return _crash(victims, kind, 0, DOWN_S)
+    if kind == "new-log":
+        return [*_crash(site.names, "kill", 0, DOWN_S), Step(_DEAD_S, victims[0], "recover")]
     if kind == "stop":
         actions = ((0, "stop"), (DOWN_S - _DEAD_S, "kill"), (DOWN_S, "start"))
         return [Step(at_s, name, action) for name in victims for at_s, action in actions]

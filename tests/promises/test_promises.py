@@ -13,6 +13,7 @@ import pytest
 
 from bench.promises import keeping, safety
 from bench.promises.check import find_breaches
+from bench.promises.ending import epochs_made
 from bench.promises.local import record_locally, site_running
 from bench.promises.record import Edit, Edited, Record
 from bench.promises.recorder import Load
@@ -257,3 +258,8 @@ def test_a_report_that_is_lost_or_stored_twice_is_found(folder, tmp_path, copies
 def test_a_secret_in_a_log_is_found(tmp_path):
     (tmp_path / "n1.log").write_text("refused the token hunter2")
     assert list(safety.secrets_in([tmp_path / "n1.log"], ["hunter2"])) == ["n1.log holds a secret"]
+
+
+@pytest.mark.parametrize(("cursor", "epochs"), [(8, [1, 2, 3, 4, 5, 6, 7]), (9000, [1, 2, 3, 7])])
+def test_epochs_are_asked_for_unless_a_new_log_has_jumped_over_them(cursor, epochs):
+    assert epochs_made([{"cursor": "7", "epoch": 2}, {"cursor": str(cursor), "epoch": 7}], {3}) == epochs
