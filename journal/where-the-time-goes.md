@@ -57,3 +57,9 @@ The first guess was that the players stole those cores. With them kept away (a3d
 moves waiting work at once only to a core that is truly idle.
 
 One further run is void, because the host took 41 to 51% of every core. The nodes then refused 31% of the reports, with the answer that asks for them again.
+
+## A question for separate machines
+
+At 099057c2 the typical wait was still 520 ms, with a sixth of the nodes' cores idle. But the players used 80% of a core each, on eight cores that they
+shared with the clients, and all 32 cores are threads of 16. Is the wait the service's, or that machine's? Six machines of four cores, with the players and
+2,000 clients on three others, can tell.
