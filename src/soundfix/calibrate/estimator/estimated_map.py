@@ -13,8 +13,8 @@ from soundfix.calibrate.estimator.belief import Belief
 from soundfix.calibrate.estimator.detectors import Detectors
 from soundfix.calibrate.estimator.estimator import Estimator
 from soundfix.calibrate.estimator.options import EstimatorOptions
+from soundfix.calibrate.estimator.rearranging import refute_ties
 from soundfix.calibrate.estimator.reboots import reboots_of
-from soundfix.calibrate.estimator.runs import refute_ties
 from soundfix.calibrate.estimator.slips import Slips
 from soundfix.calibrate.estimator.solutions import solutions_of
 from soundfix.calibrate.estimator.survey import Survey

@@ -133,7 +133,7 @@ class Estimator:
                 break
             self.refresh(effort)
             patch, is_left = self._patch(centre_m), is_left & ~is_own
-            first_s, last_s = seeds["time_s"][is_own][[0, -1]].tolist()
+            first_s, last_s = np.sort(seeds["time_s"][is_own])[[0, -1]].tolist()
             if (sampled := self._sample(patch, (first_s, last_s), now_s, effort)) is not None:
                 has_learned |= self._take_lesson(patch, sampled, effort)
             elif self.crowds.may_be_beginning(patch.arrays, first_s, now_s):
@@ -145,7 +145,8 @@ class Estimator:
     def _neighbourhoods(self, seeds: Table, now_s: float) -> Iterator[tuple[Floats, Mask]]:
         """Yield the middle of each cluster of reporting arrays that holds a seed, and its seeds."""
         belief, options = self.belief, self.belief.options
-        first_s, last_s = seeds["time_s"][[0, -1]].tolist()
+        # A verdict on links dates the reports again, so those of one round may have left their order.
+        first_s, last_s = np.sort(seeds["time_s"])[[0, -1]].tolist()
         around = self.detections.between(first_s - options.search.latest_s, last_s + options.search.latest_s)
         if len(arrays := np.unique(around["array"])) < options.association.fewest_hearers:
             return

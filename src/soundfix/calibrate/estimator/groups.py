@@ -9,9 +9,10 @@ from soundfix.calibrate.estimator.bursts import Burst, of_distinct_spots
 from soundfix.calibrate.estimator.grid import Air
 from soundfix.calibrate.estimator.layouts import Layouts
 from soundfix.calibrate.estimator.links import misread_step
+from soundfix.calibrate.estimator.rearranging import Run, forget, set_unexplained_aside, take_run
 from soundfix.calibrate.estimator.reboots import reboots_of
 from soundfix.calibrate.estimator.rivals import rival_log_odds
-from soundfix.calibrate.estimator.runs import forget, likeliest_run, set_unexplained_aside, take_run
+from soundfix.calibrate.estimator.runs import likeliest_run
 from soundfix.calibrate.estimator.slow_links import sorted_links_s
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.tied.receipts import Receipts
@@ -56,35 +57,52 @@ class GroupFaults:
             burst
         ]
         sounds, reboots = burst.sounds_among(belief.sounds), reboots_of(self._receipts.runs)
-        is_explained = bool(sounds) and burst.share_of(sounds[0]) >= options.explained_share
-        # On an even grid, arrays that each stand one place along explain their first sounds too.
-        hearers = belief.placements[np.setdiff1d(belief.rows_at(burst.onsets["array"], burst.time_s), NO_ROW)]
-        is_young = 2 * (hearers["num_aimed"] < options.testing_sounds).sum() > len(hearers)
-        is_doubted = is_young or not is_explained or hearers["disputed_m"].any()
-        tied = np.intersect1d(burst.onsets["array"], belief.ties["array"])
-        if is_doubted or not np.isin(tied, belief.placements["array"]).all():
-            is_lost = not sounds or burst.share_of(sounds[0]) < options.whole_share
-            run = likeliest_run(
-                belief,
-                Layouts(belief, of_distinct_spots(bursts), arrays, reboots, air.speed_mps),
-                reboots,
-                is_lost,
-                effort,
-            )
-            belief.placements["disputed_m"][np.isin(belief.placements["array"], arrays)] = 0.0
-            if run and run.log_odds > 0:
-                return take_run(belief, run)
-            if run and run.log_likelihood > options.disputing_log_odds:
-                disputed = np.append(run.order.arrays[run.rows], hearers["array"])
-                belief.placements["disputed_m"][np.isin(belief.placements["array"], disputed)] = run.shift_m
-        first_s, has_links = bursts[0].time_s - options.burst_gap_s, self._receipts.runs["link_s"].any()
-        if (
-            not belief.true_clocks
-            and (is_doubted or has_links)
-            and self._sort_links(bursts, arrays, air, effort)
-        ):
+        share, first_s = burst.share_of(sounds[0]) if sounds else 0.0, bursts[0].time_s - options.burst_gap_s
+        misfits = np.setdiff1d(burst.onsets["array"], sounds[0].direct["array"] if sounds else [])
+        if (since_s := self._try_runs(bursts, misfits, arrays, air, effort)) < math.inf:
+            return since_s
+        may_be_links = share < options.whole_share or bool(self._receipts.runs["link_s"].any())
+        # On a radio with time slots each array has a delay of its own, which its lag takes up.
+        may_be_links &= not (belief.true_clocks or self._receipts.waits.sigma_s)
+        if may_be_links and self._sort_links(bursts, arrays, air, effort):
             return first_s
-        return first_s if not is_explained and set_unexplained_aside(belief, bursts, reboots) else math.inf
+        is_lost = share < options.explained_share
+        return first_s if is_lost and set_unexplained_aside(belief, bursts, reboots) else math.inf
+
+    def _try_runs(self, bursts: list[Burst], misfits: Ints, arrays: Ints, air: Air, effort: Effort) -> float:
+        """Take or dispute the likeliest run. The `misfits` heard the newest burst, and fit no sound."""
+        belief, options, burst = self._belief, self._belief.options.groups, bursts[-1]
+        hearers = belief.placements[np.setdiff1d(belief.rows_at(burst.onsets["array"], burst.time_s), NO_ROW)]
+        reboots, is_lost = (
+            reboots_of(self._receipts.runs),
+            len(misfits) > (1 - options.explained_share) * len(burst.onsets),
+        )
+        lately = reboots["array"][reboots["on_s"] > bursts[0].time_s - options.crew_gap_s]
+        are_shuffled = np.isin(misfits, lately).sum() >= max(options.shortest_run, len(misfits) / 2)
+
+        def likeliest(tried: list[Burst]) -> Run | None:
+            layouts = Layouts(belief, of_distinct_spots(tried), arrays, reboots, air.speed_mps)
+            return likeliest_run(belief, layouts, reboots, are_shuffled, effort)
+
+        has_unplaced = not np.isin(
+            np.intersect1d(misfits, belief.ties["array"]), belief.placements["array"]
+        ).all()
+        if not (is_lost or are_shuffled or has_unplaced or hearers["disputed_m"].any()):
+            # On an even grid, arrays that each stand one place along explain their first sounds too.
+            if 2 * (hearers["num_aimed"] < options.testing_sounds).sum() <= len(hearers):
+                return math.inf
+            if len(bursts) > 1 and not (
+                (run := likeliest([burst])) and run.log_likelihood > options.trying_log_odds
+            ):
+                return math.inf
+        run = likeliest(bursts)
+        belief.placements["disputed_m"][np.isin(belief.placements["array"], arrays)] = 0.0
+        if run and run.log_odds > 0:
+            return take_run(belief, run)
+        if run and run.log_likelihood > options.disputing_log_odds:
+            disputed = np.append(run.order.arrays[run.rows], hearers["array"])
+            belief.placements["disputed_m"][np.isin(belief.placements["array"], disputed)] = run.shift_m
+        return math.inf
 
     def _sort_links(self, bursts: list[Burst], arrays: Ints, air: Air, effort: Effort) -> bool:
         """Put each array behind the link that the bursts show. Return whether any has changed."""

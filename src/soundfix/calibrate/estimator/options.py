@@ -310,7 +310,7 @@ class GroupOptions:
     explained_share: float = 0.7
     """A burst with fewer direct reports of a believed sound calls for a trial."""
     whole_share: float = 0.85
-    """With fewer, arrays that have rebooted are tried at each other's spots in any order."""
+    """With fewer, some of its hearers may be behind a slower link."""
     cell_m: float = 60.0
     tried_cells: int = 400
     time_sigma_s: float = 0.08
@@ -333,6 +333,8 @@ class GroupOptions:
     """That a run goes on to either end of its order."""
     disputing_log_odds: float = 6.0
     """A run that the bursts favour by so much, but do not prove, widens its arrays' ellipses."""
+    trying_log_odds: float = -5.0
+    """An explained burst that says more than this against every run calls for no trial of them all."""
     row_log_odds: float = -0.05
     crew_log_odds: float = 1.0
     """That a run takes in one more row of a file, or one more array of a crew's round."""
