@@ -243,7 +243,7 @@ class RivalOptions:
     """These signs each favour a rival by this: a place outside the arrays, a reach of each of so many usual
     half ranges, and direct reports from less than that share of the arrays that broke a silence."""
     plain_share: float = 0.75
-    """Its reach is no such sign if this share of those arrays give it a direct report, and call it a shot."""
+    """Its reach is no such sign if this share of the arrays that report then hear it directly as a shot."""
     retrigger_shares: tuple[float, float] = (0.15, 0.8)
     """The share of reports that closely follow another: of a new sound, and of retriggers."""
 

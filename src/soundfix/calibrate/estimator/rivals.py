@@ -38,19 +38,14 @@ def is_no_bang(sound: Sound, window: Window, belief: Belief) -> bool:
         sound.half_range_m > each * belief.learned.half_range_m for each in options.loud_half_ranges
     )
     # Guns differ. One among the arrays is heard level, on time and as a shot by nearly all, unlike thunder.
-    heard = burst.onsets if burst else rows[:0]
-    is_plain = min(share, np.sum(heard["kind"] == GUNSHOT_KIND) / max(len(heard), 1)) >= options.plain_share
-    if (
-        burst
-        and is_plain
-        and not is_outside
-        and (heard["elevation_rad"] > options.elevation_sigma_rad).mean() < 1 / 4
-    ):
+    heard = rows[np.isin(rows["id"], sound.direct["id"])]
+    is_plain = np.sum(heard["kind"] == GUNSHOT_KIND) >= options.plain_share * len(np.unique(rows["array"]))
+    if is_plain and not is_outside and np.mean(heard["elevation_rad"] > options.elevation_sigma_rad) < 1 / 4:
         loudness *= abs(sound.time_s - belief.learned.thunder_s) < options.storm_s
     signs = int(is_outside) + loudness + int(share < options.least_share)
     # The direct reports were chosen partly for their labels, so the other hearers' count too.
     others = burst.onsets[~np.isin(burst.onsets["array"], sound.direct["array"])] if burst else rows[:0]
-    reports = joined(rows[np.isin(rows["id"], sound.direct["id"])], others[: len(others) * (signs > 0)])
+    reports = joined(heard, others[: len(others) * (signs > 0)])
     is_rival = rival_log_odds(sound.kind, sound.time_s, reports, belief) + options.sign_log_odds * signs > 0
     if is_rival and loudness:
         belief.learned.thunder_s = sound.time_s
