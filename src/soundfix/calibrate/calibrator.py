@@ -20,7 +20,7 @@ from soundfix.calibrate.clocks.receipts.boot_habits import BootHabits
 from soundfix.calibrate.clocks.receipts.coarse import CoarseTimes
 from soundfix.calibrate.clocks.receipts.unpadded import UnpaddedTimes
 from soundfix.calibrate.clocks.site_time.timekeeper import Timekeeper
-from soundfix.calibrate.epochs.publish import Publisher
+from soundfix.calibrate.epochs.publish import Publisher, without_draft
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.mapping.initializer import Initializer
 from soundfix.calibrate.mapping.reassociate import Reassociator, unsettled_frames
@@ -104,7 +104,11 @@ class Calibrator:
         workers: Workers | None = None,
         stages: StageOptions = STAGES,
     ) -> None:
-        working_map, evidence, workers = WorkingMap.resume(previous), SoundReservoir(), workers or InProcess()
+        working_map, evidence, workers = (
+            WorkingMap.resume(without_draft(previous)),
+            SoundReservoir(),
+            workers or InProcess(),
+        )
         intake = self._intake = Intake(working_map)
         self._evidence = evidence
         self._working_map, self._coarse, self._unpadded = working_map, CoarseTimes(), UnpaddedTimes()
@@ -129,7 +133,7 @@ class Calibrator:
         self._publisher = Publisher(working_map, intake, roster, previous, options)
         self._listen_s = self._due_s = -math.inf
         self._is_left_handed = options.left_handed
-        self._previous: Calibration | None = previous
+        self._previous: Calibration | None = without_draft(previous)
 
     def observe(self, reports: Table) -> Table:
         """Take `REPORT` rows, without repeats and in order of id. Return them as far as they can be used.
@@ -200,6 +204,7 @@ class Calibrator:
         for frame, frame_state in enumerate(self._working_map.frame_states):
             if frame_state.published:
                 self._working_map.note_published(frame, replace(frame_state.published, name=""))
+        self._publisher.forget_draft()
         self._publisher.geometry_changed()
 
     def run(self, now_s: float) -> Round:
@@ -237,6 +242,8 @@ class Calibrator:
         hidden = self._checker.in_doubt() | self._merger.on_probation(now_s)
         unfit, doubts_m = self.name_unfit(), self._checker.doubts_m()
         calibration = self._publisher.publish(now_s, hidden, self._reboots.withheld(), doubts_m)
+        if draft := self._initializer.take_draft():
+            calibration = self._publisher.publish_draft(draft, now_s) or calibration
         refusals = Counter(map(Refusal, filter(None, self._working_map.arrays["refusal"].tolist())))
         return Round(
             calibration, effort.spent_s, self._schedule(now_s, effort), tuple(steps), unfit, refusals

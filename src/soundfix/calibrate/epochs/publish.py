@@ -58,6 +58,20 @@ _STATE_FIELDS = ["state", "reason", "second_name"]
 _HANDLING_FIELDS = ["handling", "unproven"]
 _FLOOR_TURN_RAD = 0.05  # a heading's sigma matters little below a report's own error
 _LOOK_AHEAD_S = 2 * _ROUTINE_GAP_S
+_DRAFT_S = 300.0  # Nothing checks a draft, and a map is begun within half of this time.
+
+
+def is_draft(calibration: Calibration) -> bool:
+    """Return whether a map from sounds rests on none yet. See `mapping.founding`."""
+    placements = calibration.placements
+    return bool(
+        len(placements) and placements["provisional"].all() and not placements["num_observations"].any()
+    )
+
+
+def without_draft(previous: Calibration) -> Calibration:
+    """Return what a restart carries on from. Of a draft, that is only which names have been used."""
+    return Calibration(last_numbers=last_numbers(previous)) if is_draft(previous) else previous
 
 
 class Publisher:
@@ -72,26 +86,52 @@ class Publisher:
         options: CalibratorOptions,
     ) -> None:
         self._working_map, self._intake, self._last = working_map, intake, previous
+        self._roster, self._options, self._ties = roster, options, tuple[Tie, ...]()
+        self._draft_until_s = _DRAFT_S + previous.regions["air_time_s"].max() if is_draft(previous) else None
+        """If a draft is in force: when it is withdrawn, unless a map is under way."""
         last_frame = max(last_numbers(previous)[FRAME_LETTER], options.frame_floor)
         self._tying = Tying(
             working_map,
             roster,
-            previous.frames,
+            without_draft(previous).frames,
             options.thermometer_error_c,
             last_frame,
             left_handed=options.left_handed,
         )
         self._straying = Straying(previous)
         # The published rows, with their ids.
-        self._placements, self._clocks = recast(previous.placements, PLACED), recast(previous.clocks, TRACKED)
-        self._placements["id"], self._clocks["id"] = working_map.placements["id"], working_map.clocks["id"]
+        own = without_draft(previous)
+        self._placements, self._clocks = recast(own.placements, PLACED), recast(own.clocks, TRACKED)
+        for own_rows, rows in (
+            (self._placements, working_map.placements),
+            (self._clocks, working_map.clocks),
+        ):
+            own_rows["id"] = rows["id"][: len(own_rows)]
         self._published_s, self._checked_s, self._published_id = -np.inf, -np.inf, -1
         self._air = working_map.regions.copy()
         """The working map's own regions, as they were when last published."""
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
         self._tying.set_ties(ties)
-        self._checked_s = -np.inf
+        self._ties, self._checked_s = tuple(ties), -np.inf
+
+    def publish_draft(self, draft: WorkingMap, now_s: float) -> Calibration | None:
+        """Return the calibration of a draft, which is in force until the working map shows something."""
+        if self._draft_until_s is not None:
+            draft.note_published(draft.frames()[0], self._last.frames[0])
+        blank = Calibration(last_numbers=last_numbers(self._last))
+        drafter = Publisher(draft, self._intake, self._roster, blank, self._options)
+        drafter.set_ties(self._ties)
+        if not (calibration := drafter.publish(now_s, np.zeros(len(draft.placements), bool))):
+            return None
+        self._tying.last_number = calibration.last_numbers[FRAME_LETTER]
+        self._working_map.last_region = draft.last_region
+        self._last, self._draft_until_s = self._straying.noted(calibration), now_s + _DRAFT_S
+        return self._last
+
+    def forget_draft(self) -> None:
+        """Take note that another map is in force."""
+        self._draft_until_s = None
 
     def geometry_changed(self) -> None:
         """Have the next round look at every row."""
@@ -110,9 +150,16 @@ class Publisher:
         renaming = any(frame_state.seamed and frame_state.published is None for frame_state in frame_states)
         if renaming or not (shown.any() or len(self._last.placements)):
             return None
+        if was_draft := self._draft_until_s is not None:
+            if shown.any():
+                largest = int(np.bincount(working_map.frame_of_placements()[shown]).argmax())
+                working_map.note_published(largest, self._last.frames[0])
+            elif frame_states or now_s < self._draft_until_s:
+                return None
+            self.forget_draft()
         timed = shown[working_map.clocks["placement"]] & np.logical_not(hidden_clocks)
         arrays = self._arrays(shown, timed, now_s)
-        urgent = self._states_changed(arrays, timed) or self._handling_changed(shown)
+        urgent = was_draft or self._states_changed(arrays, timed) or self._handling_changed(shown)
         doubts_m = np.broadcast_to(doubts_m, len(shown))[shown]
         shared_m2 = np.trace(self._placements["shared_covariance_m2"], axis1=1, axis2=2) / 2
         urgent |= len(shared_m2) == len(doubts_m) and bool((doubts_m**2 > _RATIO * shared_m2).any())

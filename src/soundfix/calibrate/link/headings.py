@@ -17,8 +17,8 @@ from scipy.spatial.transform import Rotation
 from soundfix.calibrate.link.first_clocks import guess_clocks
 from soundfix.calibrate.link.frame import LINKED
 from soundfix.calibrate.link.streams import Picks, make_streams
-from soundfix.model.arrays import Floats, Ints, Table
-from soundfix.model.calibration import are_mirrored, has_heading
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import NO_ROW, are_mirrored, has_heading
 from soundfix.model.jit import compiled
 from soundfix.model.tables import find_rows, recast
 
@@ -50,7 +50,11 @@ _FRUITFUL_SHARE, _LEAST_SHARE = 0.7, 0.4
 _HEADING_SIGMAS_RAD = math.radians(3.0), math.radians(12.0)  # at a great lead, and in addition at none
 _TILT_SIGMA_RAD = math.radians(4.0)
 _OFFSET_BLURS = 0.45  # A clock's share of the blur.
+PLACES_OFFSET_S = _OFFSET_BLURS * _LEAST_BLUR_S
+"""The part of a voted clock's sigma that stands for the errors of the places."""
 _DRIFT_SIGMA = 2e-5
+_SURE_NATS = 8.0
+_NONE = np.zeros(0, LINKED)
 
 
 class _Vote(NamedTuple):
@@ -59,25 +63,33 @@ class _Vote(NamedTuple):
     num_decided: int
     plain: Floats
     mirrored: Floats
+    useful_shares: Floats
     origins_s: Floats
     blur_s: float
 
 
 def orient_arrays(
-    reports: Table, places: Table, clocks: Table, speed_mps: float, leads_s: Floats | None = None
+    reports: Table,
+    places: Table,
+    clocks: Table,
+    speed_mps: float,
+    leads_s: Floats | None = None,
+    sure: Table = _NONE,
 ) -> Table:
     """Return a `LINKED` row for each array that gets a heading, or none if the sounds refute the places.
 
     `places` has `PLACEMENT` rows, whose headings are priors. `clocks` has any `CLOCK` rows that are known.
-    Both are by rising `array`. The other arguments are as for `link_arrays`.
+    `sure` has `LINKED` rows of an earlier vote, whose arrays keep their headings unless they have rebooted.
+    All three are by rising `array`. The other arguments are as for `link_arrays`.
     """
     streams, picks = make_streams(reports.compress(np.isin(reports["array"], places["array"])), map, leads_s)
     if len(streams) <= NEIGHBOURS:
         return np.zeros(0, LINKED)
     places = places[find_rows(places["array"], streams["array"])]
-    best = _best_vote(
-        streams, picks, places["position_m"] / speed_mps, *guess_clocks(streams, reports, clocks)
-    )
+    earlier = find_rows(sure["array"], streams["array"])
+    voters = (earlier == NO_ROW) | (np.append(sure["boot"], NO_ROW)[earlier] != streams["boot"])
+    places_s, guesses = places["position_m"] / speed_mps, guess_clocks(streams, reports, clocks)
+    best = _best_vote(streams, picks, voters, places_s, *guesses)
     if best.num_decided < _LEAST_SHARE * len(streams):
         return np.zeros(0, LINKED)
     headings_rad, leads = _peaks(best.plain + _priors(places, streams), best.mirrored)
@@ -87,22 +99,35 @@ def orient_arrays(
         best.origins_s,
         best.origins_s - np.median(best.origins_s),
     )
-    rows["heading_sigma_rad"] = _HEADING_SIGMAS_RAD[0] + _HEADING_SIGMAS_RAD[1] / np.sqrt(1 + leads)
+    rows["heading_sigma_rad"] = _heading_sigmas_rad(leads)
     rows["tilt_sigma_rad"], rows["links"] = _TILT_SIGMA_RAD, NEIGHBOURS
     rows["offset_sigma_s"], rows["drift_sigma"] = _OFFSET_BLURS * best.blur_s, _DRIFT_SIGMA
-    return rows[leads > _LEAST_LEAD_NATS]
+    rows["useful_share"] = best.useful_shares * np.diff(picks.starts) / streams["num_reports"]
+    for name in ("frame_from_array", "heading_sigma_rad", "useful_share"):
+        rows[name][~voters] = sure[name][earlier[~voters]]
+    return rows.compress(~voters | (leads > _LEAST_LEAD_NATS))
+
+
+def are_sure(voted: Table) -> Mask:
+    """Return the `LINKED` rows of a vote whose headings need no other."""
+    return np.asarray(voted["heading_sigma_rad"] < _heading_sigmas_rad(np.array(_SURE_NATS)))
+
+
+def _heading_sigmas_rad(leads: Floats) -> Floats:
+    return np.asarray(_HEADING_SIGMAS_RAD[0] + _HEADING_SIGMAS_RAD[1] / np.sqrt(1 + leads))
 
 
 def _best_vote(
-    streams: Table, picks: Picks, places_s: Floats, guesses: list[Floats], sigma_s: float
+    streams: Table, picks: Picks, voters: Mask, places_s: Floats, guesses: list[Floats], sigma_s: float
 ) -> _Vote:
     """Try guesses at the streams' origins, which receipts give with this error, until one is fruitful."""
     tried, rows = [], picks.rows.copy()
     for lags_s, origins_s in itertools.product(_LAGS_S, guesses):
         rows["time_s"] = picks.rows["time_s"] + (streams["origin_array_time_s"] - origins_s)[picks.run]
         blur_s = math.hypot(_LEAST_BLUR_S, sigma_s, sigma_s, lags_s)
-        votes = _votes(Picks(rows, picks.starts), places_s, blur_s)
-        tried.append(_Vote(int(np.sum(_peaks(*votes)[1] > _LEAST_LEAD_NATS)), *votes, origins_s, blur_s))
+        votes = _votes(Picks(rows, picks.starts), voters, places_s, blur_s)
+        num_decided = int(np.sum(~voters | (_peaks(*votes[:2])[1] > _LEAST_LEAD_NATS)))
+        tried.append(_Vote(num_decided, *votes, origins_s, blur_s))
         if tried[-1].num_decided >= _FRUITFUL_SHARE * len(streams):
             break
     return max(tried, key=lambda vote: vote.num_decided)
@@ -117,15 +142,15 @@ def _priors(places: Table, streams: Table) -> Floats:
     return np.asarray(np.log1p(odds * np.exp((np.cos(apart_rad) - 1) / sigmas_rad**2)))
 
 
-def _votes(picks: Picks, places_s: Floats, blur_s: float) -> tuple[Floats, Floats]:
+def _votes(picks: Picks, voters: Mask, places_s: Floats, blur_s: float) -> tuple[Floats, Floats, Floats]:
     """Return (streams, `_NUM_BEARINGS`) log odds of each heading, and the same with the bearings mirrored.
 
-    Places are in seconds of sound.
+    Also return the share of each stream's picks that seem to be of sounds. Places are in seconds of sound.
     """
     places_s, rows, starts = np.ascontiguousarray(places_s[:, :2]), picks.rows, picks.starts
     apart_s, neighbours = KDTree(places_s).query(places_s, range(2, NEIGHBOURS + 2))
     time_s, kind = rows["time_s"].copy(), rows["kind"].astype(np.int64)
-    voting = np.flatnonzero(np.arange(len(rows)) >= starts[picks.run + 1] - MOST_PICKS)
+    voting = np.flatnonzero(voters[picks.run] & (np.arange(len(rows)) >= starts[picks.run + 1] - MOST_PICKS))
     rates_hz = np.diff(starts) / (time_s[starts[1:] - 1] - time_s[starts[:-1]] + 1.0)
     peaks = np.log(_HEARD_SHARE / (math.sqrt(math.tau) * blur_s * rates_hz) + 1 - _HEARD_SHARE)
     run, reach_s = picks.run[voting], apart_s[:, -1].copy()
@@ -136,8 +161,11 @@ def _votes(picks: Picks, places_s: Floats, blur_s: float) -> tuple[Floats, Float
     spread = np.fft.rfft(spread / spread.sum(axis=1, keepdims=True))
     gains = np.log1p(np.fft.irfft(np.fft.rfft(odds / floors) * [spread.conj(), spread]).clip(0))
     gains *= (rows["weight"] * rows["lone"])[voting, None]
-    plain, mirrored = np.add.reduceat(gains, np.searchsorted(run, np.arange(len(picks))), axis=1)
-    return plain, mirrored
+    votes = np.zeros((2, len(picks), _NUM_BEARINGS))
+    if voters.any():
+        votes[:, voters] = np.add.reduceat(gains, np.searchsorted(run, np.flatnonzero(voters)), axis=1)
+    useful = (rows["weight"] * rows["lone"])[voting] * (1 - _STRAY_ODDS / (_STRAY_ODDS + odds.mean(axis=1)))
+    return votes[0], votes[1], np.bincount(run, useful, len(picks)) / np.diff(starts).clip(max=MOST_PICKS)
 
 
 @compiled

@@ -14,7 +14,8 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.site_time.site_clock import anchor
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays, share_too_quiet
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
-from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay, rough_air
+from soundfix.calibrate.mapping.founding import draft_map, enter, found_frame
+from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.mapping.refine import Step
 from soundfix.calibrate.mapping.scale import assumed_speed
@@ -26,7 +27,7 @@ from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.rehanging import note_handling, rehang
 from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
-from soundfix.calibrate.state.working_map import PLACED, TRACKED, FrameState, WorkingMap
+from soundfix.calibrate.state.working_map import PLACED, WorkingMap
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason
@@ -87,10 +88,17 @@ class Initializer:
         self._probed_s = self._next_probe_s = 0.0
         """How long they had waited when the quiet ones were last tried, and will have at the next try."""
         self.tied_start = TiedStart(working_map, intake)
+        self._draft: WorkingMap | None = None
+
+    def take_draft(self) -> WorkingMap | None:
+        """Return the draft that has been made since the last call, if any. See `founding`."""
+        draft, self._draft = self._draft, None
+        return draft
 
     def register(self, now_s: float, effort: Effort) -> list[Step]:
         """Start from the known places if a vote is due, and otherwise link."""
-        return self.start_from_places(now_s, effort) or self.link(now_s, effort)
+        steps = self.start_from_places(now_s, effort)
+        return steps if steps or self.tied_start.is_drafting else self.link(now_s, effort)
 
     def start_from_places(self, now_s: float, effort: Effort) -> list[Step]:
         """Take in the arrays that a vote gives headings, at their known places."""
@@ -98,11 +106,15 @@ class Initializer:
             return []
         speed_mps, scale_sigma = self._speed(now_s)
         rows, first_id = self.tied_start.vote(speed_mps, now_s, effort)
+        if len(rows) and self.tied_start.is_drafting:
+            given = first_id, now_s, self._working_map, self._intake, self._options
+            self._draft = draft_map(rows, (speed_mps, scale_sigma), *given)
+            return []
         new, shared = rows[self._working_map.arrays["placement"][rows["array"]] == NO_ROW], self._shared(rows)
         if not len(new):
             return []
         if shared.sum() < OVERLAP_ARRAYS:
-            self._found(new, (speed_mps, scale_sigma), first_id, now_s)
+            found_frame(new, (speed_mps, scale_sigma), first_id, now_s, self._working_map, self._intake)
         elif new_from_old := overlay(rows[shared], self._known(rows[shared])):
             self._lay_over(rows, shared, new_from_old, first_id)
         new = new[self._working_map.arrays["placement"][new["array"]] != NO_ROW]
@@ -158,7 +170,7 @@ class Initializer:
                     continue
                 self._end_refuted(rows[shared], reports, speed_mps, effort)
             if len(rows := rows[arrays["placement"][rows["array"]] == NO_ROW]) >= least:
-                self._found(rows, (speed_mps, scale_sigma), first_id, now_s)
+                found_frame(rows, (speed_mps, scale_sigma), first_id, now_s, self._working_map, self._intake)
                 steps.append(("link", rows["array"].astype(np.int64), rows["position_m"]))
         self._working_map.confine_clocks()
         return steps
@@ -209,16 +221,6 @@ class Initializer:
                 return working_map.speed_mps(frame), sigma
         return assumed_speed(self._options)
 
-    def _found(self, linked: Table, assumed: tuple[float, float], first_id: int, now_s: float) -> None:
-        speed_mps, scale_sigma = assumed
-        frame_state = FrameState(
-            scale_sigma, None, now_s, assumed, NEW_FRAME_PASSES, window_id=first_id, rough=True
-        )
-        placements = recast(linked, PLACED)
-        placements["region"] = self._working_map.add_frame(frame_state, rough_air(speed_mps, now_s))
-        self._enter(placements, linked, fresh=True)
-        anchor(linked["array"], first_id, self._working_map, self._intake)
-
     def _shared(self, linked: Table) -> Mask:
         """Return the linked arrays that stand in the known frame which has most of them."""
         frames = self._working_map.frame_of_arrays()[linked["array"]]
@@ -262,22 +264,15 @@ class Initializer:
         for each in faced[rebooted[shared]]:
             sigmas_rad = each["heading_sigma_rad"], each["tilt_sigma_rad"]
             rehang(int(each["array"]), each["frame_from_array"], sigmas_rad, working_map, self._intake)
-        self._enter(placements[:0], linked[rebooted], fresh=False)
+        enter(placements[:0], linked[rebooted], working_map, fresh=False)
         if anchored and new.any():
             nearest = KDTree(known["position_m"]).query(placements["position_m"][new])[1]
             placements["region"][new] = known["region"][nearest]
-            self._enter(placements[new], linked[new], fresh=True)
+            enter(placements[new], linked[new], working_map, fresh=True)
             working_map.call_for_passes(frame, NEW_FRAME_PASSES)
             working_map.open_window(frame, first_id)
         if not anchored:
             anchor(linked["array"][rebooted], first_id, working_map, self._intake)
-
-    def _enter(self, placements: Table, linked: Table, fresh: bool) -> None:
-        placements["from_s"], placements["until_s"] = -np.inf, np.inf
-        self._working_map.place(placements)
-        clocks = recast(linked, TRACKED)
-        clocks["from_array_time_s"], clocks["fresh"] = -np.inf, fresh
-        self._working_map.start_clocks(clocks)
 
     def _map_jobs(self, work: Callable[[Any], Any], jobs: list[Any]) -> Iterable[Any]:
         self._workers.host(jobs)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.calibrate.link import LINKED
-from soundfix.calibrate.link.headings import MOST_PICKS, NEIGHBOURS, orient_arrays
+from soundfix.calibrate.link.headings import MOST_PICKS, NEIGHBOURS, are_sure, orient_arrays
 from soundfix.calibrate.link.streams import MIN_REPORTS
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
@@ -18,8 +18,13 @@ from soundfix.model.tables import find_rows
 # The first vote is held at so many reports from the median array, and another after each such share more.
 _FIRST_REPORTS = 12
 _PATIENCE = 0.35
-# A large site's busy tracts would be islands that no sound joins, and a frame must be one body. So its first
-# vote waits until nine arrays in ten have the first of these, or until half have the second.
+# A large site's busy tracts would be islands that no sound joins, and a frame must be one body. Arrays also
+# cost far more to add than to start with. So its votes give only drafts until this share gets a heading.
+_READY_SHARE = 0.93
+_DRAFT_PATIENCE = 0.6
+_LONGEST_DRAFT_S = 150.0
+# A site that has been waiting for so long is slow, and gets no draft. Its vote waits until nine arrays in ten
+# have the first of these, or until half have the second.
 _LARGE_FIRST_REPORTS = 10, 60
 _LEAST_WANTING_SHARE = 0.1  # Each vote costs the map two passes, so fewer arrays are left to resection.
 _SPAN_S = 600.0  # The vote knows of no drift, and two clocks part by some tens of milliseconds in this time.
@@ -43,15 +48,23 @@ class TiedStart:
         """By array: its number of reports at the last vote."""
         self._entered = np.zeros(0, np.int64)
         """The arrays that a vote has placed. One that sounds then dropped is not at its tie."""
+        self._drafted = np.zeros(0, LINKED)
+        """The last vote's rows, if they are only for a draft."""
+
+    @property
+    def is_drafting(self) -> bool:
+        """Whether the last vote was only for a draft, so that another is to come."""
+        return bool(len(self._drafted) and len(self.known.places))
 
     @property
     def is_gathering(self) -> bool:
-        """Whether the first vote has yet to be held."""
-        return len(self.known.places) > NEIGHBOURS and not len(self._tried_at)
+        """Whether the vote that begins the map has yet to be held."""
+        return len(self.known.places) > NEIGHBOURS and (self.is_drafting or not len(self._tried_at))
 
     def forget(self) -> None:
         """Begin again, as if no vote had been held."""
         self._tried_at = self._entered = self._entered[:0]
+        self._drafted = self._drafted[:0]
 
     def vote(self, speed_mps: float, now_s: float, effort: Effort) -> tuple[Table, int]:
         """Return `LINKED` rows and the first report that they rest on, if a vote is due.
@@ -59,14 +72,25 @@ class TiedStart:
         The rows are of arrays that have never had a place, and of those that have a clock.
         """
         arrays, intake = self._working_map.arrays, self._intake
-        if not self._is_due(wanting := self._wanting()):
+        if not len(wanting := self._wanting()):
+            return np.zeros(0, LINKED), 0
+        first_id = max(intake.first_id_after(now_s - _SPAN_S), int(arrays["since_id"][wanting].min()))
+        is_first = is_large(self._working_map) and not self._working_map.frames()
+        may_draft = is_first and now_s - intake.since(first_id)["received_s"][:1].sum() < _LONGEST_DRAFT_S
+        if not self._is_due(wanting, is_first, may_draft):
             return np.zeros(0, LINKED), 0
         self._tried_at = arrays["num_reports"].copy()
-        first_id = max(intake.first_id_after(now_s - _SPAN_S), int(arrays["since_id"][wanting].min()))
         reports = intake.of_present_runs(np.ones(len(arrays), bool), first_id)
-        effort.spend(Task.HEADING_REPORT, np.bincount(reports["array"]).clip(max=MOST_PICKS).sum())
-        rows = orient_arrays(reports, *self.known, speed_mps, intake.leads.leads_s(intake.leads.live))
-        if (is_new := np.isin(rows["array"], wanting)).sum() <= NEIGHBOURS:
+        sure = are_sure(earlier := self._drafted)
+        voting = np.delete(np.bincount(reports["array"], minlength=len(arrays)), earlier["array"][sure])
+        effort.spend(Task.HEADING_REPORT, voting.clip(max=MOST_PICKS).sum())
+        rows = orient_arrays(
+            reports, *self.known, speed_mps, intake.leads.leads_s(intake.leads.live), earlier[sure]
+        )
+        is_new = np.isin(rows["array"], wanting)
+        is_ready = is_new.sum() >= _READY_SHARE * np.count_nonzero(arrays["num_reports"][wanting])
+        self._drafted = rows if may_draft and not is_ready else rows[:0]
+        if is_new.sum() <= NEIGHBOURS:
             return rows[:0], 0
         return rows[is_new | (arrays["clock"][rows["array"]] != NO_ROW)], first_id
 
@@ -82,7 +106,7 @@ class TiedStart:
         known = self.known.places["array"][self.known.places["array"] < len(self._working_map.arrays)]
         return np.setdiff1d(known, np.append(self._working_map.placements["array"], self._entered))
 
-    def _is_due(self, wanting: Ints) -> bool:
+    def _is_due(self, wanting: Ints, is_first: bool, may_draft: bool) -> bool:
         arrays = self._working_map.arrays
         tried_at = np.pad(self._tried_at, (0, len(arrays) - len(self._tried_at)))
         sent, tried = (
@@ -92,10 +116,9 @@ class TiedStart:
             NEIGHBOURS, _LEAST_WANTING_SHARE * len(self.known.places)
         ):
             return False
-        if (
-            is_large(self._working_map)
-            and not self._working_map.frames()
-            and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all()
-        ):
+        if is_first and not may_draft and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all():
             return False
-        return bool(np.median(sent) >= max(_FIRST_REPORTS, (1 + _PATIENCE) * np.median(tried)))
+        patience = _DRAFT_PATIENCE * may_draft if self.is_drafting else _PATIENCE
+        # A draft is for locating, so it goes by the busy ground, which has most of the sounds.
+        usual = np.mean if may_draft else np.median
+        return bool(usual(sent) >= max(_FIRST_REPORTS, (1 + patience) * usual(tried)))
