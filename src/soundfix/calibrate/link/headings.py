@@ -3,7 +3,9 @@
 A report says when a sound passed one array. For each spot round that array, the places say when a sound from
 there must have passed the neighbours. Where they did report then, the report's own bearing votes for a
 heading. No neighbour's heading is needed, so the work is linear in the arrays, and none waits for another.
-Places that are wrong give no heading a lead, and their arrays are left out.
+Where reports come so fast that times alone often agree by chance, the undecided vote again, and the bearings
+of neighbours that have headings must then agree too. Places that are wrong give no heading a lead, and their
+arrays are left out.
 """
 
 import itertools
@@ -54,6 +56,13 @@ PLACES_OFFSET_S = _OFFSET_BLURS * _LEAST_BLUR_S
 """The part of a voted clock's sigma that stands for the errors of the places."""
 _DRIFT_SIGMA = 2e-5
 _SURE_NATS = 8.0
+# Arrays with this lead guide the others. They vote again up to so often, with so many new guides each.
+_GUIDING_NATS, _GUIDED_VOTES, _FRESH_GUIDES = 3.0, 3, 0.15
+# A guide's bearing meets a spot's with this concentration, which allows for the few ranges of the spots.
+_AIM = math.radians(15.0) ** -2
+_AIMED_NATS = math.log(math.tau * _AIM) / 2
+_LEAST_WAY_S = 1e-6
+_USEFUL_SHARE = 0.6  # of a stream's lone reports, as a first pass finds on most ground
 _NONE = np.zeros(0, LINKED)
 
 
@@ -63,8 +72,9 @@ class _Vote(NamedTuple):
     num_decided: int
     plain: Floats
     mirrored: Floats
-    useful_shares: Floats
     origins_s: Floats
+    picks: Picks
+    """Their times are from those origins."""
     blur_s: float
 
 
@@ -87,12 +97,25 @@ def orient_arrays(
         return np.zeros(0, LINKED)
     places = places[find_rows(places["array"], streams["array"])]
     earlier = find_rows(sure["array"], streams["array"])
-    voters = (earlier == NO_ROW) | (np.append(sure["boot"], NO_ROW)[earlier] != streams["boot"])
+    is_kept = (earlier != NO_ROW) & (np.append(sure["boot"], NO_ROW)[earlier] == streams["boot"])
+    known_rad = np.full(len(streams), np.nan)
+    known_rad[is_kept] = _headings_rad(sure[earlier[is_kept]], streams[is_kept])
     places_s, guesses = places["position_m"] / speed_mps, guess_clocks(streams, reports, clocks)
-    best = _best_vote(streams, picks, voters, places_s, *guesses)
+    best = _best_vote(streams, picks, known_rad, places_s, *guesses)
     if best.num_decided < _LEAST_SHARE * len(streams):
         return np.zeros(0, LINKED)
-    headings_rad, leads = _peaks(best.plain + _priors(places, streams), best.mirrored)
+    headings_rad, leads = _peaks(best.plain + (priors := _priors(places, streams)), best.mirrored)
+    headings_rad[is_kept], leads[is_kept] = known_rad[is_kept], _SURE_NATS
+    has_guided = is_kept
+    for _ in range(_GUIDED_VOTES):
+        guides, voters = leads > _GUIDING_NATS, leads < _GUIDING_NATS
+        if np.sum(guides & ~has_guided) <= _FRESH_GUIDES * voters.sum():
+            break
+        votes = _votes(best.picks, voters, np.where(guides, headings_rad, np.nan), places_s, best.blur_s)
+        has_guided, (headings_rad[voters], leads[voters]) = (
+            guides,
+            _peaks((votes[0] + priors)[voters], votes[1][voters]),
+        )
     rows, turns = recast(places, LINKED), Rotation.from_rotvec(np.outer(headings_rad, [0, 0, 1]))
     rows["frame_from_array"], rows["boot"] = turns.as_matrix() @ streams["level_from_array"], streams["boot"]
     rows["reference_array_time_s"], rows["offset_s"] = (
@@ -102,15 +125,14 @@ def orient_arrays(
     rows["heading_sigma_rad"] = _heading_sigmas_rad(leads)
     rows["tilt_sigma_rad"], rows["links"] = _TILT_SIGMA_RAD, NEIGHBOURS
     rows["offset_sigma_s"], rows["drift_sigma"] = _OFFSET_BLURS * best.blur_s, _DRIFT_SIGMA
-    rows["useful_share"] = best.useful_shares * np.diff(picks.starts) / streams["num_reports"]
-    for name in ("frame_from_array", "heading_sigma_rad", "useful_share"):
-        rows[name][~voters] = sure[name][earlier[~voters]]
-    return rows.compress(~voters | (leads > _LEAST_LEAD_NATS))
+    lone = np.bincount(picks.run, picks.rows["weight"] * picks.rows["lone"])
+    rows["useful_share"] = _USEFUL_SHARE * lone / streams["num_reports"]
+    return rows.compress(leads > _LEAST_LEAD_NATS)
 
 
 def are_sure(voted: Table) -> Mask:
     """Return the `LINKED` rows of a vote whose headings need no other."""
-    return np.asarray(voted["heading_sigma_rad"] < _heading_sigmas_rad(np.array(_SURE_NATS)))
+    return np.asarray(voted["heading_sigma_rad"] <= _heading_sigmas_rad(np.array(_SURE_NATS)))
 
 
 def _heading_sigmas_rad(leads: Floats) -> Floats:
@@ -118,34 +140,42 @@ def _heading_sigmas_rad(leads: Floats) -> Floats:
 
 
 def _best_vote(
-    streams: Table, picks: Picks, voters: Mask, places_s: Floats, guesses: list[Floats], sigma_s: float
+    streams: Table, picks: Picks, known_rad: Floats, places_s: Floats, guesses: list[Floats], sigma_s: float
 ) -> _Vote:
     """Try guesses at the streams' origins, which receipts give with this error, until one is fruitful."""
-    tried, rows = [], picks.rows.copy()
+    tried = []
     for lags_s, origins_s in itertools.product(_LAGS_S, guesses):
-        rows["time_s"] = picks.rows["time_s"] + (streams["origin_array_time_s"] - origins_s)[picks.run]
+        timed = Picks(picks.rows.copy(), picks.starts)
+        timed.rows["time_s"] += (streams["origin_array_time_s"] - origins_s)[picks.run]
         blur_s = math.hypot(_LEAST_BLUR_S, sigma_s, sigma_s, lags_s)
-        votes = _votes(Picks(rows, picks.starts), voters, places_s, blur_s)
-        num_decided = int(np.sum(~voters | (_peaks(*votes[:2])[1] > _LEAST_LEAD_NATS)))
-        tried.append(_Vote(num_decided, *votes, origins_s, blur_s))
+        votes = _votes(timed, voters := np.isnan(known_rad), known_rad, places_s, blur_s)
+        num_decided = int(np.sum(~voters | (_peaks(*votes)[1] > _LEAST_LEAD_NATS)))
+        tried.append(_Vote(num_decided, *votes, origins_s, timed, blur_s))
         if tried[-1].num_decided >= _FRUITFUL_SHARE * len(streams):
             break
     return max(tried, key=lambda vote: vote.num_decided)
 
 
+def _headings_rad(placed: Table, streams: Table) -> Floats:
+    """Return how far some arrays' `frame_from_array` turns their streams' bearings."""
+    turns = placed["frame_from_array"] @ streams["level_from_array"].mT
+    return np.asarray(np.arctan2(turns[:, 1, 0], turns[:, 0, 0]))
+
+
 def _priors(places: Table, streams: Table) -> Floats:
     """Return the log odds of each heading by what is known already, which may be out of date."""
-    turns = places["frame_from_array"] @ streams["level_from_array"].mT
-    apart_rad = _STEPS_RAD - np.arctan2(turns[:, 1, 0], turns[:, 0, 0])[:, None]
+    apart_rad = _STEPS_RAD - _headings_rad(places, streams)[:, None]
     sigmas_rad = np.hypot(places["heading_sigma_rad"], _BEARING_SIGMA_RAD)[:, None]
     odds = _KNOWN_ODDS * (has_heading(places) & ~are_mirrored(places))[:, None]
     return np.asarray(np.log1p(odds * np.exp((np.cos(apart_rad) - 1) / sigmas_rad**2)))
 
 
-def _votes(picks: Picks, voters: Mask, places_s: Floats, blur_s: float) -> tuple[Floats, Floats, Floats]:
+def _votes(
+    picks: Picks, voters: Mask, known_rad: Floats, places_s: Floats, blur_s: float
+) -> tuple[Floats, Floats]:
     """Return (streams, `_NUM_BEARINGS`) log odds of each heading, and the same with the bearings mirrored.
 
-    Also return the share of each stream's picks that seem to be of sounds. Places are in seconds of sound.
+    `known_rad` has each stream's heading, or NaN. Places are in seconds of sound.
     """
     places_s, rows, starts = np.ascontiguousarray(places_s[:, :2]), picks.rows, picks.starts
     apart_s, neighbours = KDTree(places_s).query(places_s, range(2, NEIGHBOURS + 2))
@@ -154,7 +184,10 @@ def _votes(picks: Picks, voters: Mask, places_s: Floats, blur_s: float) -> tuple
     rates_hz = np.diff(starts) / (time_s[starts[1:] - 1] - time_s[starts[:-1]] + 1.0)
     peaks = np.log(_HEARD_SHARE / (math.sqrt(math.tau) * blur_s * rates_hz) + 1 - _HEARD_SHARE)
     run, reach_s = picks.run[voting], apart_s[:, -1].copy()
-    odds = _bearing_odds(time_s, kind, starts, voting, run, places_s, neighbours, reach_s, peaks, blur_s)
+    pointing = np.nan_to_num(np.exp(1j * (rows["bearing_rad"] + known_rad[picks.run])))
+    odds = _bearing_odds(
+        time_s, kind, pointing, starts, voting, run, places_s, neighbours, reach_s, peaks, blur_s
+    )
     # A report's own bearing has an error, so each heading takes the odds of the bearings round its own.
     spread = np.exp((np.cos(_STEPS_RAD - rows["bearing_rad"][voting, None]) - 1) / _BEARING_SIGMA_RAD**2)
     floors = _STRAY_ODDS + _STRAY_SHARE * odds.mean(axis=1, keepdims=True)
@@ -164,14 +197,14 @@ def _votes(picks: Picks, voters: Mask, places_s: Floats, blur_s: float) -> tuple
     votes = np.zeros((2, len(picks), _NUM_BEARINGS))
     if voters.any():
         votes[:, voters] = np.add.reduceat(gains, np.searchsorted(run, np.flatnonzero(voters)), axis=1)
-    useful = (rows["weight"] * rows["lone"])[voting] * (1 - _STRAY_ODDS / (_STRAY_ODDS + odds.mean(axis=1)))
-    return votes[0], votes[1], np.bincount(run, useful, len(picks)) / np.diff(starts).clip(max=MOST_PICKS)
+    return votes[0], votes[1]
 
 
 @compiled
 def _bearing_odds(
     time_s: Floats,
     kind: Ints,
+    pointing: Table,
     starts: Ints,
     voting: Ints,
     run: Ints,
@@ -184,10 +217,13 @@ def _bearing_odds(
     """Return, for each voting pick and each bearing on the map, the odds that it came from there.
 
     `peaks` is by stream: the log odds of a pick at just the predicted time, against one by chance.
+    `pointing` is by pick: its bearing on the map as a unit complex number, or zero.
     """
     num_spots, missed = len(_RANGES) * _NUM_BEARINGS, math.log(1 - _HEARD_SHARE)
+    per_s2 = 1 / (2 * blur_s**2)
     odds = np.zeros((len(voting), _NUM_BEARINGS))
     later_s, floors = np.empty((NEIGHBOURS, num_spots)), np.empty((NEIGHBOURS, num_spots))
+    east, north = np.empty((NEIGHBOURS, num_spots)), np.empty((NEIGHBOURS, num_spots))
     total, best = np.empty(num_spots), np.empty(num_spots)
     for row in range(len(voting)):
         pick, own = voting[row], run[row]
@@ -199,7 +235,9 @@ def _bearing_odds(
                 y_s = places_s[own, 1] + range_s * math.sin(bearing)
                 for k in range(NEIGHBOURS):
                     other = neighbours[own, k]
-                    way_s = math.hypot(x_s - places_s[other, 0], y_s - places_s[other, 1])
+                    east_s, north_s = x_s - places_s[other, 0], y_s - places_s[other, 1]
+                    way_s = math.sqrt(east_s**2 + north_s**2) + _LEAST_WAY_S
+                    east[k, spot], north[k, spot] = east_s / way_s, north_s / way_s
                     later_s[k, spot] = way_s - range_s if way_s < earshot_s else np.inf
                     floors[k, spot] = missed if way_s < earshot_s else 0.0
         total[:] = 0.0
@@ -212,8 +250,11 @@ def _bearing_odds(
                 if gap_s > within_s:
                     break
                 if kind[each] == kind[pick]:
+                    x, y = pointing[each].real * _AIM, pointing[each].imag * _AIM
+                    peak = peaks[other] + (_AIMED_NATS - _AIM if x or y else 0.0)
                     for spot in range(num_spots):
-                        fit = peaks[other] - ((gap_s - later_s[k, spot]) / blur_s) ** 2 / 2
+                        fit = peak + x * east[k, spot] + y * north[k, spot]
+                        fit -= (gap_s - later_s[k, spot]) ** 2 * per_s2
                         best[spot] = max(best[spot], fit)
             total += best
         for spot in range(num_spots):

@@ -14,7 +14,8 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.site_time.site_clock import anchor
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays, share_too_quiet
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
-from soundfix.calibrate.mapping.founding import draft_map, enter, found_frame
+from soundfix.calibrate.mapping.draft import draft_map, show_unrefuted
+from soundfix.calibrate.mapping.founding import enter, found_frame
 from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
 from soundfix.calibrate.mapping.refine import Step
@@ -91,7 +92,7 @@ class Initializer:
         self._draft: WorkingMap | None = None
 
     def take_draft(self) -> WorkingMap | None:
-        """Return the draft that has been made since the last call, if any. See `founding`."""
+        """Return the draft that has been made since the last call, if any. See `draft`."""
         draft, self._draft = self._draft, None
         return draft
 
@@ -106,10 +107,15 @@ class Initializer:
             return []
         speed_mps, scale_sigma = self._speed(now_s)
         rows, first_id = self.tied_start.vote(speed_mps, now_s, effort)
-        if len(rows) and self.tied_start.is_drafting:
+        if len(rows) and not self._working_map.frames():
             given = first_id, now_s, self._working_map, self._intake, self._options
-            self._draft = draft_map(rows, (speed_mps, scale_sigma), *given)
-            return []
+            draft = draft_map(rows, (speed_mps, scale_sigma), *given)
+            self.tied_start.note_fits(show_unrefuted(draft, first_id, self._intake, effort))
+            if self.tied_start.is_drafting:
+                self._draft = draft
+                return []
+            self.tied_start.note_refuted(rows["array"][~draft.placements["shown"]])
+            rows = rows[draft.placements["shown"]]
         new, shared = rows[self._working_map.arrays["placement"][rows["array"]] == NO_ROW], self._shared(rows)
         if not len(new):
             return []

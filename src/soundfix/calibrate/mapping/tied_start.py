@@ -19,8 +19,9 @@ from soundfix.model.tables import find_rows
 _FIRST_REPORTS = 12
 _PATIENCE = 0.35
 # A large site's busy tracts would be islands that no sound joins, and a frame must be one body. Arrays also
-# cost far more to add than to start with. So its votes give only drafts until this share gets a heading.
-_READY_SHARE = 0.93
+# cost far more to add than to start with. So its votes give only drafts until this share of them has
+# fitted so many plain sounds.
+_READY_SHARE, _READY_SOUNDS = 0.9, 4
 _DRAFT_PATIENCE = 0.6
 _LONGEST_DRAFT_S = 150.0
 # A site that has been waiting for so long is slow, and gets no draft. Its vote waits until nine arrays in ten
@@ -88,11 +89,20 @@ class TiedStart:
             reports, *self.known, speed_mps, intake.leads.leads_s(intake.leads.live), earlier[sure]
         )
         is_new = np.isin(rows["array"], wanting)
-        is_ready = is_new.sum() >= _READY_SHARE * np.count_nonzero(arrays["num_reports"][wanting])
-        self._drafted = rows if may_draft and not is_ready else rows[:0]
+        self._drafted = rows if may_draft and is_new.sum() > NEIGHBOURS else rows[:0]
         if is_new.sum() <= NEIGHBOURS:
             return rows[:0], 0
         return rows[is_new | (arrays["clock"][rows["array"]] != NO_ROW)], first_id
+
+    def note_fits(self, num_fitted: Ints) -> None:
+        """Take how many plain sounds each array of the last vote has fitted. With enough, drafting ends."""
+        num_heard = np.count_nonzero(self._working_map.arrays["num_reports"][self._wanting()])
+        if np.count_nonzero(num_fitted >= _READY_SOUNDS) >= _READY_SHARE * num_heard:
+            self._drafted = self._drafted[:0]
+
+    def note_refuted(self, arrays: Ints) -> None:
+        """Leave some arrays to resection, since they are not at their ties."""
+        self._entered = np.union1d(self._entered, arrays)
 
     def note_entered(self, arrays: Ints) -> None:
         """Give some arrays' new placements their ties, which hold the rough map in shape."""

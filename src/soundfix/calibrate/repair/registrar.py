@@ -96,12 +96,19 @@ class Registrar:
             else self._options
         )
         due = np.roll(due, -np.searchsorted(due, self._next_array))
+        # A large map's next pass shows what is placed now, and a further one costs far more than a search.
+        # So the likeliest arrays come first, and only failures are counted.
+        if is_first_map := is_large(working_map) and not working_map.placements["shown"].any():
+            due = due[np.argsort(-sent[due], kind="stable")]
         for array in due.tolist():
-            if effort.spent_s < stop_s:
+            if (before_s := effort.spent_s) < stop_s:
                 wait = options.wait_reports(sent[array], 1)
                 working_map.postpone(array, wait)
                 self._seek(array, resector, frames, thorough=False)
                 self._next_array = array + 1
+                stop_s += (effort.spent_s - before_s) * (
+                    is_first_map and arrays["placement"][array] != NO_ROW
+                )
         if (arrays["placement"][due] == NO_ROW).all():
             stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
             least = SAMPLING.thorough_reports if is_large(working_map) else _THOROUGH_REPORTS

@@ -1,0 +1,87 @@
+"""What a vote on headings gives with no solve: places from ties, clocks from receipts and voted headings.
+
+Such a *draft* locates a large site's sounds, with wide ellipses, while its first map waits for quiet ground.
+Its plain sounds also show which ties are blunders, and when the wait is over. It is a copy of the working
+map, so nothing is ever learned from it.
+"""
+
+import copy
+
+import numpy as np
+
+from soundfix.calibrate.link.headings import PLACES_OFFSET_S
+from soundfix.calibrate.mapping.founding import found_frame
+from soundfix.calibrate.mapping.scale import measure_scale, on_the_earth
+from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import newest_by_ground
+from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.tracking.plain_sounds import PlainSounds
+from soundfix.model.arrays import Ints, Table
+from soundfix.model.calibration import NO_ROW, Refusal
+
+_WIND_SIGMA_MPS = 2.5
+# A vote's sigmas leave a first pass room to find its sounds. A locator with so much room makes ghosts.
+_HEADING_SHARE = 0.5
+_LEAST_OFFSET_SIGMA_S = 0.015
+_STRAY_SHARE = 0.6  # of an array's reports; no rate has been learned, and too low a guess makes ghosts too
+_TRIED_REPORTS = 50  # for each array
+_FITTING_SIGMAS = 2.5
+# An array may miss or misfit so many plain sounds, and so many for each that it fits. One right array in a
+# hundred exceeds that, and nine in ten of those whose ties are over 120 m out.
+_ALLOWED_MISSES, _MISSES_A_FIT = 1.5, 0.7
+
+
+def draft_map(
+    voted: Table,
+    assumed: tuple[float, float],
+    first_id: int,
+    now_s: float,
+    working_map: WorkingMap,
+    intake: Intake,
+    options: CalibratorOptions,
+) -> WorkingMap:
+    """Return a copy of a working map that has no frame, with a placement for each `LINKED` row of a vote."""
+    draft, arrays = copy.deepcopy(working_map), working_map.arrays[voted["array"]]
+    speed_mps, sigma = assumed
+    readings = voted["array"], arrays["temperature_s"], arrays["temperature_c"]
+    found = measure_scale(*readings, np.full(len(voted), speed_mps), options.humidity_percent)
+    if found and options.speed_of_sound_mps is None:
+        speed_mps, sigma = speed_mps * found.factor, found.sigma
+    found_frame(voted, (speed_mps, sigma), first_id, now_s, draft, intake)
+    draft.confine_clocks()
+    # The ties give its metres, so any doubt of the scale is one of the speed.
+    sigma_mps = speed_mps * on_the_earth(sigma, speed_mps, options.thermometer_error_c)
+    draft.restate_air(slice(None), speed_sigma_mps=sigma_mps, wind_sigma_mps=_WIND_SIGMA_MPS)
+    sent = np.bincount((reports := intake.since(first_id))["array"])[voted["array"]]
+    draft.restate_placements(
+        slice(None),
+        heading_sigma_rad=_HEADING_SHARE * voted["heading_sigma_rad"],
+        clutter_hz=_STRAY_SHARE * sent / max(now_s - reports["received_s"][0], 1.0),
+    )
+    offset_s2 = np.maximum(voted["offset_sigma_s"] ** 2 - PLACES_OFFSET_S**2, _LEAST_OFFSET_SIGMA_S**2)
+    draft.restate_clocks(slice(None), offset_sigma_s=np.sqrt(offset_s2))
+    draft.regroup(len(draft.frame_states) - 1)
+    draft.note_unconfirmed(np.ones(len(draft.arrays), bool))
+    return draft
+
+
+def show_unrefuted(draft: WorkingMap, first_id: int, intake: Intake, effort: Effort) -> Ints:
+    """Show the placements that a draft's plain sounds do not refute. Return how many each has fitted."""
+    reports = newest_by_ground(intake.of(draft.arrays["clock"] != NO_ROW, first_id), draft, _TRIED_REPORTS)
+    effort.spend(Task.PLAIN_REPORT, len(reports))
+    heard, misses = PlainSounds(draft).find(reports)
+    matches, arrays = heard.matches, reports["array"]
+    is_matched = matches["sound"] != NO_ROW
+    is_close = (np.abs(matches["residual"]) < _FITTING_SIGMAS * matches["sigma"])[:, :2].all(axis=1)
+    num_fitted, num_missed = (
+        np.bincount(each, minlength=len(draft.arrays))[draft.placements["array"]]
+        for each in (
+            arrays[is_matched & is_close],
+            np.append(arrays[is_matched & ~is_close], misses["array"]),
+        )
+    )
+    is_shown = num_missed <= _ALLOWED_MISSES + _MISSES_A_FIT * num_fitted
+    draft.show(np.arange(len(is_shown)), is_shown, np.full(len(is_shown), Refusal.NO_MATCH))
+    return num_fitted
