@@ -62,6 +62,7 @@ class SamplingOptions(_Positive):
     rough_reports: int = 9
     sharp_reports: int = 20
     later_reports: int = 26
+    confirming_reports: int = 200  # The plain sounds among so many confirm its placements.
     lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
     quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.

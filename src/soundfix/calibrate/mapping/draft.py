@@ -1,6 +1,6 @@
 """What a vote on headings gives with no solve: places from ties, clocks from receipts and voted headings.
 
-Such a *draft* locates a large site's sounds, with wide ellipses, while its first map waits for quiet ground.
+Such a *draft* locates sounds, with wide ellipses, while the first map waits for quiet ground.
 Its plain sounds also show which ties are blunders, and when the wait is over. It is a copy of the working
 map, so nothing is ever learned from it.
 """
@@ -11,13 +11,12 @@ import numpy as np
 
 from soundfix.calibrate.link.headings import PLACES_OFFSET_S
 from soundfix.calibrate.mapping.founding import found_frame
+from soundfix.calibrate.mapping.plain_trial import try_on_plain_sounds
 from soundfix.calibrate.mapping.scale import measure_scale, on_the_earth
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.state.effort import Effort, Task
+from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
-from soundfix.calibrate.state.sampling import newest_by_ground
 from soundfix.calibrate.state.working_map import WorkingMap
-from soundfix.calibrate.tracking.plain_sounds import PlainSounds
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Refusal
 
@@ -27,10 +26,6 @@ _HEADING_SHARE = 0.5
 _LEAST_OFFSET_SIGMA_S = 0.015
 _STRAY_SHARE = 0.6  # of an array's reports; no rate has been learned, and too low a guess makes ghosts too
 _TRIED_REPORTS = 50  # for each array
-_FITTING_SIGMAS = 2.5
-# An array may miss or misfit so many plain sounds, and so many for each that it fits. One right array in a
-# hundred exceeds that, and nine in ten of those whose ties are over 120 m out.
-_ALLOWED_MISSES, _MISSES_A_FIT = 1.5, 0.7
 
 
 def draft_map(
@@ -69,19 +64,7 @@ def draft_map(
 
 def show_unrefuted(draft: WorkingMap, first_id: int, intake: Intake, effort: Effort) -> Ints:
     """Show the placements that a draft's plain sounds do not refute. Return how many each has fitted."""
-    reports = newest_by_ground(intake.of(draft.arrays["clock"] != NO_ROW, first_id), draft, _TRIED_REPORTS)
-    effort.spend(Task.PLAIN_REPORT, len(reports))
-    heard, misses = PlainSounds(draft).find(reports)
-    matches, arrays = heard.matches, reports["array"]
-    is_matched = matches["sound"] != NO_ROW
-    is_close = (np.abs(matches["residual"]) < _FITTING_SIGMAS * matches["sigma"])[:, :2].all(axis=1)
-    num_fitted, num_missed = (
-        np.bincount(each, minlength=len(draft.arrays))[draft.placements["array"]]
-        for each in (
-            arrays[is_matched & is_close],
-            np.append(arrays[is_matched & ~is_close], misses["array"]),
-        )
-    )
-    is_shown = num_missed <= _ALLOWED_MISSES + _MISSES_A_FIT * num_fitted
-    draft.show(np.arange(len(is_shown)), is_shown, np.full(len(is_shown), Refusal.NO_MATCH))
+    reports = intake.of(draft.arrays["clock"] != NO_ROW, first_id)
+    num_fitted, _, is_refuted = try_on_plain_sounds(reports, _TRIED_REPORTS, draft, effort)
+    draft.show(np.arange(len(is_refuted)), ~is_refuted, np.full(len(is_refuted), Refusal.NO_MATCH))
     return num_fitted

@@ -11,10 +11,12 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.calibrate.mapping.plain_trial import try_on_plain_sounds
 from soundfix.calibrate.mapping.refine import Refiner, Step
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
+from soundfix.calibrate.state.gate import confirm
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.sampling import (
     is_large,
@@ -197,6 +199,8 @@ class Reassociator:
             self._working_map.end_pass(frame, was_solved=taken is not None)
             if self._refiner.busy:
                 break
+            if assessed and not frame_state.passes_due and is_large(self._working_map):
+                self._confirm(frame, now_s, effort)
             self.follow_up(frame, now_s)
             self._working_map.examine_soon(worth_seeking_again(self._working_map))
         self._rested_s = now_s + _REST_RATIO * effort.spent_s
@@ -212,6 +216,13 @@ class Reassociator:
         """After any solve: end the frame's passes, unless more are due."""
         if not self._working_map.frame_states[frame].passes_due:
             self._conclude(frame, now_s)
+
+    def _confirm(self, frame: int, now_s: float, effort: Effort) -> None:
+        """A sample has too few spots to confirm most placements, and a review of each would cost far more."""
+        working_map, first_id = self._working_map, self._intake.first_id_after(now_s - FOLLOWED_WINDOW_S)
+        reports = self._intake.of(working_map.frame_of_arrays() == frame, first_id)
+        trial = try_on_plain_sounds(reports, SAMPLING.confirming_reports, working_map, effort)
+        confirm(working_map, rows := np.flatnonzero(~trial.is_refuted), trial.num_spots[rows])
 
     def _wants_sigmas(self, frame: int) -> bool:
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]

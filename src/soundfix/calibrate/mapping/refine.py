@@ -22,6 +22,7 @@ from soundfix.calibrate.solve.shifts import in_shifts, out_of_shifts
 from soundfix.calibrate.solve.uncertainty import assess
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.gate import admit, confirm, count_spots, is_usual
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sim3 import Sim3, Warp
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -260,6 +261,9 @@ class Refiner:
         )
         misheard = was_m2 > np.maximum(_MISHEARD_M**2, _MISHEARD_RATIO * now_m2)
         misheard &= ~is_usual(np.sqrt(was_m2), placements["shown"])
+        # A large map's linked arrays are first shown on no better terms, and a further pass is dear.
+        if is_large(working_map) and not placements["shown"].any():
+            misheard &= _moved_m(job.problem, fitted) > _MISHEARD_M
         if own.all():
             for name in _SHARED:
                 placements[name] = getattr(found, name)
@@ -385,9 +389,13 @@ def _is_still_moving(problem: Problem, fitted: Problem) -> bool:
 
     Its sounds were matched by the old shape, so they hold it part of the way there. No sigma shows that.
     """
+    return bool((np.quantile(_moved_m(problem, fitted), _MOVING_QUANTILES) > _MOVING_M).any())
+
+
+def _moved_m(problem: Problem, fitted: Problem) -> Floats:
+    """Return how far a solve has moved each pose on the level, beyond a similarity of the whole."""
     before, after = (each.poses["position_m"][:, :2] @ [1, 1j] for each in (problem, fitted))
-    moved_m = np.abs(np.polyval(np.polyfit(before, after, 1), before) - after)
-    return bool((np.quantile(moved_m, _MOVING_QUANTILES) > _MOVING_M).any())
+    return np.asarray(np.abs(np.polyval(np.polyfit(before, after, 1), before) - after))
 
 
 def _in_old_metres(problem: Problem, fitted: Problem) -> Problem:

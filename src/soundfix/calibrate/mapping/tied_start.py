@@ -22,8 +22,12 @@ _PATIENCE = 0.35
 # cost far more to add than to start with. So its votes give only drafts until this share of them has
 # fitted so many plain sounds.
 _READY_SHARE, _READY_SOUNDS = 0.9, 4
+_STALLED_SHARE, _STALLED_GAIN = 0.8, 0.03  # The first will do once a vote gains less, as among many blunders.
 _DRAFT_PATIENCE = 0.6
 _LONGEST_DRAFT_S = 150.0
+# A smaller site's passes are cheap, so it only waits until this share has a heading, and for so long at most.
+_SMALL_READY_SHARE, _SMALL_DRAFT_S = 0.7, 40.0
+_LEAST_DRAFT_ARRAYS = 300  # Fewer have their whole ground within earshot of the busiest.
 # A site that has been waiting for so long is slow, and gets no draft. Its vote waits until nine arrays in ten
 # have the first of these, or until half have the second.
 _LARGE_FIRST_REPORTS = 10, 60
@@ -51,6 +55,7 @@ class TiedStart:
         """The arrays that a vote has placed. One that sounds then dropped is not at its tie."""
         self._drafted = np.zeros(0, LINKED)
         """The last vote's rows, if they are only for a draft."""
+        self._ready_share = 0.0
 
     @property
     def is_drafting(self) -> bool:
@@ -65,7 +70,7 @@ class TiedStart:
     def forget(self) -> None:
         """Begin again, as if no vote had been held."""
         self._tried_at = self._entered = self._entered[:0]
-        self._drafted = self._drafted[:0]
+        self._drafted, self._ready_share = self._drafted[:0], 0.0
 
     def vote(self, speed_mps: float, now_s: float, effort: Effort) -> tuple[Table, int]:
         """Return `LINKED` rows and the first report that they rest on, if a vote is due.
@@ -76,9 +81,13 @@ class TiedStart:
         if not len(wanting := self._wanting()):
             return np.zeros(0, LINKED), 0
         first_id = max(intake.first_id_after(now_s - _SPAN_S), int(arrays["since_id"][wanting].min()))
-        is_first = is_large(self._working_map) and not self._working_map.frames()
-        may_draft = is_first and now_s - intake.since(first_id)["received_s"][:1].sum() < _LONGEST_DRAFT_S
-        if not self._is_due(wanting, is_first, may_draft):
+        is_first, waited_s = (
+            not self._working_map.frames(),
+            now_s - intake.since(first_id)["received_s"][:1].sum(),
+        )
+        longest_s = _LONGEST_DRAFT_S if is_large(self._working_map) else _SMALL_DRAFT_S
+        may_draft = bool(is_first and len(wanting) >= _LEAST_DRAFT_ARRAYS and waited_s < longest_s)
+        if not self._is_due(wanting, is_first and is_large(self._working_map), may_draft):
             return np.zeros(0, LINKED), 0
         self._tried_at = arrays["num_reports"].copy()
         reports = intake.of_present_runs(np.ones(len(arrays), bool), first_id)
@@ -97,7 +106,15 @@ class TiedStart:
     def note_fits(self, num_fitted: Ints) -> None:
         """Take how many plain sounds each array of the last vote has fitted. With enough, drafting ends."""
         num_heard = np.count_nonzero(self._working_map.arrays["num_reports"][self._wanting()])
-        if np.count_nonzero(num_fitted >= _READY_SOUNDS) >= _READY_SHARE * num_heard:
+        before, self._ready_share = (
+            self._ready_share,
+            np.count_nonzero(num_fitted >= _READY_SOUNDS) / num_heard,
+        )
+        has_stalled = self._ready_share < before + _STALLED_GAIN
+        is_ready = self._ready_share >= (_STALLED_SHARE if has_stalled else _READY_SHARE)
+        if is_ready or (
+            not is_large(self._working_map) and len(num_fitted) >= _SMALL_READY_SHARE * num_heard
+        ):
             self._drafted = self._drafted[:0]
 
     def note_refuted(self, arrays: Ints) -> None:
@@ -116,7 +133,7 @@ class TiedStart:
         known = self.known.places["array"][self.known.places["array"] < len(self._working_map.arrays)]
         return np.setdiff1d(known, np.append(self._working_map.placements["array"], self._entered))
 
-    def _is_due(self, wanting: Ints, is_first: bool, may_draft: bool) -> bool:
+    def _is_due(self, wanting: Ints, is_first_of_large: bool, may_draft: bool) -> bool:
         arrays = self._working_map.arrays
         tried_at = np.pad(self._tried_at, (0, len(arrays) - len(self._tried_at)))
         sent, tried = (
@@ -126,7 +143,11 @@ class TiedStart:
             NEIGHBOURS, _LEAST_WANTING_SHARE * len(self.known.places)
         ):
             return False
-        if is_first and not may_draft and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all():
+        if (
+            is_first_of_large
+            and not may_draft
+            and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all()
+        ):
             return False
         patience = _DRAFT_PATIENCE * may_draft if self.is_drafting else _PATIENCE
         # A draft is for locating, so it goes by the busy ground, which has most of the sounds.
