@@ -125,7 +125,7 @@ class Publisher:
         if not (calibration := drafter.publish(now_s, np.zeros(len(draft.placements), bool))):
             return None
         self._tying.last_number = calibration.last_numbers[FRAME_LETTER]
-        self._working_map.last_region = draft.last_region
+        self._working_map.skip_region_numbers(draft.last_region)
         self._last, self._draft_until_s = self._straying.noted(calibration), now_s + _DRAFT_S
         return self._last
 

@@ -22,7 +22,7 @@ _PATIENCE = 0.35
 # cost far more to add than to start with. So its votes give only drafts until this share of them has
 # fitted so many plain sounds.
 _READY_SHARE, _READY_SOUNDS = 0.9, 4
-_STALLED_SHARE, _STALLED_GAIN = 0.8, 0.03  # The first will do once a vote gains less, as among many blunders.
+_STALLED_SHARE, _STALLED_GAIN = 0.6, 0.03  # The first will do once a vote gains less, as among many blunders.
 _DRAFT_PATIENCE = 0.6
 _LONGEST_DRAFT_S = 150.0
 # A smaller site's passes are cheap, so it only waits until this share has a heading, and for so long at most.

@@ -27,8 +27,8 @@ _MAX_TURN_RAD = 0.5  # beyond it a linear step is no guide to a turn
 _NUM_NEIGHBOURS = 8  # their median step is what an array is carried by
 # Near the answer, steps fall short by about this factor: the loss is flatter than its weights say.
 _STRIDE = 1.25
-# An array that few sounds hold can swing between two places for ever. So if going back would gain this share
-# of what the last step was to gain, the next is shortened.
+# An array that few sounds hold can swing between two places for ever. So a step is shortened if it goes back,
+# and would gain this share of what the last was to gain.
 _OVERSHOT_SHARE = 0.5
 _SWINGING_STRIDE = 0.5
 
@@ -58,10 +58,10 @@ def descend(system: System, weighting: Weighting, settled_sigmas: float) -> Solu
         stale = system.num_rounds - rounds > _STALE_ROUNDS
         if -gradient @ step < enough:
             step += system.solve(gradient + system.multiply(step), 0.0, _LAST_COST * settled_sigmas**2)
-        has_overshot = gradient @ taken > _OVERSHOT_SHARE * gain
+        is_swinging = min(gradient @ taken, -gradient @ step) > _OVERSHOT_SHARE * gain
         gain = -float(gradient @ step)
         converged = gain < enough
-        step *= 1.0 if gain >= len(step) else _SWINGING_STRIDE if has_overshot else _STRIDE
+        step *= 1.0 if gain >= len(step) else _SWINGING_STRIDE if is_swinging else _STRIDE
         _restrain(split(now, step)[0], *neighbours)
         system.follow(step)
         now, taken, iteration = advanced(now, step), step, iteration + 1

@@ -216,6 +216,10 @@ class WorkingMap(Placements):
             parent = np.bincount(before[after == label]).argmax()
             self.placements["region"][rows[after == label]] = self._add_region(self.regions[[parent]])
 
+    def skip_region_numbers(self, last: int) -> None:
+        """Number new regions above this, which has been published elsewhere."""
+        self.last_region = max(self.last_region, last)
+
     def _add_region(self, air: Table) -> int:
         air["number"] = self.last_region = self.last_region + 1
         self.regions = joined(self.regions, air)
