@@ -43,6 +43,26 @@ whatever with. So two cores share one processor, and a district has the next to 
 | Pin each holder to a processor | Four cores may have two holders, two standbys, the node and etcd. Not built. |
 | **Confine the background to fewer processors while cores wait, and pause it on the last** | It reacts within a second or two, costs nothing while cores are light, and needs no privilege. |
 
+## A loss that fed on itself
+
+With those changes the province, at 59,000 reports a second, had 89 to 99% of sounds on time until the leader's machine was lost, and 17% afterwards. The leader's seat moved three times in 12 s.
+
+The first guess was that new standbys and districts had starved the holders. They did add to it, but each new leader's *node* had gone from about 0.7 of a core to 1.0, two seconds into its term. That is when the planner makes its first survey.
+A node with no historian process ran that on a thread, which shares Python's lock with an event loop that was already three quarters busy. The node fell silent, a core that was not ready took over, and the same followed there.
+This is inferred from the logs and the CPU times, since no profile covered those seconds. Each demoted core then collected its garbage, and was silent for up to 3 s.
+
+| Change | Why |
+|---|---|
+| A large site is surveyed only in the historian, and not in a term's first 20 s | The cause. |
+| After a loss on machines that are over 60% full, the others get 3 s more patience for 30 s | A core that is not ready takes seconds to take over, so a slow holder is the better one. A second real loss in that time stalls 3 s longer. |
+| New standbys wait until their node's cores have been on time for 3 s, and catch up on a thread at niceness 10 | They had each taken a whole processor for seconds. |
+| A part's garbage is collected 90 s after its term | |
+| Districts and the historian are lowered before they load their code | Each took 3 s at the node's own priority. |
+| Other standbys count for 0.7 in the choice of a standby's node | One node had ended with three of nine parts. At 0.4, a node was given five standbys. |
+
+They were made together, so what each gains is not known. 18,000 arrays on three nodes then kept 99.8% or more on time in every half minute, through the leader's loss, on a machine at a load of 55.
+The case of three one-core nodes stalled for 0.6 s and had no late spell, before these last changes and with a faster locator.
+
 ## After an outage
 
 `python -m bench.park local DIR --scenario province --arrays 18000 --nodes 3 --cores 0 --via forwarders --lose-at 45 --outage stall`, from the true calibration, with 13,400 reports a second:
