@@ -294,7 +294,7 @@ def is_refused(cursor, node_dir):
     state = history_of(node_dir).state
     state.cursor += 10_000
     try:
-        FeedTail.resolve(SimpleNamespace(_state=state), str(cursor))
+        FeedTail.resolve(SimpleNamespace(_state=state, tell_lines=lambda: None), str(cursor))
     except CursorGone:
         return True
     return False
