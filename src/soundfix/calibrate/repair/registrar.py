@@ -29,6 +29,9 @@ _SIFTED_REPORTS = 2500  # they are picked from so many, since birds can make fif
 # A thorough search costs fifty others. It is made at this many reports, and whenever they have doubled.
 _THOROUGH_REPORTS = 60
 _THOROUGH_BUDGET_S = 1.0
+# A large map always has arrays on ground too quiet to place them. So when such searches have placed none, the
+# next wait for so many times their cost.
+_REST_RATIO = 300.0
 _RINGS = 4  # in one round; the map must be solved before it grows much further
 _RING_HALF_RANGES = 1.3  # arrays this near a newcomer are heard again with it
 # An array on the rim has under this share of the neighbours that one at this quantile has.
@@ -53,7 +56,7 @@ class Registrar:
         self._amender, self._options = Amender(working_map, evidence), options
         self._thorough_at: dict[int, int] = {}
         """By array: how many reports it had sent at its last thorough search."""
-        self._next_array = 0
+        self._next_array, self._rested_s = 0, -np.inf
         self._shared_step: SharedStep | None = None
         self.behind = False
         """Whether the last round stopped while it was still placing arrays."""
@@ -109,7 +112,8 @@ class Registrar:
                 stop_s += (effort.spent_s - before_s) * (
                     is_first_map and arrays["placement"][array] != NO_ROW
                 )
-        if (arrays["placement"][due] == NO_ROW).all():
+        now_s, began_s = float(arrays["last_received_s"].max()), effort.spent_s
+        if (arrays["placement"][due] == NO_ROW).all() and now_s >= self._rested_s:
             stop_s = min(stop_s, effort.spent_s + _THOROUGH_BUDGET_S)
             least = SAMPLING.thorough_reports if is_large(working_map) else _THOROUGH_REPORTS
             for array in due.tolist():
@@ -117,6 +121,8 @@ class Registrar:
                 if effort.spent_s < stop_s and sent[array] >= wanted:
                     self._thorough_at[array] = int(sent[array])
                     self._seek(array, resector, frames, thorough=True)
+            if is_large(working_map) and (arrays["placement"][due] == NO_ROW).all():
+                self._rested_s = now_s + _REST_RATIO * (effort.spent_s - began_s)
         return np.asarray(due[arrays["placement"][due] != NO_ROW])
 
     def _seek(self, array: int, resector: Resector, frames: list[int], thorough: bool) -> None:
