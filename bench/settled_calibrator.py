@@ -2,7 +2,7 @@
 
     python -m bench.settled_calibrator --cache world.pickle
     python -m bench.settled_calibrator --cache world.pickle --from-s 500 --faults arrays
-    python -m bench.settled_calibrator --cache world.pickle --faults shift
+    python -m bench.settled_calibrator --cache world.pickle --faults shift --design sums
 
 It starts from the true calibration, or with `--from-s` from what a cold start has made by then. That and the
 world are kept in the cache, so that another release can be given the same. Faults come at moments spread
@@ -262,13 +262,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--cache", type=Path, required=True)
     parser.add_argument("--arrays", type=int, default=2800)
-    parser.add_argument("--seed", type=int, default=81)
+    parser.add_argument("--seed", type=int, default=81, help="of a new world, and of the faults")
     parser.add_argument("--from-s", type=float, default=0.0)
     parser.add_argument("--until-s", type=float, default=880.0)
     parser.add_argument("--faults", choices=FAULTS)
+    parser.add_argument("--design", help="one of bench/alternatives/sleeping.py")
     parser.add_argument("--cost-only", action="store_true")
     args = parser.parse_args()
     (world, start, ties), from_s = load(args), args.from_s or REREAD_S
+    if args.design:
+        from bench.alternatives.sleeping import DESIGNS
+
+        DESIGNS[args.design]()
     reports, faults = with_faults(world, args.faults, (from_s + 40, args.until_s - 130), args.seed)
     Run(world, ties, reports, start, from_s).until(from_s + 10)  # This loads the compiled code.
     run = Run(world, ties, reports, start, from_s)

@@ -35,6 +35,7 @@ _WAY_S = 4.0  # all the reports of a sound come within this
 # A report so soon after another of its array is an echo. Among more, each could fit the wrong sound.
 _ALONE_S = 2.0
 _MOST_ECHOES = 1
+_CONTEXT_S = 30.0  # No earlier report bears on whether one is of a lone sound.
 _LEAST_MISREAD = 3  # fewer can make no event of their own
 # A lone sound has so many reports, and this share of all that its district delivered meanwhile.
 _LEAST_SUPPORT = 5
@@ -135,9 +136,13 @@ class LoneSounds:
         self._tried_ids = np.union1d(
             self._tried_ids[self._tried_ids >= reports["id"][:1].sum()], reports["id"][new]
         )
+        if not new.any():
+            return
+        first = int(np.argmax(reports["received_s"] >= reports["received_s"][new.argmax()] - _CONTEXT_S))
+        reports, misread, new = reports[first:], misread[first:], new[first:]
         xy_m = working_map.placements["position_m"][working_map.arrays["placement"][reports["array"]], :2]
         points = np.column_stack([xy_m / REACH_M, reports["received_s"] / _WAY_S])
-        if not new.any() or not (new := new & ~_are_in_crowds(points, misread)).any():
+        if not (new := new & ~_are_in_crowds(points, misread)).any():
             return
         firsts = _firsts(reports)
         alone = (firsts == np.arange(len(firsts))) & (np.bincount(firsts)[firsts] <= 1 + _MOST_ECHOES)
