@@ -233,6 +233,9 @@ def report(judge: Judge, epochs: Epochs, faults: list[Fault], near_m: Floats, en
         f" missed, median error {np.median(np.concatenate(errors_m2)) ** 0.5:.2f} m; arrays' median error"
         f" {np.nanmedian(judge.places(epochs[-1][1], end_s)[0]):.2f} m; {len(epochs[-1][1].changes)} changes"
     )
+    if faults:
+        counts = [np.sum(found.arrays["state"] == State.CALIBRATED) for _, found in in_force]
+        print("calibrated, every 20 s:", *counts)
     for kind in dict.fromkeys(fault.kind for fault in faults):
         waits_s = np.sort([judge.waits_s(epochs, fault) for fault in faults if fault.kind == kind], axis=0)
         print(
@@ -267,6 +270,7 @@ def main() -> None:
     parser.add_argument("--until-s", type=float, default=880.0)
     parser.add_argument("--faults", choices=FAULTS)
     parser.add_argument("--design", help="one of bench/alternatives/sleeping.py")
+    parser.add_argument("--fault-s", type=float, help="the moment of every fault")
     parser.add_argument("--cost-only", action="store_true")
     args = parser.parse_args()
     (world, start, ties), from_s = load(args), args.from_s or REREAD_S
@@ -274,7 +278,8 @@ def main() -> None:
         from bench.alternatives.sleeping import DESIGNS
 
         DESIGNS[args.design]()
-    reports, faults = with_faults(world, args.faults, (from_s + 40, args.until_s - 130), args.seed)
+    times_s = (args.fault_s,) * 2 if args.fault_s else (from_s + 40, args.until_s - 130)
+    reports, faults = with_faults(world, args.faults, times_s, args.seed)
     Run(world, ties, reports, start, from_s).until(from_s + 10)  # This loads the compiled code.
     run = Run(world, ties, reports, start, from_s)
     for until_s in (from_s + FIRST_S, args.until_s):

@@ -271,7 +271,9 @@ class Calibrator:
     def _listen(self, now_s: float, effort: Effort) -> None:
         self._listen_s = now_s + self._rounds.pause_s
         if self._working_map.frames():
-            whole, resting, tried = self._tracker.advance(now_s, effort, self._checker.is_alert)
+            whole, resting, tried = self._tracker.advance(
+                now_s, effort, self._checker.is_alert, self._checker.is_mending
+            )
             if self._checker.screen(tried, effort) and (past := self._tracker.wake(now_s, effort)):
                 self._checker.screened.forget()
                 whole.append(past)

@@ -80,7 +80,9 @@ class Tracker:
         """How long after a report the rest of its sound has arrived."""
         return _FLIGHT_SPREAD_S + max(self._working_map.radio.slowest_s, _LEAST_RADIO_WAIT_S)
 
-    def advance(self, now_s: float, effort: Effort, is_alert: bool = False) -> Settled:
+    def advance(
+        self, now_s: float, effort: Effort, is_alert: bool = False, is_mending: bool = False
+    ) -> Settled:
         """Settle what can be settled, and return it. Frames with fresh clocks are left to their passes."""
         reports = self._intake.of(self._followed(), self._next_id, _MOST_OWED_REPORTS)
         self._next_id = self._intake.last_id + 1
@@ -89,7 +91,7 @@ class Tracker:
         settled = Settled([], [], [])
         while True:
             received_s = reports["received_s"]
-            self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert)
+            self._turns.advance(from_s := float(received_s[:1].sum()) or now_s, is_alert, is_mending)
             count = int(np.searchsorted(received_s, min(from_s + _LONGEST_STRIDE_S, self._turns.until_s)))
             until_s = float(received_s[count]) if count < len(reports) else now_s
             # A report that comes after its sound was settled could only be a stray, or make a twin.

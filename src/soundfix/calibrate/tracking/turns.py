@@ -20,6 +20,7 @@ _NEIGHBOURS = 16  # Their median rate is that of the ground, whatever one saw or
 _SEARCH_REPORTS = 80  # An array that so many have not repaired is left to the plain sounds.
 _GROWING_SHARE = 0.03  # A map is still growing while this share of its arrays is not shown.
 _EARSHOT_HALF_RANGES = 1.2  # The arrays this near to a needy one locate the sounds that it hears.
+_RELAPSE_S = 120.0  # After two early ends within this, a rest is firm, so that false signs cannot prevent it.
 _RESTING_MARGIN = 1.5  # Plain sounds have fewer of the reports than a turn matches.
 _RESTING_OWED = 3  # A rest can afford to catch up on so many times the reports of a turn.
 
@@ -29,7 +30,7 @@ class Turns:
 
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
-        self._is_doubled = self._was_woken = False
+        self._is_doubled = self._is_relapse = False
         self.is_resting = bool(working_map.frames())
         self.num_matched = 0
         """The tracker adds the reports that it matches in a turn. A spot's repeats count for little."""
@@ -38,25 +39,28 @@ class Turns:
         self.rested_s = self.woke_s = -np.inf
         """When the last rest began, and when one last ended."""
         self._rest_s = SAMPLING.longest_rest_s if self.is_resting else 0.0
-        self._firm_until_s = -np.inf
-        """Nothing ends the rest before this, so signs that prove nothing cannot keep the tracker awake."""
+        self._woken_s = self._firm_until_s = -np.inf
+        """When a rest was last ended early, and before when this one cannot be."""
 
-    def advance(self, now_s: float, is_alert: bool) -> None:
-        """Move on to this time. A turn is doubled if the checker `is_alert` at its end."""
+    def advance(self, now_s: float, is_alert: bool, is_mending: bool) -> None:
+        """Move on to this time. A turn is doubled if the checker `is_alert`, and lasts while it `is_mending`."""
         if not is_large(self._working_map):
             self.woke_s = now_s if self.is_resting and self.until_s < np.inf else self.woke_s
             self.is_resting, self.until_s = False, np.inf
         elif self.until_s == np.inf:
             self.until_s = now_s + (self._rest_s if self.is_resting else SAMPLING.turn_s)
         elif now_s >= self.until_s and self.is_resting:
-            self._begin_turn(now_s, is_woken=False)
+            self._begin_turn(now_s, is_relapse=False)
+        elif now_s >= self.until_s and is_mending:
+            self.num_matched, self.until_s, self._rest_s = 0, now_s + SAMPLING.turn_s, 0.0
         elif now_s >= self.until_s:
             self._end_turn(now_s, is_alert)
 
     def wake(self, now_s: float) -> bool:
         """End the rest, unless it is firm. Return whether it has ended."""
         if now_s >= self._firm_until_s and not self._has_pass_due():
-            self._begin_turn(now_s, is_woken=True)
+            self._begin_turn(now_s, is_relapse=now_s < self._woken_s + _RELAPSE_S)
+            self._woken_s = now_s
         return not self.is_resting
 
     def are_few(self, count: float, span_s: float) -> bool:
@@ -66,8 +70,8 @@ class Turns:
     def _num_timed(self) -> int:
         return max(int(np.sum(self._working_map.arrays["clock"] != NO_ROW)), 1)
 
-    def _begin_turn(self, now_s: float, is_woken: bool) -> None:
-        self.is_resting, self._was_woken, self.num_matched = False, is_woken, 0
+    def _begin_turn(self, now_s: float, is_relapse: bool) -> None:
+        self.is_resting, self._is_relapse, self.num_matched = False, is_relapse, 0
         self.woke_s, self.until_s = now_s, now_s + SAMPLING.turn_s
 
     def _end_turn(self, now_s: float, is_alert: bool) -> None:
@@ -78,7 +82,7 @@ class Turns:
             return
         # After no longer a rest, the turns alone match enough reports.
         affordable_s = num_matched / (SAMPLING.tracked_hz * self._num_timed()) - SAMPLING.turn_s
-        self._firm_until_s = now_s + self._was_woken * min(affordable_s, SAMPLING.first_rest_s)
+        self._firm_until_s = now_s + self._is_relapse * min(affordable_s, SAMPLING.first_rest_s)
         longer_s = 0.0 if is_alert else SAMPLING.rest_growth * self._rest_s
         self._rest_s = min(max(longer_s, SAMPLING.first_rest_s), SAMPLING.longest_rest_s)
         self.is_resting, self.rested_s, self.until_s = True, now_s, now_s + self._rest_s
@@ -94,7 +98,7 @@ class Turns:
         if first <= 0 or received_s[-1] - received_s[0] < SAMPLING.turn_s or not is_large(self._working_map):
             return 0
         if not rests_on:
-            self._begin_turn(received_s[first], is_woken=False)
+            self._begin_turn(received_s[first], is_relapse=False)
             self.until_s = np.nextafter(received_s[-1], np.inf)
         return first
 

@@ -121,6 +121,11 @@ class Checker:
         self._strained: dict[int, Ints] = {}
         """By frame: the ids of the placements round such groups and in deaf districts, until it is solved."""
 
+    @property
+    def is_mending(self) -> bool:
+        """Whether it needs every sound, since its windows still hold those of a fault."""
+        return self._record.is_mending()
+
     def screen(self, tried: Sequence[Tried], effort: Effort) -> bool:
         """Take the plain sounds of the tracker's rest. Return whether it should hear everything instead."""
         for heard, misses in tried:
@@ -317,16 +322,20 @@ class Checker:
         ]
         due = (banks for banks in found.conflicts() if np.median(num_new[banks.smaller]) >= _EXAMINED_REPORTS)
         for banks in islice(due, _MOST_EXAMINED):
-            verdicts[verdict := self._examine(banks, found, effort)].append(banks)
+            # The sounds from before a change bear the map out, and would make a new crack pass for a ridge.
+            parted_s = found.parted_s(banks)
+            verdicts[verdict := self._examine(banks, found, effort, parted_s)].append(banks)
             if verdict in (Verdict.RIDGE, Verdict.UNDECIDED, Verdict.UNKNOWN):
                 arrays = self._arrays_of(np.concatenate(banks))
                 entries["examined_reports"][arrays] = working_map.arrays["num_reports"][arrays]
                 entries["num_ridges"][arrays] += verdict == Verdict.RIDGE
         return verdicts
 
-    def _examine(self, banks: Banks, found: Findings, effort: Effort) -> Verdict:
+    def _examine(self, banks: Banks, found: Findings, effort: Effort, since_s: float = -np.inf) -> Verdict:
         first_s = found.trials["time_s"][np.isin(found.row, np.concatenate(banks))].min(initial=np.inf)
-        return examine(banks, self._intake.first_id_after(first_s), self._working_map, self._intake, effort)
+        return examine(
+            banks, self._intake.first_id_after(max(first_s, since_s)), self._working_map, self._intake, effort
+        )
 
     def _answer_crack(self, rows: Ints, frame: int, effort: Effort) -> None:
         """A pass would join a group that has been moved by its old sounds too, and put it halfway.

@@ -30,6 +30,9 @@ _SEVERED_SHARE = 0.25  # of the near sounds; a group that hears fewer of its nei
 _BANK_ARRAYS = 20  # on each side of a conflict; they locate enough sounds to be aligned by
 _SAME_CONFLICT_M = 1500.0  # two conflicts that are nearer have banks in common
 _HELD_MARGIN = 10.0  # of hits over misses, which only a map that is right there reaches
+_PARTED_MARGIN = 4.0  # The same between two banks, which have fewer trials.
+_STRAY_MISSES = 0.1  # About this share of a new crack's misses are chance ones from before it.
+_BANK_SHARE = 0.2  # A sound is a bank's if it has so many more of the hearers than the other bank.
 # A crack is carried on across the whole frame, so one that is doubtful could part a third of a park. A group
 # of over so many arrays is cut off only by a conflict of these nats.
 _WIDE_ARRAYS = 400
@@ -124,14 +127,25 @@ class Findings:
 
     def held_until_s(self, group: Mask) -> float | None:
         """Return until when a group and the other arrays heard each other's sounds, if they ever did here."""
-        trials, across = self.trials, self._across(group)
+        return self._held_until_s(self._across(group), _HELD_MARGIN)
+
+    def parted_s(self, banks: Banks) -> float:
+        """Return since when two banks have missed each other's sounds, as far as these trials go back."""
+        one, other = (np.isin(np.arange(len(self.places_m)), rows) for rows in banks)
+        lean = ((one * 1.0 - other) @ self._shares)[self.trials["sound"]]
+        across = np.where(lean > 0, other[self.row], one[self.row]) & (np.abs(lean) > _BANK_SHARE)
+        rows = np.flatnonzero(across & self.trials["near"])
+        if not len(missed_s := self.trials["time_s"][rows[~self.trials["fits"][rows]]]):
+            return -np.inf
+        return max(
+            self._held_until_s(rows, _PARTED_MARGIN) or -np.inf, float(np.quantile(missed_s, _STRAY_MISSES))
+        )
+
+    def _held_until_s(self, across: Ints, least: float) -> float | None:
+        trials = self.trials
         across = across[np.argsort(trials["time_s"][across], kind="stable")]
         margin = np.cumsum(np.where(trials["fits"][across], 1.0, -1.0) * self._weights[across])
-        return (
-            float(trials["time_s"][across[margin.argmax()]])
-            if margin.max(initial=0) >= _HELD_MARGIN
-            else None
-        )
+        return float(trials["time_s"][across[margin.argmax()]]) if margin.max(initial=0) >= least else None
 
     @cached_property
     def missed_lately(self) -> tuple[Floats, Floats]:

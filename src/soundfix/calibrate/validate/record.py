@@ -11,6 +11,7 @@ from soundfix.model.calibration import NO_ROW, Reason
 from soundfix.model.tables import joined
 
 _RELAPSE_REPORTS = 300  # a fault this soon after the last shows that the last answer was wrong
+_MENDING_REPORTS = 100  # Most arrays that will ever be back are so by then.
 _ASKEW_SIGMAS = 3.0  # of azimuth; a wild direction is that far out once in ten or twenty
 _FAULTY_SHARE = 0.05  # of a region's arrays; while more are out, the region says why
 
@@ -60,6 +61,12 @@ class Record:
             self._working_map.arrays["num_reports"][arrays] - entries["failed_reports"] < _RELAPSE_REPORTS
         )
         return int(np.median(lately * entries["num_failures"])) if len(arrays) else 0
+
+    def is_mending(self) -> bool:
+        """Return whether a group of arrays has just been taken out, and is not back."""
+        sent = self._working_map.arrays["num_reports"] - self.entries["failed_reports"]
+        is_out = (self.entries["fault"] != Reason.NONE) & (self.entries["num_failures"] > 0)
+        return bool(is_out.sum() >= MIN_GROUP_ARRAYS and np.median(sent[is_out]) < _MENDING_REPORTS)
 
     def note_failure(self, arrays: Ints) -> None:
         entries = self.entries
