@@ -86,7 +86,13 @@ def test_every_array_s_step_is_dated_though_they_are_found_at_different_times():
     assert troubles.share_right(Drive(world, troubles.reports).until(1250).last, 150, 1100) > 0.99
 
 
-@open_bug("The step is older than all the landmarks, so its lines only keep wide bounds")
+def test_a_step_that_is_older_than_the_landmarks_is_dated_by_the_kept_sounds():
+    arrays = central(world := grove(79, duration_s=2500.0, num_arrays=36, events_per_array_s=4 / 36), 12)
+    troubles = Troubles(world).step(250, 1.0, arrays).cut_off(150, 2200, per_s=30, arrays=arrays)
+    assert troubles.share_right(Drive(world, troubles.reports).until(2500).last, 150, 2200, 0.2) > 0.99
+
+
+@open_bug("Some backlogs are still draining then, and three arrays' steps are never recorded")
 def test_a_step_early_in_an_outage_of_over_half_an_hour_is_dated():
     arrays = central(world := grove(79, duration_s=2350.0, num_arrays=36, events_per_array_s=4 / 36), 12)
     troubles = Troubles(world).step(250, 1.0, arrays).cut_off(150, 2200, per_s=30, arrays=arrays)

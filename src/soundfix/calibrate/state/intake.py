@@ -25,6 +25,9 @@ _ROOM_PER_REPORT = 50  # a name that has said little claims no more room than th
 # An array is silent once it has missed this many of its usual deliveries, and for this long.
 _MISSED_DELIVERIES = 40.0
 _MIN_SILENCE_S = 60.0
+# Once this share of the reports are a backlog's, room is made for all that come, for so long after the last.
+_BACKLOG_SHARE = 0.1
+_BACKLOG_KEPT_S = 600.0
 _BACKLOG_REPORTS = 3  # a backlog counts as so many, which is enough for a search as soon as it has drained
 
 
@@ -35,6 +38,7 @@ class Intake:
         self._working_map = working_map
         self._recent = Recent(REPORT)
         self.last_id = -1
+        self._num_late, self._late_s = 0, -np.inf
         self.jumps = Jumps(working_map)
         self.leads = Leads(working_map)
         self._namesakes = Namesakes(working_map)
@@ -67,7 +71,7 @@ class Intake:
         sounded = (reports["kind"] != HEARTBEAT_KIND) & own_name
         kept = reports.compress(sounded)
         kept["temperature_c"] = temperature_c[sounded]
-        self._recent.append(kept, _capacity(working_map.arrays))
+        self._recent.append(kept, min(_capacity(working_map.arrays) + self._backlog_room(kept), _CAPACITY[1]))
         if reports["id"][0] < self.last_id:
             held = self.reports
             held[:] = rows_of(held, np.argsort(held["id"], kind="stable"))
@@ -148,6 +152,17 @@ class Intake:
         return np.asarray(
             (missed > _MISSED_DELIVERIES) & (now_s - arrays["last_received_s"] > _MIN_SILENCE_S)
         )
+
+    def _backlog_room(self, reports: Table) -> int:
+        """Return how many reports have lately come in backlogs. A step among them may be found only later."""
+        leads_s = reports["array_time_s"] - reports["received_s"]
+        is_late = leads_s < self.jumps.rows["usual_lead_s"][reports["array"]] - LONGEST_DELAY_S
+        is_late &= self._working_map.arrays["clock"][reports["array"]] != NO_ROW
+        if reports["received_s"][-1:].sum() > self._late_s + _BACKLOG_KEPT_S:
+            self._num_late = 0
+        if is_late.sum() > _BACKLOG_SHARE * len(reports):
+            self._num_late, self._late_s = self._num_late + len(reports), float(reports["received_s"][-1])
+        return self._num_late
 
     def _discount_backlogs(self, first_id: int) -> None:
         """No clock can be found while its backlog drains, so those reports must not use up the search."""

@@ -84,6 +84,16 @@ class SoundReservoir:
             age = np.arange(len(self.landmarks), 0, -1) / self.landmarks["weight"].clip(1 / 3)
             self.landmarks = self.landmarks.take(np.sort(np.argsort(age)[:capacity]))
 
+    def all_landmarks(self) -> Table:
+        """Return the landmarks, after the kept sounds from before them, which are taken to be like them."""
+        older = recast(
+            self.sounds.compress(self.sounds["time_s"] < self.landmarks["time_s"][:1].sum()), LANDMARK
+        )
+        older["weight"] = 1.0
+        for name in ("sigma_m", "onset_sigma_s", "half_range_m") if len(older) else ():
+            older[name] = np.median(self.landmarks[name])
+        return merged_landmarks(older, self.landmarks)
+
     def add(
         self, association: Association, landmarks: Table, working_map: WorkingMap, followed: bool
     ) -> None:

@@ -181,7 +181,7 @@ class StepDater:
 
     def _remembered(self, group: list[Stretch]) -> Table:
         """Return the landmarks from the part of a backlog that is older than all the reports still held."""
-        landmarks, held_from_s = self._evidence.landmarks, self._intake.reports["received_s"][0]
+        landmarks, held_from_s = self._evidence.all_landmarks(), self._intake.reports["received_s"][0]
         first_s = min(each.times_s(self._working_map).min(initial=np.inf) for each in group)
         times_s = landmarks["time_s"]
         return landmarks.compress((times_s > first_s - _SOUND_SPAN_S) & (times_s < held_from_s))
