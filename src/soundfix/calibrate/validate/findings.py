@@ -130,12 +130,13 @@ class Findings:
         return self._held_until_s(self._across(group), _HELD_MARGIN)
 
     def parted_s(self, banks: Banks) -> float:
-        """Return since when two banks have missed each other's sounds, or -inf if too few trials say."""
+        """Return since when two banks have missed each other's sounds, or -inf if a bank is too small to say."""
         one, other = (np.isin(np.arange(len(self.places_m)), rows) for rows in banks)
         lean = ((one * 1.0 - other) @ self._shares)[self.trials["sound"]]
         across = np.where(lean > 0, other[self.row], one[self.row]) & (np.abs(lean) > _BANK_SHARE)
         rows = np.flatnonzero(across & self.trials["near"])
-        if len(missed_s := self.trials["time_s"][rows[~self.trials["fits"][rows]]]) < 1 / _STRAY_MISSES:
+        missed_s = self.trials["time_s"][rows[~self.trials["fits"][rows]]]
+        if len(missed_s) < 1 / _STRAY_MISSES or 2 * len(banks.smaller) < _BANK_ARRAYS:
             return -np.inf
         return max(
             self._held_until_s(rows, _PARTED_MARGIN) or -np.inf, float(np.quantile(missed_s, _STRAY_MISSES))
