@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.sim3 import Sim3, tied_axes
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.cluster.roles.pool import ProcessPool
@@ -17,6 +18,7 @@ from soundfix.districts.district import District
 from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import NO_DISTRICT
+from soundfix.districts.routine import is_routine
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
@@ -215,3 +217,35 @@ def test_worker_processes_make_the_same_epochs(site):
         [(at_s, pack_calibration(found, None)) for at_s, found in each.epochs] for each in (site, shared)
     )
     assert len(alone) > 3 and alone == together
+
+
+def test_a_routine_version_waits_for_a_common_epoch_and_one_with_news_does_not(site):
+    maker, last = site.maker(), site.versions[1]
+    maker.follow(1, site.plan, site.now_s)
+    maker.advance(site.now_s)
+    maker.offer(replace(last, number=last.number + 1, num_routine=1), site.now_s + 5)
+    assert site.now_s + 30 <= maker.due_s <= site.now_s + 60
+    # The stitcher may never see the version between, which had news.
+    maker.offer(replace(last, number=last.number + 3, num_routine=1), site.now_s + 10)
+    assert maker.due_s < site.now_s + 11
+    assert maker.advance(maker.due_s).versions[1] == (1, last.number + 3) and maker.due_s == np.inf
+
+
+@pytest.mark.parametrize(
+    ("table", "field", "change", "is_news"),
+    [
+        ("clocks", "offset_s", 0.002, False),
+        ("clocks", "offset_s", 0.05, True),
+        ("clocks", "first_id", 1, True),
+        ("placements", "position_m", 20.0, True),
+        ("placements", "shared_covariance_m2", 900.0, True),
+        ("regions", "speed_mps", 0.1, False),
+        ("regions", "speed_mps", 5.0, True),
+        ("regions", "fault", 1, True),
+    ],
+)
+def test_only_fresh_clocks_and_air_are_routine(site, monkeypatch, table, field, change, is_news):
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 10)
+    last = site.versions[1].calibration
+    (rows := getattr(last, table).copy())[field][0] += change
+    assert is_routine(last, replace(last, **{table: rows})) != is_news

@@ -13,6 +13,7 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
+from soundfix.districts.routine import is_routine
 from soundfix.districts.shortlist import Shortlist
 from soundfix.districts.stitching.pieces import condense, with_clocks
 from soundfix.districts.version import Version
@@ -142,6 +143,7 @@ class District:
             arrays=arrays,
             calibration=calibration,
             shape_errors=errors,
+            num_routine=(last.num_routine + 1) * (not anew and is_routine(last.calibration, calibration)),
             pieces=tuple(with_clocks(piece, calibration, arrays) for piece in pieces),
         )
         return self.version

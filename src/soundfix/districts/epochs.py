@@ -20,6 +20,7 @@ from soundfix.model.calibration import last_numbers
 
 _GATHER_S = 0.5  # A new version waits this long for others, which one cause may bring together.
 _LEAST_GAP_S = 4.0  # Every reader works on every epoch, and a reboot must still be mended within 20 s.
+_ROUTINE_GAP_S = 40.0  # Versions that bring no news wait until this long after the last epoch.
 # A new plan's first epoch waits for its heirs, which are the districts that become home to placed arrays.
 _HEIR_WAIT_S = 10.0
 _NEW_HEIR_WAIT_S = 60.0  # All the ground of an heir that has no version yet would go out of use.
@@ -53,6 +54,8 @@ class EpochMaker:
         self._made_s = self._planned_s = -math.inf
         self._changed_s = math.inf
         """When the first news came that no epoch has yet."""
+        self._routine_s = math.inf
+        """Until when the routine versions wait that no epoch has yet."""
 
     @property
     def due_s(self) -> float:
@@ -60,6 +63,7 @@ class EpochMaker:
         if self._plan == 0:
             return self._changed_s
         due_s = max(self._changed_s + _GATHER_S, self._made_s + _LEAST_GAP_S)
+        due_s = min(due_s, self._routine_s)
         if self._heirs - self.newest.keys():
             return max(due_s, self._planned_s + _NEW_HEIR_WAIT_S)
         is_awaited = any(self.newest[heir].plan < self._plan for heir in self._heirs)
@@ -93,7 +97,10 @@ class EpochMaker:
         is_current = version.district in self._districts and version.plan == self._plan
         if is_current and (newest is None or version.serial > newest.serial):
             self.newest[version.district] = version
-            if self.epoch.number or self._plan == 0 or version.pieces:
+            named = self.versions.get(version.district)
+            if self._plan and named and named.serial >= (version.plan, version.number - version.num_routine):
+                self._routine_s = min(self._routine_s, max(now_s + _GATHER_S, self._made_s + _ROUTINE_GAP_S))
+            elif self.epoch.number or self._plan == 0 or version.pieces:
                 self._changed_s = min(self._changed_s, now_s)
 
     def advance(self, now_s: float) -> SiteEpoch:
@@ -106,7 +113,7 @@ class EpochMaker:
             found = stitch(_pieces(versions), *earlier, self._options, now_s)
         serials = {district: version.serial for district, version in versions.items()}
         self.epoch, self.versions = SiteEpoch(self.epoch.number + 1, self._plan, serials, found), versions
-        self._made_s, self._changed_s = now_s, math.inf
+        self._made_s, self._changed_s, self._routine_s = now_s, math.inf, math.inf
         return self.epoch
 
 

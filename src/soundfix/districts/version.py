@@ -34,6 +34,8 @@ class Version:
     shape_errors: Table = field(default_factory=lambda: np.zeros(0, SHAPE_ERROR))
     """Row for row with the placements. Like the pieces, it is empty on a site that has never been cut."""
     pieces: tuple[Piece, ...] = ()
+    num_routine: int = 0
+    """How many of its district's versions in a row, up to this one, were routine. See `routine.py`."""
 
     @property
     def serial(self) -> tuple[int, int]:

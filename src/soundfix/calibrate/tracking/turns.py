@@ -43,7 +43,7 @@ class Turns:
         """When a rest was last ended early, and before when this one cannot be."""
 
     def advance(self, now_s: float, is_alert: bool, is_mending: bool) -> None:
-        """Move on to this time. A turn is doubled if the checker `is_alert`, and lasts while it `is_mending`."""
+        """Move on to this time. The checker doubles a turn if it `is_alert`, and holds it if `is_mending`."""
         if not is_large(self._working_map):
             self.woke_s = now_s if self.is_resting and self.until_s < np.inf else self.woke_s
             self.is_resting, self.until_s = False, np.inf

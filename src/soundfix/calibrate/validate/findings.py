@@ -130,7 +130,7 @@ class Findings:
         return self._held_until_s(self._across(group), _HELD_MARGIN)
 
     def parted_s(self, banks: Banks) -> float:
-        """Return since when two banks have missed each other's sounds, or -inf if a bank is too small to say."""
+        """Return since when two banks have missed each other's sounds; -inf if one is too small."""
         one, other = (np.isin(np.arange(len(self.places_m)), rows) for rows in banks)
         lean = ((one * 1.0 - other) @ self._shares)[self.trials["sound"]]
         across = np.where(lean > 0, other[self.row], one[self.row]) & (np.abs(lean) > _BANK_SHARE)

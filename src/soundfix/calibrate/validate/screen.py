@@ -34,7 +34,7 @@ _WILD_SIGMAS = 3.0  # A report that is so far out in time or bearing counts as a
 # which it then ends the rest. The first rise each time that it does not, and fall again look by look.
 _DOUBTED_NATS = np.array([7.5, 9.0, 6.5])
 _CONFIRMED_NATS = np.array([5.0, 9.0, 6.0])
-_RISE, _FALL = 1.15, 0.99
+_RISE, _FALL = 1.25, 0.99
 _PLACE_HALF_RANGES = 1.8  # The sounds within this of that place are judged, and heard from the next.
 _EARSHOT_HALF_RANGES = 3.0
 _PLACE_REPORTS = 24  # for each array, which covers the window
@@ -58,7 +58,7 @@ class Screen:
     def __init__(self, working_map: WorkingMap, intake: Intake) -> None:
         self._working_map, self._intake = working_map, intake
         self._window, self._runs = Window(_SOUNDS), np.zeros(0, _RUN)
-        self._caution = 1.0
+        self._caution = _RISE
 
     def note(self, heard: Association, misses: Table) -> None:
         """Take some plain sounds, and their `MISS` rows."""

@@ -7,6 +7,7 @@ directory has changed and that it is damaged.
 
 import contextlib
 import functools
+import threading
 from collections.abc import Callable, Hashable, Iterator
 from typing import IO, NamedTuple, TypeVar
 
@@ -60,6 +61,24 @@ def tally_of(entries: Table) -> int:
     return int(entries.view(np.uint64).sum()) % TALLY_MODULUS
 
 
+class KeptTables:
+    """The blocks that were last unpacked. Readers of one archive may share it, from any threads."""
+
+    def __init__(self, num_readers: int = 1) -> None:
+        self._tables: LRUCache[Hashable, Table] = LRUCache(num_readers * _KEPT_TABLE_BYTES, _cost)
+        self._lock = threading.Lock()
+
+    def get(self, key: Hashable, make: Callable[[], Table]) -> Table:
+        """Return a table, which is kept for a while under its key."""
+        with self._lock:
+            table = self._tables.get(key)
+        if table is None:
+            table = make()
+            with self._lock:
+                self._tables[key] = table
+        return table
+
+
 class BlockReader:
     """It belongs to its connection's thread."""
 
@@ -68,7 +87,7 @@ class BlockReader:
         self.files = files
         self._directories: dict[str, tuple[int, Directory]] = {}
         self._sealed: LRUCache[str, tuple[object, Directory]] = LRUCache(_KEPT_DIRECTORIES)
-        self._tables: LRUCache[Hashable, Table] = LRUCache(_KEPT_TABLE_BYTES, _cost)
+        self.kept = KeptTables()
         self._keys: LRUCache[Hashable, Table] = LRUCache(_KEPT_TABLE_BYTES, _cost)
 
     def directory(self, series: Series, *, sealed: bool = False) -> Directory:
@@ -162,9 +181,7 @@ class BlockReader:
 
     def cached(self, key: Hashable, make: Callable[[], Table]) -> Table:
         """Return a table, which is kept for a while under its key."""
-        if (table := self._tables.get(key)) is None:
-            table = self._tables[key] = make()
-        return table
+        return self.kept.get(key, make)
 
 
 def _cost(table: Table) -> int:

@@ -27,8 +27,10 @@ from soundfix.calibrate.resect.search import SAME_LAG_S, lags, pile_sizes
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA, WorkingMap, array_time_s, site_time_s
+from soundfix.calibrate.tracking.plain_sounds import PlainSounds
 from soundfix.calibrate.tracking.watch import MISFIT_ALARM
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Reason, clock_sigma_s
@@ -60,6 +62,7 @@ _SOUND_SPAN_S = 4.0  # a sound's first report is at most this long before any ot
 # At most so many reports of each array are associated, and so many vote.
 _HEARD_REPORTS = 60
 _VOTING_REPORTS = 20
+_AMPLE_WITNESSES = 3000  # reports; a stall of the service brings so many, and their plain sounds are enough
 _VOTING_WORK = 6  # in the work of fitting one report
 
 
@@ -122,7 +125,7 @@ class StepFinder:
         """The last step that a group took, and when its latest array took it."""
         self._whole_at_s = -np.inf
         """When the arrays first showed that the whole site had stepped, alike or not."""
-        self._looked_s = -np.inf
+        self._looked_s, self._plain_sounds = -np.inf, PlainSounds(working_map)
         self._undecided = np.zeros(0, np.int64)
         """The arrays whose runs are firm, and are left to the tracker's sounds."""
 
@@ -386,9 +389,12 @@ class StepFinder:
         doubted = in_run | (rows["score"] > 0) & (reports["id"] > rows["usual_id"])
         late_s = reports["received_s"] - working_map.read(reports)[1]
         witnesses = reports[~doubted & (np.abs(late_s - working_map.radio.usual_s) < _UNUSABLE_S)]
-        return reports[in_run], Association.of(witnesses, working_map, effort).trusted().landmarks(
-            working_map
+        heard = (
+            self._plain_sounds.find(witnesses).heard
+            if is_large(working_map) and len(witnesses) > _AMPLE_WITNESSES
+            else Association.of(witnesses, working_map, effort)
         )
+        return reports[in_run], heard.trusted().landmarks(working_map)
 
     def _vote(self, group: Ints, effort: Effort) -> _Votes:
         working_map, tolerance_s = self._working_map, self._intake.jumps.tolerance_s

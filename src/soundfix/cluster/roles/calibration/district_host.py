@@ -21,6 +21,7 @@ from soundfix.model.tables import joined
 from soundfix.site.feed.withdrawals import without_withdrawn
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import VersionChain
+from soundfix.store.segments.reader import KeptTables
 
 _ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.
 _REREAD_AN_ARRAY = 60  # So many reports of the mean array give the radio's delays and enough landmarks.
@@ -30,9 +31,12 @@ _UNNOTICED_S = 30.0  # A version may lack a change that happened this long befor
 class DistrictHost(Rounds):
     """Its first answer, and its first under each new plan, is a version that needs no round."""
 
-    def __init__(self, prepare: Prepare, roster: Roster, workers: Workers) -> None:
-        """Other districts may share the `roster`."""
+    def __init__(
+        self, prepare: Prepare, roster: Roster, workers: Workers, kept: KeptTables | None = None
+    ) -> None:
+        """Other districts may share the `roster`, and the blocks that are `kept`, as all read the newest."""
         super().__init__(prepare, Archive(Path(prepare.archive)), workers)
+        self._archive.blocks.kept = kept or self._archive.blocks.kept
         self._roster, self._chain = roster, VersionChain()
         self._plan = 0
         """The number of the plan that it works by, or 0 until it has begun."""

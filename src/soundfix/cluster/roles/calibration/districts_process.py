@@ -24,8 +24,10 @@ from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import Roster
 from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.segments.reader import KeptTables
 
 _Result = TypeVar("_Result")
+_SHARERS = 4  # So many readers' room holds the newest blocks until every district has had its round.
 _logger = logging.getLogger(__name__)
 
 
@@ -65,7 +67,7 @@ class Threads:
         self._send, self._sending, self._new_thread = send, threading.Lock(), new_thread
         self._threads: dict[int, tuple[Executor, _Stoppable]] = {}
         self.hosts: dict[int, DistrictHost] = {}
-        self._roster = Roster()
+        self._roster, self._kept = Roster(), KeptTables(_SHARERS)
 
     def take(self, message: Addressed) -> None:
         """Return at once."""
@@ -101,7 +103,7 @@ class Threads:
             case Seek():
                 return answer_search(request)
             case Prepare():
-                self.hosts[thread] = DistrictHost(request, self._roster, workers)
+                self.hosts[thread] = DistrictHost(request, self._roster, workers, self._kept)
             case Calibrate():
                 return self.hosts[thread].run(request)
         return None
