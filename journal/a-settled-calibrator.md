@@ -1,5 +1,7 @@
 # The cost of a settled calibrator
 
+[A sleeping calibrator](a-sleeping-calibrator.md) has since replaced both designs on large maps. The sampler, and the benchmark as it was, are in commit cd074b3d.
+
 ## The problem
 
 The calibrator's budget is 40 µs a report. A profile of 800 arrays, from 200 to 900 s after a cold start, gave 97 µs with the profiler on.

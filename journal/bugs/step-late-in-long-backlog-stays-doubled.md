@@ -50,3 +50,6 @@
   fix 5 chooses a common offset that differs by 16 ms. Recall and ellipses are the same there. An outage alone is unchanged.
 - **Test.** `tests/calibrate/test_steps_in_long_backlogs.py` has one for each cause, and an expected failure for the third that is left.
   With both mends, new seeds with steps of 0.45, 2.5 and -0.6 s in outages of about 20 minutes leave 0.2, 1.1 and 0.02% misdated. Seed 79 still leaves 17%.
+- **Outages of over half an hour.** The landmarks were only part of the cause. The backlog itself pushed its first reports out of those held, before most of its steps had been found.
+  Room is now made for a backlog, and the kept sounds date a step that is older than the landmarks. In a world of 2,500 s with seed 79, 5.7% were misdated before, 1.9% with the room alone, and 0.07% with both.
+  The expected failure remains. Its world ends while some backlogs still drain, with 26% misdated for 17% before. A minute later 11% are, since three arrays' steps are never recorded. That was not traced.
