@@ -1,6 +1,7 @@
 """A settled map rests on its plain sounds. The world is small, and is made to count as large."""
 
 import functools
+import pickle
 from dataclasses import replace
 
 import numpy as np
@@ -78,6 +79,14 @@ def test_a_stored_map_is_neither_heard_whole_nor_solved_and_its_clocks_and_air_a
     resting = [found for at_s, found in drive.epochs if at_s < 100][-1].regions
     assert resting["speed_mps"] == pytest.approx(awake["speed_mps"], abs=0.4)
     assert resting["wind_mps"] == pytest.approx(awake["wind_mps"], abs=0.4)
+
+
+def test_a_resting_calibrator_can_be_saved_and_goes_on_alike():
+    world, true = site()
+    drives = [Drive(world, previous=true, start_s=20.0).until(40) for _ in range(2)]
+    drives[1].calibrator = pickle.loads(pickle.dumps(drives[1].calibrator))
+    one, other = (drive.until(60).calibrator._working_map for drive in drives)
+    assert np.array_equal(one.clocks, other.clocks) and np.array_equal(one.regions, other.regions)
 
 
 def test_a_stored_map_whose_arrays_give_no_plain_sounds_is_heard_whole(monkeypatch):
