@@ -52,12 +52,13 @@ def renumbering(kept: Mask) -> Ints:
 
 
 def find_rows(ids: Ints, wanted: Ints) -> Ints:
-    """Return where each wanted id stands among the rising `ids`, or NO_ROW."""
-    if len(ids) and ids[0] >= 0 and ids[-1] < np.size(wanted):
-        by_id = np.full(ids[-1] + 3, NO_ROW)
+    """Return where each wanted id first stands among the `ids`, which may be in any order, or NO_ROW."""
+    if len(ids) and ids.min() >= 0 and (highest := int(ids.max())) < np.size(wanted):
+        by_id = np.full(highest + 3, NO_ROW)
         by_id[ids[::-1] + 1] = np.arange(len(ids))[::-1]
         return by_id.take(wanted + 1, mode="clip")
-    rows = np.searchsorted(ids, wanted)
+    order = np.argsort(ids, kind="stable")
+    rows = np.append(order, NO_ROW)[ids[order].searchsorted(wanted)]
     return np.where(np.append(ids, -1)[rows] == wanted, rows, NO_ROW)
 
 
