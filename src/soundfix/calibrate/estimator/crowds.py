@@ -98,7 +98,8 @@ class Crowds:
         """Return a lesson's sounds, which have no numbers yet, or None if the window is not crowded."""
         options, now_s, arrays = self._options, window.now_s, np.unique(window.rows["array"])
         lesson = self._associate(patch, recast(window.rows, REPORT), now_s, effort)
-        heard, is_ample = lesson.heard, lesson.heard.sounds["support"] >= options.fewest_hearers
+        heard = lesson.heard
+        is_ample = (heard.sounds["support"] >= options.fewest_hearers) & ~_are_aloft(heard, window)
         is_explained = (heard.matches["sound"] != NO_ROW).mean() >= options.least_share
         if (
             not is_explained
@@ -258,6 +259,16 @@ def _modes_rad(owners: Ints, headings_rad: Floats) -> Floats:
 
 def _disagree(headings_rad: Floats, others_rad: Floats) -> Mask:
     return np.asarray(np.abs(wrapped(headings_rad - others_rad)) > GATE_SIGMAS * FIRST_SIGMAS[AZIMUTH])
+
+
+def _are_aloft(heard: Association, window: Window) -> Mask:
+    """Return the sounds that most hearers point up at. One peal of thunder makes several of those at once."""
+    sounds, count = heard.matches["sound"], len(heard.sounds)
+    is_steep = window.rows["elevation_rad"] > window.options.crowds.aloft_rad
+    steep, matched = (
+        np.bincount(sounds[each & (sounds != NO_ROW)], None, count) for each in (is_steep, True)
+    )
+    return np.asarray(2 * steep > matched)
 
 
 def _is_whole(heard_s: Floats, window: Window) -> bool:

@@ -48,8 +48,9 @@ class Detectors:
 
     def noise(self, belief: Belief) -> Noise:
         sharp_s = belief.learned.onset_sigma_s
-        blurred_s = math.hypot(sharp_s, belief.options.reports.blur_sigma_s)
-        onsets_s = np.full(len(self._noise.onset_sigma_s), _STUDENT_SCALE * blurred_s)
+        blurred_s = _STUDENT_SCALE * math.hypot(sharp_s, belief.options.reports.blur_sigma_s)
+        # Shots say little of other kinds' onsets, so those are never sharper than by the first laws.
+        onsets_s = Noise().onset_sigma_s.clip(blurred_s)
         onsets_s[[GUNSHOT_KIND, CHAINSAW_KIND]] = _STUDENT_SCALE * sharp_s, _SAW_ONSET_SIGMA_S
         return self._habits.with_rates(replace(self._noise, onset_sigma_s=onsets_s))
 

@@ -365,6 +365,8 @@ class CrowdOptions:
     least_share: float = 0.25
     """Ground is crowded if so many sounds with so many hearers, all so far apart, and the lesser ones
     explain that share of its reports."""
+    aloft_rad: float = 0.45
+    """A sound that most hearers put higher than this is not one of them."""
     retries_s: tuple[float, float] = (1.0, 60.0)
     """Ground that proved not to be is left to the grid search for a time that doubles between these."""
     crossing_s: float = 1.5
