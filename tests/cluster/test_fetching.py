@@ -123,10 +123,10 @@ def test_a_worker_that_is_short_of_room_evicts_only_what_most_replicas_have(
         monkeypatch.setattr("soundfix.cluster.quorum.fetching._LEAST_KEPT_S", 0.0)
         worker = msgspec.structs.replace(cluster.settings.node("n3"), replica=False)
         fetcher = Fetcher(cluster.settings, worker, NodeFolder(own.parent, has_peers=True))
-        for free, expected in ((50, 10), (10, num_left)):
-            monkeypatch.setattr(
-                shutil, "disk_usage", lambda _, free=free: SimpleNamespace(free=free << 30, total=100 << 30)
-            )
+        # The file system reserves most of the second disk.
+        for free, used, expected in ((50, 50, 10), (10, 10, 10), (10, 90, num_left)):
+            disk = SimpleNamespace(free=free << 30, used=used << 30, total=100 << 30)
+            monkeypatch.setattr(shutil, "disk_usage", lambda _, disk=disk: disk)
             await asyncio.to_thread(fetcher._evict)
             assert len(names_in(own)) == expected
 

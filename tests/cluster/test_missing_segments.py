@@ -69,9 +69,8 @@ def test_a_worker_that_reads_all_of_history_never_fills_its_disk(check, tmp_path
             path.unlink()
 
         def disk_usage(_):
-            return SimpleNamespace(
-                total=total, free=total - sum(each.stat().st_size for each in own.iterdir())
-            )
+            used = sum(each.stat().st_size for each in own.iterdir())
+            return SimpleNamespace(used=used, free=total - used)
 
         monkeypatch.setattr("soundfix.cluster.quorum.fetching.shutil", SimpleNamespace(disk_usage=disk_usage))
         worker = msgspec.structs.replace(cluster.settings.node("n3"), replica=False)
@@ -147,7 +146,7 @@ def test_a_worker_keeps_the_segments_that_are_still_in_use_while_it_has_some_roo
         own = folder_of(add_sealed_days(tmp_path / "worker", range(6)))
         for name in ("n1", "n2"):
             shutil.copytree(own, cluster.folder(name) / own.name)
-        disk, before = SimpleNamespace(free=15 << 30, total=100 << 30), names_in(own)
+        disk, before = SimpleNamespace(free=15 << 30, used=85 << 30), names_in(own)
         monkeypatch.setattr(
             "soundfix.cluster.quorum.fetching.shutil", SimpleNamespace(disk_usage=lambda _: disk)
         )

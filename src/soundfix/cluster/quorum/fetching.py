@@ -191,9 +191,8 @@ class Fetcher:
             return True
         with contextlib.suppress(BlockingIOError):
             self._evict(size)
-        disk = shutil.disk_usage(self._folder.path)
-        least_bytes = min(_LEAST_FREE_SHARE / 2 * disk.total, _ENOUGH_FREE_BYTES)
-        return self._folder.is_refilling or disk.free - size >= least_bytes
+        free_bytes, wanted_bytes = self._free_and_wanted_bytes()
+        return self._folder.is_refilling or free_bytes - size >= min(wanted_bytes / 2, _ENOUGH_FREE_BYTES)
 
     @contextlib.contextmanager
     def _asking(self, peer: NodeSettings, method: str, name: str) -> Iterator[http.client.HTTPResponse]:
@@ -209,8 +208,8 @@ class Fetcher:
         """A node that is no replica deletes the files that it has had longest, until it has room."""
         if self._node.replica or self._has_room(coming_bytes):
             return
-        replicas, disk = list(self._settings.replicas), shutil.disk_usage(self._folder.path)
-        is_pressed = disk.free - coming_bytes <= _LEAST_FREE_SHARE / 2 * disk.total
+        replicas, (free_bytes, wanted_bytes) = list(self._settings.replicas), self._free_and_wanted_bytes()
+        is_pressed = free_bytes - coming_bytes <= wanted_bytes / 2
         kept_s = _USUALLY_KEPT_S if not is_pressed else -math.inf if coming_bytes else _LEAST_KEPT_S
         by_series = itertools.groupby(
             sorted(names_in(self._files), key=span_of), lambda name: span_of(name)[0]
@@ -225,8 +224,13 @@ class Fetcher:
                 self._folder.lacking[name] = 0
 
     def _has_room(self, coming_bytes: int) -> bool:
+        free_bytes, wanted_bytes = self._free_and_wanted_bytes()
+        return free_bytes - coming_bytes >= wanted_bytes
+
+    def _free_and_wanted_bytes(self) -> tuple[int, float]:
+        """Room that the file system reserves is no part of the disk, since no eviction could free it."""
         disk = shutil.disk_usage(self._folder.path)
-        return disk.free - coming_bytes >= _LEAST_FREE_SHARE * disk.total
+        return disk.free, _LEAST_FREE_SHARE * (disk.used + disk.free)
 
     def _num_copies(self, replicas: list[NodeSettings], name: str) -> int:
         """Count the replicas that have a segment. One that does not answer is taken off the list."""
