@@ -42,11 +42,11 @@ def test_a_shot_that_came_before_the_first_tap_rings_then(node, visit):
 def test_a_reload_tries_the_other_nodes_if_its_own_does_not_answer(node, relay, visit):
     other = relay.url
     page = visit(node.url, siblings=[other], **PHONE)
-    # This node's policy does not know the other, which the old page may ask too.
-    page.evaluate(f"() => {NOTE_OTHERS}")
     status = node.ask("GET", "/v1/status").json | {"urls": [node.url, other]}
     page.route(f"{node.url}/v1/status", lambda route: route.fulfill(json=status))
     wait_for(lambda: other in page.evaluate("sessionStorage['soundfix-status'] ?? ''"))
+    # This node's policy does not know the other, which the old page may ask too.
+    page.evaluate(f"() => {NOTE_OTHERS}")
     page.route(f"{node.url}/v1/**", lambda route: route.abort())
     page.add_init_script(NOTE_OTHERS)
     page.reload()
