@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A margin for a hinge](a-margin-for-a-hinge.md)
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
+- [A district that shifts among detectors that are often dead](a-shift-among-deaf-detectors.md)
 - [A district's slight step shows only at its edge](a-step-that-shows-at-its-edge.md)
 - [Ages that nothing has checked](ages-that-nothing-has-checked.md)
 - [An idle site, and the price of an entry](an-idle-site.md)
@@ -55,6 +56,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Storing and reading calibration by district](epochs-by-district.md)
 - [Where an untied fix's error and area come from](error-account.md)
 - [Errors that a whole map from ties shares](errors-a-whole-map-shares.md)
+- [The estimator among overlapping sounds, on real shots, and on large sites](estimator-cost-and-crowds.md)
 - [Evidence: what the map rests on, and how it lasts](evidence-and-silence.md)
 - [Saying `healthy` and `calibrated` only on evidence](evidence-for-states.md)
 - [Evidence that can be checked without the site](evidence.md)
@@ -94,6 +96,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One measurement model, and flat arrays](one-measurement-model.md)
 - [One owner of the working map, and one model of a clock](one-owner-of-the-working-map.md)
 - [One source, one incident](one-source-one-incident.md)
+- [Live sounds first, on full machines](order-of-priority.md)
 - [Brokers other than mosquitto](other-brokers.md)
 - [Where we had fitted our generators, and not physics](other-physics.md)
 - [Telling an outage from a quiet forest](outage-or-silence.md)
@@ -118,6 +121,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Detectors that report a sound twice](retriggers.md)
 - [Rifles: cracks, and what a first line may claim](rifles.md)
 - [Small steps and wander: a race of filters](rival-clocks.md)
+- [Less work for routine sounds, and vectors for the search](routine-sounds.md)
 - [From 800 arrays to 20,000](scale.md)
 - [Scoring from the truth alone](scoring.md)
 - [Seats for parts and districts](seats.md)
@@ -141,6 +145,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Splitting a solve into regions, and stitching them](stitching.md)
 - [The store: one log of opaque records, on etcd](store.md)
 - [Stragglers: a second look that costs little](stragglers.md)
+- [Sweeping the past once](sweeping-the-past-once.md)
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Taking a silent replica's vote](taking-a-silent-vote.md)
@@ -164,12 +169,15 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Lags that leave no trace](unseen-lags.md)
 - [The scale that sound cannot check](unseen-scale.md)
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
+- [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Odds that follow the weather](weather.md)
+- [What a node pays](what-a-node-pays.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [What a restore keeps for radios and for rangers' tools](what-a-restore-keeps-for-others.md)
 - [Recording what each tool was told](what-a-tool-was-told.md)
 - [Saying what else a line may be](what-else-a-line-may-be.md)
 - [What reaches a phone](what-reaches-a-phone.md)
+- [Where a province's time goes](where-the-time-goes.md)
 - [A history is copied or replaced whole](whole-histories.md)
 - [Ellipses where sounds crowd](worst-area.md)
 - [The write path on small machines](write-path.md)
@@ -191,7 +199,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [The slowest commands](not-shipped/slow-commands.md)
 - [One map from cells that calibrate apart](not-shipped/stitching-cells.md)
 - [What a node's own process costs](not-shipped/the-nodes-loop.md)
-- [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Covering uneven lags from the first shot](not-shipped/wide-first-lags.md)
 
 ## Bugs
@@ -288,7 +295,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A withdrawal retracted a real shot if the backfill's process had ever died](bugs/dead-backfill-loses-corrected-shot.md)
 - [With a dead microphone, wrong directions had a high reliability](bugs/dead-microphone-gives-sure-wrong-bearings.md)
 - [One tool's name that could not be looked up stopped the alerts to all](bugs/dead-name-server-stops-other-tools.md)
-- [A district that shifts among detectors that are often dead](a-shift-among-deaf-detectors.md)
 - [After a pause a node was deaf to its broker, and said that it was subscribed](bugs/deaf-to-broker-after-pause.md)
 - [A second look merged the shots of a volley, on a quiet site with slow detectors](bugs/deaf-volley-is-merged.md)
 - [A degraded region turned healthy at a takeover](bugs/degraded-region-healthy-at-takeover.md)
@@ -719,7 +725,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A saw left the page when its last event was labelled a vehicle](bugs/saw-takes-kind-of-last-event.md)
 - [On a young map, a saw was published as bangs outside their ellipses](bugs/saw-timers-pass-for-bangs.md)
 - [After a withdrawal that reached back to the installation, saws were not located](bugs/saw-unseen-after-withdrawal.md)
-- [Saws in a quiet forest took good arrays off the map](bugs/saws-in-a-quiet-forest-unplace-arrays.md)
 - [One table's saws used up another table's limit](bugs/saws-use-up-the-gunshots-limit.md)
 - [On five replicas, an uplink that got one copy never got its second](bugs/second-copy-of-held-uplink-never-made.md)
 - [A second restore put epochs and cursors below the first's](bugs/second-jump-goes-back.md)
