@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from soundfix.calibrate.clocks.receipts.radio import Radio
 from soundfix.calibrate.clocks.receipts.radio_delay import Links
 from soundfix.calibrate.state.working_map import TRACKED
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
@@ -78,6 +79,14 @@ def test_the_clocks_are_found_again_if_the_service_restarts_in_the_power_cut(lag
 def test_a_slow_gateway_does_not_put_the_clocks_out_in_a_silence(days):
     errors_s = errors_after_a_silence_s(2.0, 3, days)
     assert len(errors_s) >= 23 and np.abs(errors_s).max() < 0.5
+
+
+def test_a_look_that_is_mostly_of_a_slow_gateway_hardly_moves_a_young_radio_s_usual_delay():
+    radio = Radio()
+    for _ in range(10):
+        radio.learn(np.linspace(0.1, 0.4, 40))
+    radio.learn(np.repeat([0.25, 15.25], [19, 21]))
+    assert radio.usual_s == pytest.approx(0.25, abs=0.1) and radio.slow_s > 1.0
 
 
 def lag_s(received_s, delays_s, **next_clock):

@@ -3,7 +3,7 @@
 import numpy as np
 from scipy import ndimage
 
-from soundfix.calibrate.clocks.receipts.radio_delay import Links
+from soundfix.calibrate.clocks.receipts.radio_delay import LONGEST_LAG_S, Links
 from soundfix.calibrate.clocks.receipts.shared_lags import SharedLags
 from soundfix.model.arrays import Floats, Ints, Table
 
@@ -89,8 +89,11 @@ class Radio:
         if len(usual_s) >= _LOOK_REPORTS:
             self._gathered_s = np.zeros(0)
             weight = min(len(usual_s) / _MEMORY_REPORTS, _MOST_WEIGHT)
-            self._weight += weight * (1 - self._weight)
             errors_s = np.quantile(usual_s, QUANTILES) - self._delays_s
+            if self._weight:
+                # A slow gateway may have sent most of one look. That says little of the usual delay.
+                errors_s[:3] = np.where(errors_s[:3] > LONGEST_LAG_S, _LEAST_TOLERANCE_S, errors_s[:3])
+            self._weight += weight * (1 - self._weight)
             # Once it is known it changes gradually, so that clocks which step together are still seen to.
             most_s = self.sigma_s if self._weight > _SETTLED_WEIGHT else np.inf
             self._delays_s += errors_s.clip(-most_s, most_s) * weight / self._weight
