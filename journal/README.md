@@ -6,6 +6,8 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 - [Measuring a bend from the residuals](a-bend-from-residuals.md)
 - [A cold start by districts on a third of a core](a-cheap-cold-start.md)
+- [Linking a district once](linking-once.md)
+- [Locating by a draft while the first map waits](drafts.md)
 - [A delay for each link](a-delay-for-each-link.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
@@ -189,7 +191,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [One feed from many cells](not-shipped/cuts.md)
 - [History across cells](not-shipped/history-across-cells.md)
 - [Homes: where a report is stored, and how cells are made](not-shipped/homes.md)
-- [Linking a district once](not-shipped/linking-once.md)
 - [The locator's speed on a large site](not-shipped/locator-speed.md)
 - [One writer, one commit](not-shipped/one-writer.md)
 - [Replacing replicas with no operator](not-shipped/replacing-replicas.md)

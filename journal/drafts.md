@@ -14,7 +14,7 @@ Each figure is one run on a loaded machine, so allow a fifth. Worlds are `simula
 | Option | Outcome |
 |---|---|
 | Solve early, and grow | This is what there was. |
-| Vote once, late | By `lean_start`-style runs of an earlier review it costs about 22 s, but nothing is located before 130 s. |
+| Vote once, late | A prototype cost about 22 s, but nothing was located before 130 s. |
 | Show the voted frame inside the working map, and hold its passes | Not built. Shown placements change the gauge, the gate, the checker's bodies and where a solve runs, and a wrong one could no longer just be dropped. |
 | Publish the vote as a map from ties | Not built. The frame would be renamed at the first solve, and a restart would hand a busy site to the estimator. |
 | **Publish a copy of the working map that holds the vote** | Built. The real cold start never sees it, and takes only its frame's name. |

@@ -1,6 +1,6 @@
 # Linking a district once
 
-**Not shipped.** The code, and the documents and tests that this names, are in commit ed1d72f2.
+The first sections describe commit ed1d72f2, which was not shipped. [The last](#as-it-was-shipped) says what came back for 0.8.0.
 
 ## The problem
 
@@ -62,3 +62,45 @@ at 300 s, for 115 and 105. In a chorus they had none, for 51. We chose the late 
 - A district idles from about 90 to 210 s. It could link its busy ground then, and keep those links.
 - A plan still waits for the slowest round, and a solve still covers the whole district.
 - Heights bow because sounds hardly constrain a wide map's curve. Nothing was changed there.
+
+## As it was shipped
+
+One district read 2,800 arrays of `simulate province --uneven`, with eight ties, and each round took its real CPU time on a whole core.
+The machine's load was 25 to 55, and equal work varied by a fifth.
+
+| CPU seconds until 90% are in one frame | Seed 64 | Seed 71 | Seed 61 |
+|---|---|---|---|
+| Release 0.7.0 | 137 | 182 | 172 |
+| The probe and the faster kernels, with the grid of heights and a vectorised covariance | 55 | | |
+| Passes sampled by useful reports | 35 | 56 | 44, on a quarter of a core |
+| Showing what resection added between the first two passes | | 35 | |
+
+Seed 71's first map had 88.7% without the last step, so it needed a third pass. That step also includes publishing before any further search.
+
+| Other change | Its own effect |
+|---|---|
+| Confirming places on plain sounds | Small samples had left 99% of the arrays provisional. Their reviews took 11 s in the next 100 s. The trial takes about 1 s. |
+| A shorter step where a solve swings | It was meant for a first pass from fixes that took 18 steps, of which 14 swung. It was not timed by itself. |
+| The grid of heights | `survey` fell from 2.2 to 0.3 s in the geometry benchmark. On three worlds of `mountains`, median errors were 5.1, 1.7 and 3.4 m, for 5.1, 1.7 and 2.9 m, with four cells to a path. Those blunted a sharp crest in `test_crests`, so there are six. |
+| The stitch without index checks | Its kernel went from 0.35 to 0.13 s. With one survey fewer, a solve of 76,000 observations takes 1.4 CPU seconds, and GTSAM's best 5.5. |
+| A looser linear tolerance while the sigmas are spread | It saved nothing, and was dropped. |
+
+**The price** is time on even ground. On 1,300 even arrays with ridges, the probe held linking from about 55 to 96 s, and 90% came at 139 s for 110 s, with
+a third of the CPU. The threshold was then raised from 3 to 4%. In a chorus the probe never passes, so the first try comes at 200 s.
+
+### What stands in the way
+
+A first map costs about 12 ms an array, against a floor of 4 to 5.
+
+| Of 35 s | Seconds |
+|---|---|
+| Probes | 2.5 |
+| Linking: fitting candidates, the screens, the pose graphs | 12 |
+| Matching reports, twice | 5.5 |
+| Adjusting | 5 |
+| The covariance | 3 |
+| Resection, lessons and trials | 6 |
+
+The next four minutes cost 50 to 60 s more. Two further passes take 20 s, and searches for quiet arrays 10 to 15 s, most of which fail.
+A solve of only the newcomers was not built. They are scattered, so about half of the map hears their sounds, and the steps that adopt
+a solve also restate the air, the scale and the crests, which half a map would bias.
