@@ -6,8 +6,6 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 - [Measuring a bend from the residuals](a-bend-from-residuals.md)
 - [A cold start by districts on a third of a core](a-cheap-cold-start.md)
-- [Linking a district once](linking-once.md)
-- [Locating by a draft while the first map waits](drafts.md)
 - [A delay for each link](a-delay-for-each-link.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
@@ -52,6 +50,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Noticing that replicas differ](digests-of-verdicts.md)
 - [Running districts on the nodes](districts-on-nodes.md)
 - [Calibrating by district, and stitching maps and time](districts.md)
+- [Locating by a draft while the first map waits](drafts.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Ellipses that hold](ellipses.md)
 - [Ended placements, and the ties that belong to them](ended-placements.md)
@@ -77,6 +76,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [What a map from ties may learn, and how it takes that back](learning-from-chance.md)
 - [A slower link, or a step of the clocks?](link-or-clock.md)
 - [The screen, as products of signatures](link-screen.md)
+- [Linking a district once](linking-once.md)
 - [The locator's speed](locator-speed.md)
 - [What tells the time in a quiet forest](lone-sounds.md)
 - [The main job, its target, and the baseline](main-job.md)
