@@ -86,7 +86,7 @@ Seed 71's first map had 88.7% without the last step, so it needed a third pass. 
 | A looser linear tolerance while the sigmas are spread | It saved nothing, and was dropped. |
 
 **The price** is time on even ground. On 1,300 even arrays with ridges, the probe held linking from about 55 to 96 s, and 90% came at 139 s for 110 s, with
-a third of the CPU. The threshold was then raised from 3 to 4%. In a chorus the probe never passes, so the first try comes at 200 s.
+a third of the CPU. A threshold of 4% for 3% linked a test world with a quiet side too early, with 141 of 240 arrays, and was dropped. In a chorus the probe never passes, so the first try comes at 200 s.
 
 ### What stands in the way
 

@@ -65,7 +65,7 @@ class SamplingOptions(_Positive):
     confirming_reports: int = 200  # The plain sounds among so many confirm its placements.
     lesson_reports: int = 12  # Rates of noise are learned from so many, in whose time all ground was read.
     # Linking costs the same whenever it is done, and to add what it leaves out costs several times as much.
-    quiet_share: float = 0.04  # So it waits while this share of the arrays has heard too little.
+    quiet_share: float = 0.03  # So it waits while this share of the arrays has heard too little.
     longest_wait_s: float = 200.0  # On a slower site, the wait would cost more than the work.
     tracked_hz: float = 0.12  # The tracker matches about so many of an array, which hold its clock to 2 ms.
     resting_hz: float = 0.05  # With fewer in plain sounds, it hears everything, which then costs little.
