@@ -68,6 +68,9 @@ def clocks_of(belief: Belief, receipts: Receipts) -> Table:
     clocks = recast(runs, CLOCK)
     is_newest = receipts.present(int(receipts.runs["array"].max()) + 1)[runs["array"]] == run
     if not receipts.true_clocks:
+        if not belief.sounds:
+            # A rare steep lag widens the shared error. In each clock's too, it would let more strays fit.
+            own["lag_offset_covariance_s2"] = own["lag_offset_covariance_s2"].clip(max=belief.lag_sigma_s**2)
         times_s = runs["reference_array_time_s"][:, None] + [0.0, AHEAD_S]
         write_lines(clocks, times_s[:, 0], *foretell(receipts, run, own, times_s))
         clocks["offset_s"] += receipts.usual_delay_s
