@@ -4,71 +4,30 @@
 
 The map from ties had grown one guard for each bug, to 7,400 lines. It fitted arrays and sounds in turn, so it needed separate
 code for everything that arrays share: slopes, a lag that grows across a site, gales, seams. Six of its own 34 quiet conditions
-failed. A throwaway prototype had shown that one joint Gaussian belief does better, but it had no saws, no faults of groups, no
-quick first line, no restarts, and no size over 200 arrays.
+failed. One joint Gaussian belief has now replaced it, as [the method page](../docs/method-ties.md) describes. Its work on
+[busy ground, real shots and cost](estimator-cost-and-crowds.md) has its own page.
 
-[The method page](../docs/method-ties.md) describes what was built. It is **off by default**, and the last section says why.
+The two maps together had 13,200 lines. When the former one went, 9,600 were left.
 
 ## Results
 
-Each condition of `bench.quiet_conditions` was replayed on three fresh seeds, with no calm days: condition n of the 34 has the seeds
-41000 + n, 41034 + n and 41068 + n. Each cell is **0.7.0 / the estimator**, end to end through `soundfix replay`. Semi-major and error
-are medians of shots' last lines. Two small changes came after these runs, for wrong compasses and for corrected tie files. No world here
-has either.
+Before the faults of groups below were added, each condition of `bench.quiet_conditions` was replayed on three fresh seeds with no calm days.
+Semi-major and error are medians of shots' last lines. The locator had changed too since 0.7.0, so not all of the gain is the map's.
 
-| Condition | Shots | Not located | No line | Misses, % | Semi-major, m | Error, m | Ghosts | Limits broken |
-|---|---|---|---|---|---|---|---|---|
-| `fair` | 85 | 0 / 1 | 0 / 1 | 2.1 / 0.4 | 22 / 20 | 7.6 / 6.6 | 0 / 0 | none / no_line |
-| `rain` | 67 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 20 / 16 | 4.8 / 4.4 | 0 / 0 | none / none |
-| `drizzle` | 79 | 0 / 0 | 0 / 0 | 0.6 / 0.9 | 23 / 18 | 8.5 / 8.3 | 0 / 0 | none / none |
-| `chorus` | 79 | 0 / 0 | 0 / 0 | 2.2 / 0.0 | 18 / 17 | 4.9 / 5.0 | 4 / 0 | ghosts / none |
-| `thin-chorus` | 78 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 20 / 15 | 7.9 / 5.9 | 0 / 0 | none / none |
-| `saw` | 97 | 0 / 0 | 0 / 0 | 0.0 / 1.5 | 22 / 20 | 3.9 / 4.8 | 0 / 0 | none / none |
-| `saws` | 69 | 0 / 0 | 0 / 0 | 0.2 / 0.5 | 21 / 15 | 4.8 / 4.5 | 1 / 2 | none / none |
-| `motorbikes` | 83 | 0 / 0 | 0 / 0 | 2.0 / 0.0 | 21 / 18 | 6.9 / 5.9 | 0 / 0 | none / none |
-| `helicopter` | 79 | 0 / 0 | 0 / 0 | 0.6 / 1.3 | 21 / 17 | 5.0 / 4.4 | 0 / 0 | none / none |
-| `thunder` | 83 | 0 / 0 | 0 / 0 | 2.1 / 0.0 | 21 / 17 | 5.0 / 4.5 | 0 / 0 | none / none |
-| `drifting-storm` | 85 | 0 / 0 | 0 / 0 | 1.4 / 0.0 | 24 / 16 | 5.9 / 5.9 | 0 / 0 | none / none |
-| `rifles` | 106 | 0 / 0 | 0 / 0 | 1.6 / 1.1 | 26 / 19 | 7.5 / 6.4 | 0 / 0 | none / none |
-| `dropped-blasts` | 101 | 3 / 1 | 1 / 0 | 1.8 / 0.6 | 24 / 18 | 7.0 / 4.0 | 0 / 0 | none / none |
-| `slope` | 83 | 0 / 0 | 0 / 0 | 0.6 / 1.5 | 23 / 17 | 7.6 / 5.7 | 0 / 0 | none / none |
-| `mountains` | 98 | 2 / 2 | 0 / 0 | 1.0 / 1.2 | 37 / 30 | 9.6 / 7.5 | 0 / 0 | none / none |
-| `islands` | 69 | 0 / 0 | 0 / 0 | 0.8 / 1.1 | 36 / 23 | 8.4 / 7.1 | 0 / 0 | none / none |
-| `wind` | 91 | 0 / 0 | 0 / 0 | 0.5 / 1.8 | 20 / 16 | 5.1 / 6.0 | 0 / 0 | none / none |
-| `flat` | 93 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 21 / 18 | 6.2 / 5.2 | 0 / 0 | none / none |
-| `boxed` | 88 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 18 / 16 | 6.2 / 5.8 | 0 / 0 | none / none |
-| `mirrored` | 88 | 5 / 1 | 1 / 1 | 2.9 / 2.4 | 33 / 18 | 7.2 / 5.1 | 1 / 0 | ghosts unlocated no_line / no_line |
-| `retriggers` | 109 | 0 / 0 | 0 / 0 | 0.6 / 0.8 | 21 / 18 | 5.8 / 5.0 | 1 / 1 | ghosts / ghosts |
-| `strangers` | 111 | 0 / 0 | 0 / 0 | 0.0 / 4.8 | 21 / 16 | 7.9 / 6.1 | 0 / 0 | none / none |
-| `namesakes` | 81 | 1 / 0 | 0 / 0 | 0.6 / 1.0 | 19 / 16 | 4.7 / 4.2 | 0 / 0 | none / none |
-| `slow-radio` | 75 | 1 / 0 | 1 / 0 | 0.6 / 0.5 | 31 / 22 | 8.1 / 7.3 | 1 / 0 | ghosts no_line / none |
-| `far-rim` | 74 | 0 / 0 | 0 / 0 | 1.5 / 0.9 | 19 / 17 | 7.3 / 6.0 | 0 / 0 | none / none |
-| `steps` | 132 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 17 / 14 | 4.4 / 3.7 | 0 / 0 | none / none |
-| `leap` | 94 | 0 / 0 | 0 / 0 | 0.0 / 0.4 | 19 / 15 | 6.8 / 5.5 | 0 / 0 | none / none |
-| `power-cut` | 119 | 0 / 0 | 0 / 0 | 0.0 / 0.0 | 18 / 15 | 6.5 / 5.9 | 0 / 0 | none / none |
-| `outage` | 110 | 3 / 0 | 0 / 0 | 0.4 / 2.2 | 24 / 19 | 6.8 / 5.2 | 0 / 0 | none / none |
-| `reboot-in-outage` | 76 | 0 / 0 | 0 / 0 | 0.7 / 0.5 | 36 / 25 | 8.0 / 5.4 | 0 / 0 | none / none |
-| `turned` | 92 | 0 / 0 | 0 / 0 | 0.0 / 5.5 | 21 / 17 | 7.1 / 7.2 | 0 / 0 | none / missed |
-| `swapped` | 85 | 0 / 0 | 0 / 0 | 0.0 / 1.7 | 29 / 20 | 6.6 / 6.2 | 0 / 0 | none / none |
-| `churn` | 117 | 0 / 0 | 0 / 0 | 1.3 / 0.8 | 16 / 13 | 4.4 / 4.4 | 0 / 0 | none / none |
-| `mixed` | 69 | 1 / 0 | 1 / 0 | 1.3 / 1.0 | 24 / 19 | 7.2 / 5.3 | 0 / 0 | no_line / none |
-| **All 34** | 3045 | 16 / 5 | 4 / 2 | 0.8 / 1.0 | 22 / 17 | 6.4 / 5.5 | 8 / 3 | none / none |
+| All 34 conditions, 3,045 shots | Not located | Misses | Semi-major | Error | Ghosts | Conditions that broke a limit |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 16 | 0.8% | 22 m | 6.4 m | 8 | 5 |
+| The estimator | 5 | 1.0% | 17 m | 5.5 m | 3 | 4 |
 
-Ellipses are smaller in every condition, by a fifth in all, and fewer shots are lost. But slightly more lines miss, there are 27% more
-lines, and a replay took 49 s of CPU for 34 s, on a crowded machine. Both located all 28 saws, and both gave the median first line 2.8 to
-2.9 s after its shot. With three seeds, one lost shot or one ghost can break a limit. The misses of `turned` are mostly of one world, whose
-lines are 14 to 40 m out, all to the north. The shot that `fair` lost had five hearers. Neither has been traced.
+Just before it became the default, it was set against the former map on two more seeds. Those are too few to rank misses, which come in clumps.
 
-Beyond that table, on one to four seeds below 100 and during development:
+| Seeds 52000 and 52001: the former map / the estimator | Semi-major, m | Misses, % |
+|---|---|---|
+| `fair` | 26 / 22 | 0 / 0.8 |
+| `far-rim` | 28 / 22 | 3.7 / 4.3 |
+| `swapped` | 70 / 23 | 0 / 0.7 |
 
-| Case | Compared with | That | The estimator |
-|---|---|---|---|
-| `fair`, `steps` and `power-cut` after a calm week, before solutions revised lines: semi-major; missed | 0.7.0 | 9 to 14 m; 1 of 264 | 10 to 13 m; 1 of 234 |
-| Four surveys that had slipped a row, likewise: shots not located; missed | 0.7.0 | 6 of 132; 9 of 286 | 0; 1 of 329 |
-| No heartbeats, likewise: semi-major | 0.7.0 | 24 and 29 m | 18 and 20 m |
-| No directions: semi-major; missed | 0.7.0 | 34 m; 0 of 140 | 25 m; 0 of 187 |
-| The first generator's `forest` with 800 arrays, for three days: located; semi-major; misses | 0.7.0 | 100%; 19 m; 0% | 100%; 14 m; 0.9% |
-| Its `field` with 150 arrays: located within 10 s; semi-major; ghosts | The default map of the same commit | 93.6%; 11 m; 10 | 96.8%; 12 m; 10 |
+In 22 worlds of 16 conditions it located every shot and made no ghost. One `far-rim` world had 8% misses. Shots get 30 to 45% more lines.
 
 ## The trade-off: who publishes a shot
 
@@ -100,7 +59,11 @@ a cause and not a rate.
 | A locator's shared error comes from a trial fix through the joint covariance. | Margins that were tuned for each cause | On `far-rim`, 1 of 70 lines missed with 17 m ellipses, where 0.7.0 had 7 of 73 with 25 m. |
 | A patch is fitted from priors and its own reports, and its rim is not put back. | The district's marginal as the patch's prior | That needs a sparse solve of the district, and must subtract the patch's own reports. It was not built. A sound took about 0.7 s among 60 arrays, and 1.2 s among 800. |
 | A run of misplaced arrays is judged by bursts under each layout. | Moving one array at a time | That way missed 16 of 76 lines of one `swapped` world. With runs, the estimator alone missed 4 of 380 over four such worlds and four slipped surveys, and lost no shot. |
-| A second size of the ties' prior finds groups of ties that are out alike. | The default map's seams and strain | It takes ten lines, and passes five of those modules' six tests. The sixth wants an ellipse 0.1 m smaller. |
+| A second size of the ties' prior finds groups of ties that are out alike. | The former map's seams and strain | It took ten lines, and passed five of those modules' six tests. |
+| A rebooted array's place has a prior with a shift that a crew's round shares. | A fixed allowance of 20 m for each | Arrays that were rehung 75 m away are located again, and none of 16 lines missed. After a round, shots that had been 125 to 530 m out have ellipses of about 55 m that hold. |
+| Any number of slow links are proposed from a burst's late groups. | One link, for the arrays that have heard a sound | All 19 tests of links pass, among them those of two or more. |
+| Arrays may have taken each other's spots in any order. | Only runs that slipped along a row | The seed that was an expected failure passes. Ellipses on `swapped` are a third as long. |
+| The lag's prior gives a 6% chance to a field that grows steeply across the site. | Nothing; or [60 m on every first fix](not-shipped/wide-first-lags.md) | A first ellipse is 115 to 150 m, where it was 50 m. The steepest field of the tests still escapes it. |
 
 ## Wrong guesses
 
@@ -116,51 +79,26 @@ a cause and not a rate.
   having none. One that has heard no burst now gives no evidence.
 - **Heavy tails were expected to absorb wrong compasses.** Each wild azimuth costs 2.7, so no sound was believed at all. Such a
   sound is now weighed without the compasses too.
+- **A peal of thunder was taken for a crowd.** The locator made five sounds of it, and one bent a new site's map enough to give a ghost. Sounds
+  that most hearers point up at no longer count toward a crowd.
+- **The rare steep lag was put in each clock's sigma too.** That raised it only from 117 to 125 ms, but two seeds of rain and thunder that earlier fixes had
+  just closed each made a ghost again. Before the first sound, only the shared error now carries it.
+- **Reports were taken to stay in order within a round.** A verdict on links dates them again, and a window of negative length crashed the calibrator.
 
-## What stands between it and being the default
+## What was kept from the former map
 
-**Not yet measured**
+Of its tests of behaviour, 54 failed on the estimator at first. Most were met by priors and proposals. Two pieces lost that way, and were kept.
 
-1. The 34 conditions on 20 fresh seeds each, with and without a calm week. The table above has three, and none after a calm week.
-   Four conditions broke a limit there.
-2. The default map of the same commit on those worlds. The locator has changed since 0.7.0, so the table credits the estimator with those changes too.
-3. The regression worlds of `journal/bugs/`, an independent simulator, 5,000 arrays, a site that is cut into districts, and any fault of a node.
-   One live node has located a shot with it before and after a restart. No node has yet been seen to publish one of its revisions.
+- **Absences** (`absences.py`). Arrays that were silent for long may have been carried off. One fit cannot tell a scatter of 50 m from the errors of clocks
+  that have just rebooted, so several sounds must prove the layout before the estimator may use those arrays.
+- **Slips on busy ground** (`slips.py`, `neighbours.py`). Rival layouts are weighed on bursts, and a busy site has none.
 
-**Worse than the default map**
+## Still open
 
-4. **Busy traffic.** Among overlapping sounds it takes 2 s for each, and counts only a third of that as effort. With true clocks and a grove at
-   its peak, the site went back and forth between this map and the map from sounds. Three of the six tests of `tests/cli/test_survey.py` failed:
-   that one, wrong compasses at peak (a recall of 97% for 99%), and arrays with no directions (289 events for 300).
-5. **The default map's tests of behaviour.** With the estimator in its place, 165 of 211 passed, a few fixes before the last. Of the other 46,
-   two are expected failures that now pass, and some read that map's internals. These are real:
-   - Links that have always been slow. One link is found, but only for the arrays that have heard a sound. Two or more are not.
-   - Arrays that were swapped in no known order. Too few are set aside, and some stay in use far from their places.
-   - The ends of a slipped run. Right arrays beyond it are set aside, or moved, until they hear a sound or the file is corrected.
-   - Slipped rows on a busy site with true clocks (`test_slips.py`), and rows in no order of place.
-   - A shot that fits slipped names only a little better leaves no doubt, and its line can be 320 m out.
-   - A shot that stands twice does not widen the clocks.
-   - A first shot's ellipse is 100 m where the default's is under 70 m, since the prior allows for a lag that grows across the site.
-   - One of two maps that an earlier release had wrecked is left with an array unplaced.
-6. **Real shots.** At Pittsburgh it found all 251, with ellipses of 7 m, where the default found 250 with 17 m. But 21% miss the survey's
-   points, and none of the default's do. None miss once the survey's own error is allowed for. The likely cause is that shots from one spot
-   share their paths' errors, which the model takes as independent.
-7. **Cost.** A quiet replay takes up to twice the CPU: 143 s a day for 75 s, at 800 arrays. Two fifths of a sound's time are in dense
-   inverses, of which it takes about eight. Each sound also makes two epochs, and every epoch is written for the whole site.
-
-**Not modelled**
-
-8. A rifle's crack is only an early stray. There is no bullet, so cracks that are reported in place of the blast still pull a fix.
-9. Saws teach nothing. The locator places them from this map, but a site that hears only saws learns no heading.
-10. Reliability, levels, and the elevations of flat arrays are not used. Gateways' names do not group arrays by link.
-11. A solution carries no `may_be` caution, so its revision drops any that the locator had set.
-12. A cut site gets no solutions, since they are in their districts' frames and lack the seams' errors.
-13. Reports that no kept sound cites are not stored in epochs, and neither are bursts or dropped compasses. After a restart, the
-    evidence for a fault of a group begins again.
-
-**Still to untangle before `calibrate/tied/` can lose its core**
-
-14. The estimator has 5,000 lines. It still imports the clocks (`receipts` and its helpers), `habits`, `handedness`, `known_sounds`, `layout`,
-    `loans`, `moves`, `shared_names`, `tie_doubts` with `stations`, and a few names from `plan`, `links` and `exchanges`. It also learns the
-    locator's laws of detectors by running the locator. Deleting the rest would not yet remove more lines than this added.
-15. The two steps do not yet use `laws.py`.
+- A first shot can miss where the radio's delay grows by a second in each kilometre, and in a gale.
+- A seam of 35 m between two surveys, a slip along a single line of arrays, and a wrong tie at a corner.
+- Right arrays beyond a slipped run may be set aside until they hear a sound.
+- A site whose arrays are all rehung alike before its first shot.
+- In one seed, a second look again makes [two lines of birds](bugs/birds-make-a-vague-run.md).
+- Cracks are only early strays, and saws teach nothing. Levels and gateways' names are not used.
+- Bursts are not stored in epochs, so after a restart the evidence for a fault of a group begins again.

@@ -43,3 +43,5 @@ Not tried: letting a second look learn the chorus from the minute before its win
 The one ghost of seed 8007 is probably not of birds. It is of kind `gunshot`, from three arrays, and no array beyond 900 m reported within 8 s of it. It resembles [a volley's run](volley-leftovers-become-a-run.md).
 
 **Since.** A second look now reads the minute before, and seed 8013 has no such run. See [what else a line may be](../what-else-a-line-may-be.md).
+
+**Open again.** With [the estimator's map](../one-estimator.md), seed 8013 has two such lines. Slight changes to the map's sigmas make them come and go, so the guard is at its limit there.

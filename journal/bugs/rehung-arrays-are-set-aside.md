@@ -18,3 +18,4 @@
 - **What lost.** Allowing 60 m in place of 20 m took one world from 10 shots with no position and 1 miss to none and 6, and another from 2 and 8 to 3 and none. It is no clear gain.
   `tests/calibrate/test_rehung_side.py` is the expected failure.
 - **Since then,** such ellipses are [wider](../covering-the-untested.md), and few miss. Shots still go without positions, so that test still fails.
+- **Closed** by [the estimator](../one-estimator.md), whose prior lets a rebooted array hang on another tree. That test now passes.

@@ -1,6 +1,6 @@
 # Covering uneven lags from the first shot
 
-A radio whose delay grows by a second in each kilometre shifts a site's first shot by about 150 m. [The patch](wide-first-lags.patch) gives every fix a sigma of 60 m
+A radio whose delay grows by a second in each kilometre shifts a site's first shot by about 150 m. A patch gave every fix a sigma of 60 m
 until a sound has been fitted. After that, the error allows alike for every strength of lag that sounds have not ruled out.
 
 | In the test woods, three seeds | Without | With |
@@ -13,3 +13,5 @@ Giving unreached stations the error of the silent ones that a fit had reached to
 The patch uses the spread of the learned lags instead.
 
 It is not in use, since it breaks the 30 to 150 m that the manual gives for first shots, and at least seven tests that hold it. The benches were not run with it.
+
+**Since.** The map that it patched is gone. [The estimator](../one-estimator.md) has such lags in its prior, and covers most of that shift.

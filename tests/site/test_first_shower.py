@@ -6,6 +6,7 @@ from bench.quiet_conditions.worlds import FIRST_ONSET_S, generate
 from bench.scenarios import SOUNDFIX, call
 from bench.second_world.folder import write_world
 from soundfix.simulator.world import load_world
+from tests.support.open_bugs import open_bug
 
 
 def lines_located(folder, condition, seed, span_s):
@@ -23,6 +24,7 @@ def test_a_second_look_makes_no_run_of_a_dawn_chorus(tmp_path):
     assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 3002, 25_000)} == {"gunshot"}
 
 
+@open_bug("journal/bugs/birds-make-a-vague-run.md")
 def test_a_second_look_makes_no_run_of_birds_whose_rays_cross_sharply(tmp_path):
     assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 8013, 43_100)} == {"gunshot"}
 

@@ -64,7 +64,6 @@ def test_the_storm_of_a_new_site_gets_no_line(tmp_path):
     assert run_trial(tmp_path, "thunder", 24, 0, 0.02).counts["events"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
 def test_a_clap_that_does_get_one_may_be_thunder_from_its_first_line(tmp_path):
     assert run_trial(tmp_path, "drifting-storm", 29, 0, 0.02).counts["events"] <= 1
     assert all(

@@ -45,9 +45,8 @@ def test_a_shot_is_one_sure_event_though_detectors_fire_twice(replayed, tmp_path
     counts = replayed("retriggers", 2).counts
     lines = list(map(json.loads, (tmp_path / "result" / "locations.jsonl").read_text().splitlines()))
     shots = load_feed(tmp_path / "result" / "locations.jsonl", load_world(tmp_path)).true_event.tolist()
-    newest = {line["event"]: row for row, line in enumerate(lines)}
-    standing = (row for row in newest.values() if lines[row]["status"] != "retracted")
-    sure = [shots[row] for row in standing if not lines[row].get("may_repeat")]
+    newest = {line["event"]: row for row, line in enumerate(lines) if line["status"] != "retracted"}
+    sure = [shots[row] for row in newest.values() if not lines[row].get("may_repeat")]
     assert len(sure) == len(set(sure) - {NO_EVENT}) == counts["shots"] == counts["located"]
 
 
