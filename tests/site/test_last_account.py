@@ -6,6 +6,9 @@ from msgspec.structs import replace
 
 from soundfix.connectors.alert import Alert
 from soundfix.model.report import CHAINSAW_KIND, HEARTBEAT_KIND, OTHER_KIND, Names, Roster
+from soundfix.site.bursts.dissent import with_redated
+from soundfix.site.bursts.further_shots import further_shot
+from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import unplaced
 from soundfix.site.feed.incidents import summarise
 from tests.support.locate.coincidences import NEW, QUIET
@@ -217,3 +220,16 @@ def test_retriggers_that_are_by_chance_loud_or_even_are_never_surely_a_further_s
         stage.until(90, step_s=0.5)
         lines += stage.standing("delayed")
     assert all(line.may_repeat for line in lines) and len(lines) <= 5
+
+
+@pytest.mark.parametrize("shift_s", [-0.4, 0.4])
+def test_a_shot_s_spare_reports_are_no_further_shot_when_the_site_s_time_has_shifted_since(shift_s):
+    shot = hear(GROVE, *SPOTS_M[0], 60.0, 18)
+    stage = beating(shot[:12], calibration=GROVE)
+    stage.until(70)
+    (line,) = stage.standing()
+    shifted = Epoch(2, changed(GROVE, "clocks", offset_s=GROVE.clocks["offset_s"] + shift_s))
+    lines, spare = [(line, shot[:12])], shot[12:]
+    assert further_shot(lines, spare, shifted)
+    assert not further_shot(lines := with_redated(lines, shifted), spare, shifted)
+    assert further_shot(lines, delayed(spare, 1.0), shifted)

@@ -7,6 +7,7 @@ at the wrong time or from the wrong side.
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW
@@ -35,6 +36,19 @@ class Dissent(NamedTuple):
     """They do not agree, and stand further off, so they may have heard another sound."""
     repeating: Ints
     """They agree, and have also heard a shot from the same side that no line accounts for."""
+
+
+def with_redated(lines: list[tuple[Location, Table]], epoch: Epoch) -> list[tuple[Location, Table]]:
+    """Return some lines with their `REPORT` rows, and again at its new time each that the clocks have moved.
+
+    A slight change of the clocks revises no line. Its spare reports would then pass for a further shot's.
+    """
+    redated = []
+    for line, own in lines:
+        late_s, slack_s, _ = arrivals(line, own, epoch)
+        if line.time is not None and 2 * np.count_nonzero(np.abs(late_s) > slack_s) > len(own):
+            redated.append((replace(line, time=line.time + float(np.nanmedian(late_s))), own))
+    return lines + redated
 
 
 def dissent(lines: list[tuple[Location, Table]], free: Table, epoch: Epoch, now_s: float) -> Dissent:

@@ -5,7 +5,7 @@ from itertools import chain, compress, filterfalse
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.site.bursts.dissent import may_hear, point_alike
+from soundfix.site.bursts.dissent import may_hear, point_alike, with_redated
 from soundfix.site.bursts.further_shots import Proof, further_shot, overlaps, well_timed
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.origins import Origin, origin_of
@@ -52,9 +52,10 @@ class LastAccount:
         shots = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in events]
         if len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
             return
+        shots = with_redated(shots, epoch)
         incident = next((line.incident for line, _ in shots if line.kind == self._kinds[burst.kind]), None)
         if burst.role == Role.BESIDE:
-            if incident and len(shots) <= _MOST_SHOTS and (proof := further_shot(shots, free, epoch)):
+            if incident and len(events) <= _MOST_SHOTS and (proof := further_shot(shots, free, epoch)):
                 free = free[free["kind"] == burst.kind]
                 self._announcer.write(
                     burst, free, time_s, places, epoch, incident, may_repeat=proof != Proof.SURE

@@ -15,7 +15,7 @@ import numpy as np
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
-from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound
+from soundfix.site.bursts.dissent import dissent, heard_apart, is_another_sound, with_redated
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.missed import missed_bursts, with_span
@@ -182,7 +182,7 @@ class Unplaced:
         ):
             self._announcer.write(burst._replace(hearers=unread["array"]), unread, time_s, places, epoch)
             free = free[~np.isin(free["id"], unread["id"])]
-        found = dissent(lines, free, epoch, self._feed_writer.now_s)
+        found = dissent(with_redated(lines, epoch), free, epoch, self._feed_writer.now_s)
         others = np.union1d(found.within, found.beyond)
         if len(others) >= max(_FEWEST_DISSENTING, _DISSENTING_SHARE * len(found.agreeing)):
             if (
