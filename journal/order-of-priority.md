@@ -63,6 +63,12 @@ This is inferred from the logs and the CPU times, since no profile covered those
 They were made together, so what each gains is not known. 18,000 arrays on three nodes then kept 99.8% or more on time in every half minute, through the leader's loss, on a machine at a load of 55.
 The case of three one-core nodes stalled for 0.6 s and had no late spell, before these last changes and with a faster locator.
 
+### On six real machines
+
+There the loss no longer fed on itself, but seats moved 15 times in the 90 s before it. The first cut had waited 20 s for nodes that needed longer, so three nodes got all nine parts, and each loaded up to nine processes at once.
+Most of the moves then undid that. The cut now waits for up to 60 s while there is little traffic, a large site's nodes load a spare core beforehand, and processes that a part waits for load first.
+On full machines work is moved only every 90 s, and a seat that has been handed over is not claimed for 2 s. These were not run again at that size.
+
 ## After an outage
 
 `python -m bench.park local DIR --scenario province --arrays 18000 --nodes 3 --cores 0 --via forwarders --lose-at 45 --outage stall`, from the true calibration, with 13,400 reports a second:

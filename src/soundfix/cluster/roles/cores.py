@@ -16,6 +16,7 @@ from soundfix.cluster.roles.core import Core, StandbyFailed, Surroundings
 from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, WorkerEnded
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
+from soundfix.site.balancing.loads import LARGE_ARRAYS
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import (
@@ -176,7 +177,8 @@ class CoreRole:
         return list(dict.fromkeys([*held, *listed, *([] if state.placing.get(LEADER) else [LEADER])]))
 
     def _keeps_spare(self) -> bool:
-        return LEADER in self._state.placing
+        is_large = len(self._node.replica.ledger.roster.arrays) > LARGE_ARRAYS
+        return LEADER in self._state.placing or (is_large and len(self._presence.nodes) > 1)
 
     def _all_run(self) -> bool:
         return all(seat in self.cores and self.cores[seat].works for seat in self._wanted())
@@ -198,6 +200,10 @@ class CoreRole:
             while len(self._free) > num_lacking:
                 self._free.pop().task.cancel()
             self.has_run |= bool(self._idle())
+            # Processes that load side by side slow each other, so those that a part waits for go first.
+            num_lacking = (
+                sum(seat not in self.cores and self._is_awaited(seat) for seat in wanted) or num_lacking
+            )
         if self._all_run():
             self._worked_s = now_s
         while len(self._free) < num_lacking:
@@ -208,10 +214,11 @@ class CoreRole:
 
     def _may_begin(self, seat: SeatName) -> bool:
         """A new core first reads seconds of the past. So standbys begin one by one, and after the holders."""
+        return self._is_awaited(seat) or not any(core.is_catching_up for core in self.cores.values())
+
+    def _is_awaited(self, seat: SeatName) -> bool:
         is_first = self._state.placing.get(seat, [])[:1] == [self._presence.name]
-        if seat in self._presence.holds or (is_first and self._node.is_unheld(seat)):
-            return True
-        return not any(core.is_catching_up for core in self.cores.values())
+        return seat in self._presence.holds or (is_first and self._node.is_unheld(seat))
 
     def _note_ending(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)

@@ -22,7 +22,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.tables import widened
-from soundfix.site.balancing.loads import Loads, PartOptions, count_reports
+from soundfix.site.balancing.loads import LARGE_ARRAYS, Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import Survey, is_small, peak_arrays, steps_to, wanted_plan
 from soundfix.store.archive import Archive
 from soundfix.store.district_epochs import Chain
@@ -42,9 +42,8 @@ _FULL_SHARE = 0.6  # The machines are full when the parts' holders alone take th
 # catch up after a takeover. That does not hold while the machines are hardly ever idle, as a split adds work.
 _SHARE_AMONG_SEVERAL = 0.8
 _LEAST_IDLE_SHARE = 0.1
-_STARTING_S = 20.0  # Nodes that are started together have loaded their code within this long of each other.
+_STARTING_S = 60.0  # Nodes that are started together have loaded their code within this long of each other.
 _FULL_USE = 0.8  # So they are if all live work takes this share of any one.
-_LARGE_ARRAYS = 10_000
 # A term mostly begins with the loss of a machine, after which the loads mislead for this long.
 _SETTLING_S = 20.0
 _BUSY_LAG_S = 10.0  # After a move, the cores' measured times are of their former ground for this long.
@@ -106,7 +105,7 @@ class PartsPlanner:
 
     def _is_large(self) -> bool:
         """Return whether the site is cut already, and is so large that a survey would hold the node up."""
-        return len(self.plan.margins) > 1 and len(self._ledger.roster.arrays) > _LARGE_ARRAYS
+        return len(self.plan.margins) > 1 and len(self._ledger.roster.arrays) > LARGE_ARRAYS
 
     def _beats(self) -> list[Beat]:
         return self._presence.peers.beats(time.monotonic())

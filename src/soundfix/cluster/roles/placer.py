@@ -14,7 +14,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.cluster.serving.seats import Tenure
+from soundfix.cluster.serving.seats import FULL_SHARE, Tenure
 from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats
@@ -35,6 +35,7 @@ from soundfix.store.state import NOBODY
 
 _LOOK_EVERY_S = 0.25
 _MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.
+_FULL_MOVE_EVERY_S = 90.0  # On full machines each move makes sounds late, and the measured times are noisy.
 _HEARD_WITHIN_S = 1.0  # A term may begin just after a stall, before the other nodes have beaten again.
 _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
 # A node whose core is not ready for a part in this long gives way to another, and is passed over for as long.
@@ -73,7 +74,7 @@ class Placer:
             now_s, nodes = time.monotonic(), state.placing
             if state.seats.keys() == {LEADER, CALIBRATOR}:
                 nodes = {}
-            elif (may_move := now_s > moved_s + _MOVE_EVERY_S) | ((standing := self._standing()) != seen):
+            elif (may_move := self._may_move(now_s - moved_s)) | ((standing := self._standing()) != seen):
                 if may_move or not self._demands.keys() >= state.seats.keys():
                     await self._reckon_demands()
                 moved_s, seen = now_s if may_move else moved_s, standing
@@ -81,6 +82,12 @@ class Placer:
             if nodes != state.placing:
                 await tenure.commit(Placing(tenure.term, tenure.sequence, nodes))
             await self._replica.rest.sleep(_LOOK_EVERY_S, _MOVE_EVERY_S)
+
+    def _may_move(self, since_s: float) -> bool:
+        if since_s <= _MOVE_EVERY_S:
+            return False
+        is_full = self._usages.used_share(self._presence.peers.beats(time.monotonic())) > FULL_SHARE
+        return not is_full or since_s > _FULL_MOVE_EVERY_S
 
     def _standing(self) -> object:
         """Return what, if it changes, may leave a seat without a node, or let a node leave one."""

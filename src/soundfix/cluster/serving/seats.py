@@ -64,7 +64,9 @@ _LEAVING_S = 5.0
 _STEADY_S = 3.0
 # A site that was at rest so recently is not overloaded, so its takeovers add nothing to anyone's patience.
 _JUST_WOKEN_S = 5.0
-_FULL_SHARE = 0.6  # Machines that are fuller than this have little to spare once one is lost.
+FULL_SHARE = 0.6
+"""Machines that are fuller than this have little to spare once one is lost."""
+_SETTLING_IN_S = 2.0  # On those, a node that is handed a seat may take this long to show that it holds it.
 
 _logger = logging.getLogger(__name__)
 
@@ -150,6 +152,7 @@ class _Sign:
     heard_s: float
     """From when the holder's silence counts. During its rest this is in the future."""
     origin: int
+    spared_until_s: float = -math.inf
 
 
 @dataclass(frozen=True, slots=True)
@@ -300,13 +303,15 @@ class Seats:
 
     def _note_move(self, claim: Claim, now_s: float) -> None:
         former = self._signs[claim.seat]
+        if claim.pulse is None and self.used_share() > FULL_SHARE:
+            former.spared_until_s = now_s + _SETTLING_IN_S
         if former.origin == self._replica.origin != claim.origin:
             self._damping.note_loss(claim.seat, now_s)
         # A node that is catching up sees the takeovers of a long time all at once.
         is_telling = self._presence.current and now_s - self._woken_s > _JUST_WOKEN_S
         if claim.pulse is not None and former.origin not in (NOBODY, claim.origin) and is_telling:
             self._damping.note_takeover(former.origin, former.heard_s, now_s)
-            if seat_kind(claim.seat) == LEADER and self.used_share() > _FULL_SHARE:
+            if seat_kind(claim.seat) == LEADER and self.used_share() > FULL_SHARE:
                 self._damping.note_loss_when_full(former.origin, now_s)
 
     def _note(self, name: SeatName, heard_s: float) -> None:
@@ -340,7 +345,8 @@ class Seats:
     def _due_s(self, sign: _Sign) -> float:
         """Return when the usual patience with a holder ends."""
         manners = sign.manners
-        return sign.heard_s + manners.patience_s + manners.num_round_trips * self._presence.round_trip_s
+        patience_s = manners.patience_s + manners.num_round_trips * self._presence.round_trip_s
+        return max(sign.heard_s + patience_s, sign.spared_until_s)
 
     def _excuse_holders(self) -> None:
         """Silence does not count while this node could not hear them, or they could not write."""

@@ -15,6 +15,8 @@ from soundfix.model.arrays import Floats, Table
 
 REPORT_COST_S = 62e-6
 """A holder's CPU time for an ordinary report, on a machine that is full. By it a part splits at 0.85 core."""
+LARGE_ARRAYS = 10_000
+"""A site of more arrays is likely to need several parts, and takes long to survey."""
 IDLE_CORES = 0.15
 """What a core spends on messages and chores, however few reports it reads."""
 
