@@ -5,7 +5,7 @@ import time
 
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles import spare_cpus
-from soundfix.cluster.roles.spare_cpus import Allowance, SpareCpus, keep_to_spare_cpus
+from soundfix.cluster.roles.spare_cpus import Allowance, SpareCpus, harmful_wait_s, keep_to_spare_cpus
 
 
 def allowed(allowance, ran, waited, num_looks):
@@ -52,3 +52,11 @@ def test_a_child_process_follows_its_node(monkeypatch):
             assert next(stream) == wanted
     finally:
         stream.close()
+
+
+def test_cores_that_mostly_sleep_take_no_processor_from_a_cold_start():
+    for each_s, num_cpus in (([(0.16, 0.1)] * 3, 4), ([(0.5, 0.3)], 1)):
+        allowance = Allowance(4)
+        for _ in range(10):
+            allowance.look(1.0, sum(ran_s for ran_s, _ in each_s), harmful_wait_s(1.0, each_s))
+        assert allowance.num_cpus == num_cpus

@@ -26,6 +26,8 @@ _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 # before it pauses, and if it is to get one back after some time.
 _CROWDED, _STARVED, _CALM = 0.25, 0.6, 0.12
 _CALM_S = 15.0
+# A core that sleeps for over this share of its time, as in a cold start, is delayed only by milliseconds.
+_PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
 _MARGIN, _SERVING_CPUS = 1.25, 1.5
 _PAUSED_SHARE = 0.9  # A paused process still runs for the rest of the time, so that it follows the clocks.
@@ -69,12 +71,18 @@ class SpareCpus:
             await asyncio.sleep(wait_s)
             span_s, times_s = time.monotonic() - looked_s, _core_times_s()
             both = times_s.keys() & before.keys()
-            ran_s, waited_s = (sum(times_s[pid][k] - before[pid][k] for pid in both) for k in (0, 1))
+            each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
+            ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
             allowance.look(span_s, ran_s, waited_s)
             left = min(num_cpus - allowance.num_cpus, _PAUSE - 1) if allowance.num_cpus else _PAUSE
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before = looked_s + span_s, times_s
             wait_s = _LOOK_S if left or ran_s > _BUSY_CORES * span_s / 2 else _QUIET_LOOK_S
+
+
+def harmful_wait_s(span_s: float, cores_s: list[tuple[float, float]]) -> float:
+    """Given how long each core ran and waited, return the waits of those that have little time to spare."""
+    return sum(waited_s for ran_s, waited_s in cores_s if ran_s + waited_s > _PRESSED_SHARE * span_s)
 
 
 def _core_times_s() -> dict[int, tuple[float, float]]:
