@@ -12,6 +12,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A second map: what may end a frame](a-second-map.md)
 - [The cost of a settled calibrator](a-settled-calibrator.md)
 - [A district that shifts among detectors that are often dead](a-shift-among-deaf-detectors.md)
+- [A sleeping calibrator](a-sleeping-calibrator.md)
 - [A district's slight step shows only at its edge](a-step-that-shows-at-its-edge.md)
 - [Ages that nothing has checked](ages-that-nothing-has-checked.md)
 - [An idle site, and the price of an entry](an-idle-site.md)
