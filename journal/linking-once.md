@@ -80,7 +80,7 @@ Seed 71's first map had 88.7% without the last step, so it needed a third pass. 
 | Other change | Its own effect |
 |---|---|
 | Confirming places on plain sounds | Small samples had left 99% of the arrays provisional. Their reviews took 11 s in the next 100 s. The trial takes about 1 s. |
-| A shorter step where a solve swings | It was meant for a first pass from fixes that took 18 steps, of which 14 swung. It was not timed by itself. |
+| A shorter step where a solve swings | It was meant for a first pass from fixes that took 18 steps, of which 14 swung. No gain was shown, and a test of a ridge with one pass then failed, so it was dropped. |
 | The grid of heights | `survey` fell from 2.2 to 0.3 s in the geometry benchmark. On three worlds of `mountains`, median errors were 5.1, 1.7 and 3.4 m, for 5.1, 1.7 and 2.9 m, with four cells to a path. Those blunted a sharp crest in `test_crests`, so there are six. |
 | The stitch without index checks | Its kernel went from 0.35 to 0.13 s. With one survey fewer, a solve of 76,000 observations takes 1.4 CPU seconds, and GTSAM's best 5.5. |
 | A looser linear tolerance while the sigmas are spread | It saved nothing, and was dropped. |

@@ -27,10 +27,6 @@ _MAX_TURN_RAD = 0.5  # beyond it a linear step is no guide to a turn
 _NUM_NEIGHBOURS = 8  # their median step is what an array is carried by
 # Near the answer, steps fall short by about this factor: the loss is flatter than its weights say.
 _STRIDE = 1.25
-# An array that few sounds hold can swing between two places for ever. So a step is shortened if it goes back,
-# and would gain this share of what the last was to gain.
-_OVERSHOT_SHARE = 0.5
-_SWINGING_STRIDE = 0.5
 
 
 def descend(system: System, weighting: Weighting, settled_sigmas: float) -> Solution:
@@ -39,7 +35,6 @@ def descend(system: System, weighting: Weighting, settled_sigmas: float) -> Solu
     neighbours = _neighbours(start.poses["position_m"])
     enough = settled_sigmas**2 * count_unknowns(start)
     stale, converged, iteration = True, False, 0
-    taken, gain = np.zeros(count_unknowns(start)), 0.0
     while not converged and iteration < _MAX_ITERATIONS:
         prior, pull = priors(start, now)
         gradient = system.linearise(now, weighting, prior)
@@ -58,13 +53,12 @@ def descend(system: System, weighting: Weighting, settled_sigmas: float) -> Solu
         stale = system.num_rounds - rounds > _STALE_ROUNDS
         if -gradient @ step < enough:
             step += system.solve(gradient + system.multiply(step), 0.0, _LAST_COST * settled_sigmas**2)
-        is_swinging = min(gradient @ taken, -gradient @ step) > _OVERSHOT_SHARE * gain
         gain = -float(gradient @ step)
         converged = gain < enough
-        step *= 1.0 if gain >= len(step) else _SWINGING_STRIDE if is_swinging else _STRIDE
+        step *= _STRIDE if gain < len(step) else 1.0
         _restrain(split(now, step)[0], *neighbours)
         system.follow(step)
-        now, taken, iteration = advanced(now, step), step, iteration + 1
+        now, iteration = advanced(now, step), iteration + 1
     system.linearise(now, weighting, prior)
     sounds, residuals = system.outcome()
     return Solution(replace(now, sounds=sounds), residuals, converged, iteration, system.num_rounds)
