@@ -31,7 +31,7 @@ from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.tracker import learn
 from soundfix.calibrate.workers import Workers
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.calibration import NO_ROW
+from soundfix.model.calibration import NO_ROW, Refusal
 
 NEW_FRAME_PASSES = 2  # the first matches sounds with a rough map, and the second with a sharp one
 MIN_FRAME_ARRAYS = 4  # fewer cannot check each other
@@ -223,6 +223,10 @@ class Reassociator:
         reports = self._intake.of(working_map.frame_of_arrays() == frame, first_id)
         trial = try_on_plain_sounds(reports, SAMPLING.confirming_reports, working_map, effort)
         confirm(working_map, rows := np.flatnonzero(~trial.is_refuted), trial.num_spots[rows])
+        # A blundered fix still fits the sounds from its sides. Its review seeks the right place nearby.
+        rows = np.flatnonzero(trial.is_refuted & working_map.placements["provisional"])
+        working_map.show(rows, np.zeros(len(rows), bool), np.full(len(rows), Refusal.UNHEARD))
+        working_map.plan_review(working_map.placements["array"][rows], 1)
 
     def _wants_sigmas(self, frame: int) -> bool:
         working_map, frame_state = self._working_map, self._working_map.frame_states[frame]
