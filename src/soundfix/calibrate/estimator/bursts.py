@@ -8,12 +8,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soundfix.calibrate.estimator.belief import Sound
+from soundfix.calibrate.estimator.belief import Belief, Sound
 from soundfix.calibrate.estimator.detections import Window
 from soundfix.calibrate.estimator.options import GroupOptions
 from soundfix.model.arrays import Floats, Ints, Table
+from soundfix.model.calibration import NO_ROW
 
 _MOMENT_S = 8.0
+_BEYOND_REACH = 1.3  # times the range of a sound's farthest direct report
 _SAME_SPOT_S, _ALIKE_SHARE = 0.05, 2 / 3  # So many hearers' times agree so well for one spot.
 
 
@@ -32,6 +34,26 @@ class Burst(NamedTuple):
         """Return the sounds of its moment that any of its hearers heard, with the largest share first."""
         own = (each for each in sounds if abs(each.time_s - self.time_s) < _MOMENT_S and self.share_of(each))
         return sorted(own, key=self.share_of, reverse=True)
+
+    def is_of_two_guns(self, belief: Belief) -> bool:
+        """Return whether a sound fits many of its hearers, and a whole group stands beyond that one's reach.
+
+        Layouts take a burst for one sound, so they would find that the second gun's hearers have been moved.
+        """
+        options, sounds = belief.options.groups, self.sounds_among(belief.sounds)
+        if not sounds or len(sounds[0].direct) < options.burst_hearers:
+            return False
+
+        def ranges_m(arrays: Ints) -> Floats:
+            rows = np.setdiff1d(belief.rows_at(arrays, self.time_s), NO_ROW)
+            return np.asarray(
+                np.linalg.norm(belief.placements["state"][rows, :2] - sounds[0].place_m, axis=1)
+            )
+
+        reach_m = ranges_m(sounds[0].direct["array"]).max(initial=belief.learned.half_range_m)
+        return bool(
+            (ranges_m(self.onsets["array"]) > _BEYOND_REACH * reach_m).sum() >= options.smallest_group
+        )
 
 
 def find_burst(window: Window, centre_m: Floats, options: GroupOptions) -> Burst | None:

@@ -133,7 +133,13 @@ def _are_untested(placements: Table, limits: tuple[int, float]) -> Mask:
 
 
 def _are_unconfirmed(belief: Belief) -> Mask:
-    """A site with true clocks was surveyed, so its arrays at their ties need no sound to bear them out."""
+    """A site with true clocks was surveyed, so its arrays at their ties need no sound to bear them out.
+
+    One that has reported a sound, and has fitted none, is in doubt all the same.
+    """
     placements = belief.placements
     is_surveyed = belief.true_clocks & (placements["tie"] != NO_ROW)
+    if (is_unproven := is_surveyed & (placements["num_direct"] == 0)).any() and belief.sounds:
+        reporting = [each.candidates["array"][each.candidates["log_gain"] > 0] for each in belief.sounds]
+        is_surveyed &= ~(is_unproven & np.isin(placements["array"], np.concatenate(reporting)))
     return np.asarray(_are_untested(placements, _CONFIRMING) & ~is_surveyed)
