@@ -64,9 +64,8 @@ _DRAFT_S = 300.0  # Nothing checks a draft, and a map is begun within half of th
 def is_draft(calibration: Calibration) -> bool:
     """Return whether a map from sounds rests on none yet. See `mapping.draft`."""
     placements = calibration.placements
-    return bool(
-        len(placements) and placements["provisional"].all() and not placements["num_observations"].any()
-    )
+    is_untaught = placements["provisional"].all() and not placements["num_observations"].any()
+    return bool(len(placements) and is_untaught and State.CALIBRATED not in calibration.arrays["state"])
 
 
 def without_draft(previous: Calibration) -> Calibration:
