@@ -73,12 +73,32 @@ class Layouts:
             )
             tried = np.argsort(-scores)[: self._options.tried_cells]
             working_m = places_m[is_placed & (self._is_listening[:, column] | has_heard)]
-            best = tried[
-                np.argmax(scores[tried] + grid.log_silence(cells_m[tried], working_m, self._air.half_range_m))
+            silences = grid.log_silence(cells_m[tried], working_m, self._air.half_range_m)
+            # Silences favour cells beyond the arrays, whatever misfits there. So the best by times competes.
+            best = tried[[np.argmax(scores[tried] + silences), 0]]
+            rivals = np.column_stack([cells_m[best, :2], origins_s[best]])
+            fixes[column] = rivals[
+                np.argmax([self._log_likelihood(places_m, each, column) for each in rivals])
             ]
-            fixes[column] = *cells_m[best, :2], origins_s[best]
             effort.spend(Task.SEARCH_PAIR, len(cells_m) * len(arrivals))
         return fixes
+
+    def _log_likelihood(self, places_m: Floats, fix: Floats, column: int) -> float:
+        """Return that of one burst's times and silences."""
+        at = slice(column, column + 1)
+        heard, direct, indirect = self._densities(fix[:2] - places_m[:, None], fix[2:], at)
+        reports, silences = heard * (direct + indirect) + _STRAY_HZ, 1 - heard * self._is_listening[:, at]
+        return float(np.log(np.where(self.heard[:, at], reports, silences)).sum())
+
+    def _densities(self, paths_m: Floats, origins_s: Floats, at: slice) -> tuple[Floats, Floats, Floats]:
+        """Return the chances of hearing some bursts, and the densities of direct and indirect times."""
+        ranges_m = np.linalg.norm(paths_m, axis=2) + 1
+        heard = detection(ranges_m, self._air.half_range_m, VAGUE_FADE)
+        heard = np.where(np.isnan(heard), _UNPLACED_SHARE * self.has_heard[:, None], heard)
+        errors_s = self._heard_s[:, at] - origins_s - ranges_m / self._air.speed_mps
+        direct = np.nan_to_num((1 - _INDIRECT_SHARE) * normal(errors_s, self._sigmas_s[:, at] ** 2))
+        indirect = _INDIRECT_SHARE * np.exp(-np.abs(errors_s) / _INDIRECT_S) / (2 * _INDIRECT_S)
+        return heard, direct, np.nan_to_num(indirect, nan=1 / _UNPLACED_SPAN_S)
 
     def _cells_among_m(self, hearers_m: Floats) -> Floats:
         """Return the (n, 3) cells that are within earshot of the middle of a burst's hearers."""
@@ -101,12 +121,7 @@ class Layouts:
         """Return each array's. It has one heading before its `since_s`, and any other from then on."""
         paths_m = fixes[:, :2] - layout_m
         ranges_m = np.linalg.norm(paths_m, axis=2) + 1
-        heard = detection(ranges_m, self._air.half_range_m, VAGUE_FADE)
-        heard = np.where(np.isnan(heard), _UNPLACED_SHARE * self.has_heard[:, None], heard)
-        errors_s = self._heard_s - fixes[:, 2] - ranges_m / self._air.speed_mps
-        direct = np.nan_to_num((1 - _INDIRECT_SHARE) * normal(errors_s, self._sigmas_s**2))
-        indirect = _INDIRECT_SHARE * np.exp(-np.abs(errors_s) / _INDIRECT_S) / (2 * _INDIRECT_S)
-        indirect = np.nan_to_num(indirect, nan=1 / _UNPLACED_SPAN_S)
+        heard, direct, indirect = self._densities(paths_m, fixes[:, 2], slice(None))
         # The axes are the array, the report that gives it its heading, and the burst.
         headings_rad = np.arctan2(paths_m[..., 1], paths_m[..., 0]) - self._azimuths_rad
         blurs = (
