@@ -11,13 +11,15 @@ The two maps together had 13,200 lines. When the former one went, 9,600 were lef
 
 ## Results
 
-Before the faults of groups below were added, each condition of `bench.quiet_conditions` was replayed on three fresh seeds with no calm days.
-Semi-major and error are medians of shots' last lines. The locator had changed too since 0.7.0, so not all of the gain is the map's.
+Each of the 34 conditions of `bench.quiet_conditions` was replayed on nine fresh seeds, for three days with no calm ones. Condition n has the seeds
+74000 + n + 34 k. The locator changed too between the two commits. The last four fixes under [Wrong guesses](#wrong-guesses) came later.
 
-| All 34 conditions, 3,045 shots | Not located | Misses | Semi-major | Error | Ghosts | Conditions that broke a limit |
+| 9,023 shots | Not located | Misses | Median semi-major | Ghosts | False alerts | Lines |
 |---|---|---|---|---|---|---|
-| 0.7.0 | 16 | 0.8% | 22 m | 6.4 m | 8 | 5 |
-| The estimator | 5 | 1.0% | 17 m | 5.5 m | 3 | 4 |
+| The former map, at 08d44581 | 26 | 1.0% | 22.9 m | 21 | 37 | 21,116 |
+| The estimator, at 418a3541 | 8 | 1.2% | 17.9 m | 14 | 41 | 26,360 |
+
+Each broke the limit on ghosts in two conditions: both in `retriggers`, the former in `thin-chorus`, and the estimator in `motorbikes`. A run took 10 to 25% more CPU.
 
 Just before it became the default, it was set against the former map on two more seeds. Those are too few to rank misses, which come in clumps.
 
@@ -27,7 +29,7 @@ Just before it became the default, it was set against the former map on two more
 | `far-rim` | 28 / 22 | 3.7 / 4.3 |
 | `swapped` | 70 / 23 | 0 / 0.7 |
 
-In 22 worlds of 16 conditions it located every shot and made no ghost. One `far-rim` world had 8% misses. Shots get 30 to 45% more lines.
+In 22 worlds of 16 conditions it located every shot and made no ghost. One `far-rim` world had 8% misses.
 
 ## The trade-off: who publishes a shot
 
@@ -83,6 +85,9 @@ a cause and not a rate.
   that most hearers point up at no longer count toward a crowd.
 - **The rare steep lag was put in each clock's sigma too.** That raised it only from 117 to 125 ms, but two seeds of rain and thunder that earlier fixes had
   just closed each made a ghost again. Before the first sound, only the shared error now carries it.
+- **A burst was put where times and silences scored best.** Misfits cost that search nothing, so with echoes or slow radios it chose a cell beyond the arrays.
+  A right survey then lost to a slipped one, and two independent worlds had lines 300 to 400 m out. The best cell by times now competes, under the full likelihood.
+  That also took false evidence from true swaps, so their prior was raised from -18 to -12, on one seed.
 - **Reports were taken to stay in order within a round.** A verdict on links dates them again, and a window of negative length crashed the calibrator.
 
 ## What was kept from the former map
@@ -98,6 +103,7 @@ Of its tests of behaviour, 54 failed on the estimator at first. Most were met by
 - A first shot can miss where the radio's delay grows by a second in each kilometre, and in a gale.
 - A seam of 35 m between two surveys, a slip along a single line of arrays, and a wrong tie at a corner.
 - Right arrays beyond a slipped run may be set aside until they hear a sound.
+- Arrays that were each hung 130 m from another's spot may be put on those spots, and stay there for several shots.
 - A site whose arrays are all rehung alike before its first shot.
 - In one seed, a second look again makes [two lines of birds](bugs/birds-make-a-vague-run.md).
 - Cracks are only early strays, and saws teach nothing. Levels and gateways' names are not used.

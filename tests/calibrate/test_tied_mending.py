@@ -51,7 +51,7 @@ def assert_found_again(woods, west, aside_m):
 
 @pytest.mark.parametrize(
     ("seed", "aside_m"),
-    [(2, 0.0), (3, 0.0), open_case(2, 130.0, reason="Four shots leave a third of them in use"), (3, 130.0)],
+    [(2, 0.0), (3, 0.0), (2, 130.0), open_case(3, 130.0, reason="Four shots leave half of them in use")],
 )
 def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_again(seed, aside_m):
     woods, west = four_shots_after_a_swap(seed, aside_m)

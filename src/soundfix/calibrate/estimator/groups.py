@@ -78,7 +78,9 @@ class GroupFaults:
             len(misfits) > (1 - options.explained_share) * len(burst.onsets),
         )
         lately = reboots["array"][reboots["on_s"] > bursts[0].time_s - options.crew_gap_s]
-        are_shuffled = np.isin(misfits, lately).sum() >= max(options.shortest_run, len(misfits) / 2)
+        # Where most hearers have moved alike, it is those that have stayed that misfit.
+        are_shuffled = len(misfits) > (1 - options.whole_share) * len(burst.onsets)
+        are_shuffled &= bool(np.isin(burst.onsets["array"], lately).sum() >= options.shortest_run)
 
         def likeliest(tried: list[Burst]) -> Run | None:
             layouts = Layouts(belief, of_distinct_spots(tried), arrays, reboots, air.speed_mps)

@@ -341,7 +341,8 @@ class GroupOptions:
     crew_gap_s: float = 3 * 86_400.0
     """Reboots that are farther apart are not of one round."""
     shuffled_m: float = 300.0
-    """Arrays that change spots in no order go about so far."""
+    shuffled_log_odds: float = -12.0
+    """Arrays that change spots in no order go about so far. Each one's choice of spot costs more besides."""
     search_gain_s: float = 3.0
     """A report that misfits costs a search about the logarithm of this over its sigma."""
     reach_m: float = 400.0

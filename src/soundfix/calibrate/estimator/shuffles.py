@@ -66,7 +66,7 @@ def shuffled_runs(
         goes_on = np.isnan(now_m[:, 0]).sum() >= options.shortest_run
         # The other rival is that they were moved to new places, where they would fit any burst a little.
         log_odds = (
-            min(total - stayed + options.run_log_odds * (not goes_on), total - lost)
+            min(total - stayed + options.shuffled_log_odds * (not goes_on), total - lost)
             + options.longer_run_log_odds
         )
         if np.isfinite(targets["state"][changed, 0]).any():
