@@ -75,7 +75,7 @@ class Layouts:
             working_m = places_m[is_placed & (self._is_listening[:, column] | has_heard)]
             silences = grid.log_silence(cells_m[tried], working_m, self._air.half_range_m)
             # Silences favour cells beyond the arrays, whatever misfits there. So the best by times competes.
-            best = tried[[np.argmax(scores[tried] + silences), 0]]
+            best = tried[[int(np.argmax(scores[tried] + silences)), 0]]
             rivals = np.column_stack([cells_m[best, :2], origins_s[best]])
             fixes[column] = rivals[
                 np.argmax([self._log_likelihood(places_m, each, column) for each in rivals])
