@@ -36,13 +36,15 @@ class Burst(NamedTuple):
         return sorted(own, key=self.share_of, reverse=True)
 
     def is_of_two_guns(self, belief: Belief) -> bool:
-        """Return whether a sound fits many of its hearers, and a whole group stands beyond that one's reach.
+        """Return whether a sound fits many of its hearers, and another does too, or a group is out of reach.
 
         Layouts take a burst for one sound, so they would find that the second gun's hearers have been moved.
         """
         options, sounds = belief.options.groups, self.sounds_among(belief.sounds)
         if not sounds or len(sounds[0].direct) < options.burst_hearers:
             return False
+        if any(len(each.direct) >= options.burst_hearers for each in sounds[1:]):
+            return True
 
         def ranges_m(arrays: Ints) -> Floats:
             rows = np.setdiff1d(belief.rows_at(arrays, self.time_s), NO_ROW)
