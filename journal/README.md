@@ -26,6 +26,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Batching: the log's cost is its number of entries](batching.md)
 - [The binary report](binary-report.md)
 - [Existing tests that were changed for 0.6.0](changed-tests-0.6.0.md)
+- [Existing tests that were changed for the estimator and the faster data plane](changed-tests-0.8.0.md)
 - [Existing tests that were changed for 0.5.0](changed-tests.md)
 - [Remembering changes, and two devices with one name](changes-and-namesakes.md)
 - [Cheap requests](cheap-requests.md)

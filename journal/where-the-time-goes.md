@@ -63,3 +63,61 @@ One further run is void, because the host took 41 to 51% of every core. The node
 At 099057c2 the typical wait was still 520 ms, with a sixth of the nodes' cores idle. But the players used 80% of a core each, on eight cores that they
 shared with the clients, and all 32 cores are threads of 16. Is the wait the service's, or that machine's? Six machines of four cores, with the players and
 2,000 clients on three others, can tell.
+
+The six had 4 AMD EPYC cores each, and differed in speed by a factor of two. Their hosts took up to 19% of their time, and their traffic went through
+tunnels. Eight players had two machines of 6 cores, and the clients one of 8. [Sizing](../docs/sizing.md#method) has the commands.
+
+## After each large change
+
+Every column is one run, and none lost or doubled a report or broke a rule of order. The machines differ between columns, so the microseconds are rough.
+
+| | Warm standbys, lazy copies | And the faster locator, resting districts, a cut for the peak | And less work after a loss | And an earlier cut, common epochs |
+|---|---|---|---|---|
+| Commit; machines; reports a second | 2cbfc0d7; one; 59,000 | 099057c2; one; 59,000 | 2b1fa029; six; 59,000 | a7a08002; six; 49,000 |
+| The loss, at | 66 s | 82 s | 90 s | 90 s |
+| Within 2 s, by half minute, % | 32, 69, 55, 66 | 89, 99, 94, 17 | 25, 89, 84, 91, 86 | 94, 34, 67, 69, 59 |
+| Located by the end, % | 77 | 95 | 94 | 97 |
+| Typical wait in the best half minute; the limit is 10 ms | 1,040 ms | 500 ms | 700 ms | 800 ms |
+| CPU a report; the limit is 77 µs | 339 µs | 302 µs | 260 µs | 291 µs |
+| Of that: cores; nodes; districts; backfill; etcd | 124; 66; 87; 48; 9 | 133; 92; 43; 16; 16 | 117; 75; 40; 16; 12 | 123; 82; 51; 19; 14 |
+| Before the loss: computing; in the kernel; on disk; stolen; idle, % | 83; 12; 0; 4; 2 | 69; 11; 1; 2; 18 | 63; 18; 0; 8; 11 | 56; 16; 0; 9; 20 |
+| Mean ms: acknowledging; locating; committing; delivery | 108; 98; 90; 159 | 97; 37; 67; 125 | 138; 60; 98; 286 | 180; 59; 146; 411 |
+| Longest stall at the loss, by district: half; 90%; the last | 1.1; 2.2; 8.2 s | 1.2; 4.3; 7.2 s | 1.6; 2.9; 4.1 s | 0.7; 2.1; 7.8 s |
+| On time after the loss: half; 90%; the last | never | never | 49 s; never | 48 s; 60 s; never |
+
+The second and later runs began their traffic 70 s or so after the nodes, and not 45 s. With 45 s, the site was not yet cut when its traffic came.
+
+**The bottleneck has moved from the CPU to the slowest machine.** In the last run the nodes used 15 of 24 cores, and the fastest machine was 39% idle. But the
+two slowest lost 15 to 18% of their time to their hosts, and their nodes' loops ran for 0.73 of a core and waited for 0.4 to 0.6. Every node applies the whole log,
+so such a node falls seconds behind. Its gateways and clients stay with it, because it still answers. The site even handed etcd's lead to it.
+In the worst half minute, a typical line took 0.6 s to be published, and 2.1 s more to reach the client.
+
+A locator is only 37% of a core's time. In a profile of the second run, epochs took 17%, writing lines 14%, chores 10%, and following other parts' lines 9%.
+
+## The cold start
+
+These had eight ties, 49,000 reports a second and the same six machines. The limit is about 200 s: the quiet ground needs 150 s to say enough, and the 33 districts
+then need 4.5 ms for each of 2,800 arrays, which is 420 CPU seconds on about ten spare cores.
+
+| | 2b1fa029 | a7a08002 |
+|---|---|---|
+| The first district's map | 250 s | 230 s |
+| Arrays calibrated at 400 s | 23% | 58% |
+| Half of the arrays; 90% | never, by 480 s | 370 s; never, with 67% at 540 s |
+| Cores that each node's districts got while mapping | 0.6 to 1.2 | 0.9 to 1.8 |
+| Misses; twins, and those that stayed; arrays wrongly `calibrated` | 0.05%; 0.62%, 0.46%; 0 | 0.06%; 0.68%, 0.48%; 0 |
+
+The machines are 55% idle for the first 150 s. In the first run they were still 25% idle afterwards, because districts were confined to one processor whenever cores
+waited a quarter as long as they ran, though those cores were mostly asleep. The second counts only the waits of cores that are busy.
+Once half of the ground is mapped, its locating leaves the other districts a tenth of a core each. The host then took 34% of one machine, which lost its seats
+and its districts' work.
+
+## What stands in the way
+
+1. A slow machine's node must do less, and nobody may wait for it. Clients and gateways should leave a node that lags, and the fastest replica should lead etcd.
+2. A commit takes 67 to 146 ms where the disk takes 1.2 ms. Nodes and etcd wait for a processor for half as long as they run, or longer, even with a fifth of the cores idle.
+3. Cores cost 120 µs against a floor of 47, and nodes 80 against 9. Districts cost 40 to 50 µs live, though one that rests by itself costs 15 µs for each report that it reads.
+4. In a cold start, mapping and locating compete. A district should finish its first map before the past is swept or standbys are kept.
+
+Three faults showed only in these runs. A mapped site that was cut into exactly two lost one half's map. A node that is no replica evicted its newest segments, since it
+took a file system's reserved room for used. And a new leader planned the parts on its node's thread, fell silent, and so handed the seat on, three times in a row.
