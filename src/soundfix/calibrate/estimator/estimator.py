@@ -78,7 +78,7 @@ class Estimator:
                 window = detections.window(self._patch(centre_m).arrays, *span_s, time_s, now_s)
                 effort.spend(Task.JOINT_SOUND)
                 bursts += filter(None, [find_burst(window, centre_m, options.groups)])
-        self._groups.recall([each for each in bursts if not each.is_of_two_guns(self.belief)])
+        self._groups.recall([each for each in bursts if not self._would_pass_for_moves(each)])
 
     def examine(self, now_s: float, effort: Effort) -> bool:
         """Examine the reports that are due, until the round's budget is spent. Return whether it learned."""
@@ -193,11 +193,16 @@ class Estimator:
             self._settle(believed[0], [believed[1]], effort)
             patch, has_learned = self._patch(centre_m), True
         self.belief.learned.thunder_s = patch.belief.learned.thunder_s
-        if burst and burst.is_of_two_guns(self.belief):
+        if burst and self._would_pass_for_moves(burst):
             return has_learned
         if burst and self._examine_again(self._groups.mend(burst, patch.arrays, air, effort)):
             return True
         return has_learned or (burst is not None and bool(self.belief.placements["disputed_m"].any()))
+
+    def _would_pass_for_moves(self, burst: Burst) -> bool:
+        """Return whether it is of two guns, among arrays whose reboots make a move easy to believe."""
+        rebooted = reboots_of(self.receipts.runs)["array"]
+        return bool(np.isin(burst.onsets["array"], rebooted).any()) and burst.is_of_two_guns(self.belief)
 
     def _examine_again(self, since_s: float) -> bool:
         """Do so from a time on, and return whether that is finite."""
