@@ -11,5 +11,6 @@ Models that had not written these changes checked them. Tests that are not liste
 | `test_survey_headings`; `test_survey_contest` | Right headings may move by 0.12 rad. The survey is seven rows out, and not one. | Both are weaker. |
 | `test_first_shower`, rays that cross sharply | It is now an open bug. | It is a regression, of two lines of kind `other`. |
 | `test_limits`, a slow radio's step | A second seed keeps it an open bug, since the first began to pass. | The first seed is unguarded. |
+| `test_borders`, a busy district and quiet ones | It is unchanged, but marginal. | The guard against two guns shifted a young map's epochs, and one border sound of 77 was doubled. That guard now applies only after reboots, where its fault was seen. |
 | `test_silent_votes`, a snapshot | The open case is gone, since it [asks for the impossible](one-command.md). | The argument holds. |
 | `test_one_disk` | Four tests gave way to `test_spare`. | It is stricter on loss. A read that meets damage now stalls a lone node for about 5 s. |

@@ -94,6 +94,22 @@ In the worst half minute, a typical line took 0.6 s to be published, and 2.1 s m
 
 A locator is only 37% of a core's time. In a profile of the second run, epochs took 17%, writing lines 14%, chores 10%, and following other parts' lines 9%.
 
+## On steady cores
+
+The machines above were all crowded by their hosts' other tenants. On one that was given the highest weight, commit 4f1cc03d held 68,000 reports a second through the
+loss, three times of three. [Sizing](../docs/sizing.md#on-one-machine) has those runs beside 0.7.0's. So the design holds the province, and its slack does not cover a slow machine.
+
+| The median run | The limit | 0.7.0 | 4f1cc03d |
+|---|---|---|---|
+| Typical wait; slowest 1%, before the loss | 10; 260 ms | 1,100 ms; never | 240 to 280; 720 to 880 ms |
+| On time after the start, and after the loss: half; 90%; the last | 0 s | never | 0; 0; 0 s |
+| Longest stall at the loss: half; 90%; the last | 0.3 s | 2.1; 4.4; 9.8 s | 0.9; 1.0; 1.0 s |
+| CPU a report | 77 µs | 301 µs | 238 µs |
+| Of that: cores; nodes; districts; backfill; etcd | 47; 9; 7; 4; 10 | 125; 61; 69; 38; 7 | 117; 60; 37; 15; 8 |
+
+Cores and nodes cost nearly what they did, although each was 0.7 of its old cost when measured by itself. Part of the reason is that 0.7.0 skipped an eighth of the sounds,
+and that its late nodes got fewer and larger requests. The rest has not been traced.
+
 ## The cold start
 
 These had eight ties, 49,000 reports a second and the same six machines. The limit is about 200 s: the quiet ground needs 150 s to say enough, and the 33 districts
