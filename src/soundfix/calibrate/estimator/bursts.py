@@ -4,6 +4,7 @@ A map that is wrong for a whole group of arrays finds no sounds by which to mend
 evidence against it.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -43,7 +44,9 @@ class Burst(NamedTuple):
         options, sounds = belief.options.groups, self.sounds_among(belief.sounds)
         if not sounds or len(sounds[0].direct) < options.burst_hearers:
             return False
-        if any(len(each.direct) >= options.burst_hearers for each in sounds[1:]):
+        # One shot stands twice at about one place if some of its hearers' links have changed.
+        others = (each for each in sounds[1:] if len(each.direct) >= options.burst_hearers)
+        if any(math.dist(each.place_m, sounds[0].place_m) > belief.learned.half_range_m for each in others):
             return True
 
         def ranges_m(arrays: Ints) -> Floats:
