@@ -137,3 +137,11 @@ and its districts' work.
 
 Three faults showed only in these runs. A mapped site that was cut into exactly two lost one half's map. A node that is no replica evicted its newest segments, since it
 took a file system's reserved room for used. And a new leader planned the parts on its node's thread, fell silent, and so handed the seat on, three times in a row.
+
+## Further questions for separate machines
+
+One machine cannot show a slow peer, a real network, or anything past a province, so these go to separate machines.
+
+1. Each process costs more in a live province than when it is measured by itself. Where does the difference go? Six machines, with every process profiled, can tell.
+2. Does a province with fixes for most arrays locate within 30 s? It has never been started from them.
+3. After each change for slow machines, do six of them hold the province through the loss of one, and map it within 420 s?
