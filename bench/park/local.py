@@ -16,6 +16,7 @@ from urllib.request import urlopen
 from bench.broker import running_broker
 from bench.live import SOUNDFIX, Cluster
 from bench.park import stages, tails, usage
+from bench.park.thief import Thief
 from soundfix.client import Client
 from soundfix.cluster.ports import Ports
 
@@ -107,6 +108,12 @@ def run(options, scenario):
         watching += ["--ties"] * options.ties
         world += [] if options.fixes is None else [f"--fixes={options.fixes}"]
         recorder = start(*BENCH, "record", *watching, "--no-judge", *world)
+        thieves = {
+            number: stack.enter_context(
+                Thief(cluster.nodes[number - 1]["process"].pid, options.stolen, start_s + options.slow_at)
+            )
+            for number in options.slow
+        }
         scraped = []
         for after_s in (WARM_UP_S, options.lose_at or options.duration):
             time.sleep(max(start_s + after_s - time.time(), 0))
@@ -120,6 +127,8 @@ def run(options, scenario):
             sign = b"\nsoundfix_" + VICTIMS[options.victim]
             victim = next(node for node, text in zip(cluster.nodes, scraped[-1], strict=True) if sign in text)
             print(f"{time.time() - start_s:.1f} s: losing the {options.victim} {victim['name']}", flush=True)
+            if thief := thieves.get(1 + cluster.nodes.index(victim)):
+                thief.close()
             # A machine that is lost closes no connection, so its processes are stopped and not killed.
             os.killpg(victim["process"].pid, signal.SIGSTOP)
         fault_s = time.time() if options.lose_at else None
