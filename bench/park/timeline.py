@@ -36,6 +36,8 @@ async def _look(client):
         "frames": sorted((+sizes).values(), reverse=True),
         "regions": Counter(region.state for region in regions),
         "seats": {node["name"]: node["roles"] for node in status["nodes"] if node["alive"]},
+        "lagging": [node["name"] for node in status["nodes"] if node.get("lagging")],
+        "round_trips_s": {node["name"]: node.get("round_trip_s") for node in status["nodes"]},
         "faults": {node["name"]: node["faults"] for node in status["nodes"] if node["faults"]},
     }
 
@@ -65,5 +67,6 @@ def summarise(path, start_s):
                 f" {len(frames):7} {max(frames, default=0):8} {look['regions'].get('degraded', 0):9}"
                 f" {1000 * look['took_s']:10.0f} ",
                 *map(len, look["seats"].values()),
+                *(f"{name} lags" for name in look.get("lagging", ())),
                 look["faults"] or "",
             )

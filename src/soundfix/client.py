@@ -7,7 +7,7 @@
 A call goes to the node that the client is using. If that is silent for a moment another is asked as well,
 which is a *hedge*, and the first answer counts. So a paused node costs that moment and no timeout.
 The moment follows how long answers take. Hedges of reports also have a budget, so a slow site is not sent
-everything twice.
+everything twice. The client also leaves a node that says that it lags, and returns once that has ended.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ import contextlib
 import logging
 import math
 import random
+import re
 import ssl
 import statistics
 import time
@@ -43,7 +44,9 @@ _BACKOFF = 1.5  # Each further retry or hedge of a call waits so many times as l
 _HEDGES_PER_S = 0.5  # That is a few in a hundred of a busy gateway's requests.
 _HEDGE_BURST = 4  # That is enough to pass two lost nodes twice.
 _RETURN_S = 10.0  # A client that has left its first node asks about this often whether that is ready.
-_REPORTS = "/v1/reports"
+_REPORTS, _FEED = "/v1/reports", "/v1/feed"
+_LAGGING_HEADER, _LAGGING_COMMENT = "Soundfix-Lagging", b": lagging\n\n"
+_CURSOR = re.compile(rb"(?:id:|: cursor) (\S+)")
 _KEEPALIVE_S = 0.2
 _READ_TIMEOUT_S = 30.0
 _MAX_EVENT_BYTES = 1 << 22
@@ -140,6 +143,8 @@ class Client:
         """When the budget of hedges will be whole again."""
         self._returning: asyncio.Task[None] | None = None
         self._num_returns = 0
+        self._left_s: dict[str, float] = {}
+        """When it last left each node that lagged."""
         self._batch = self.batch_size(_BATCH_REPORTS)
         self._stalled = False
         self._session = aiohttp.ClientSession(
@@ -199,31 +204,45 @@ class Client:
 
         The filters are kind, bbox and frame. Every region's state comes again after each reconnection.
         """
+        async with contextlib.aclosing(self.follow_bytes(after, **filters)) as pieces:
+            async for piece in pieces:
+                for news in [piece] if isinstance(piece, Lost) else map(_read_event, piece.split(b"\n\n")):
+                    if news is not None:
+                        yield news
+
+    async def follow_bytes(
+        self, after: str | None = None, **filters: str | None
+    ) -> AsyncGenerator[bytes | Lost, None]:
+        """Like `follow`, but yield whole Server-Sent Events as they came, several at a time."""
         keepalive_s = min(max(_KEEPALIVE_S, self._options.silence_s / 3), 60.0)
         lost = False
         while True:
             try:
                 response = await self._ask(
-                    "GET", "/v1/feed", {**filters, "after": after, "keepalive": keepalive_s}
+                    "GET", _FEED, {**filters, "after": after, "keepalive": keepalive_s}
                 )
             except Unreachable as error:
                 if not lost:
                     yield Lost(str(error))
                 lost = True
                 continue
-            lost, num_returns, held = False, self._num_returns, []
+            lost, url, num_returns, held = False, self._urls[0], self._num_returns, b""
             async with response:
-                async for event in _events(response, self._options.silence_s):
-                    news, after = _read_event(event, after)
-                    if news is not None:
-                        held.append(news)
+                async for events in _events(response, self._options.silence_s):
+                    held += events
                     # The regions come before the stream's place, without which it could not be resumed.
-                    while held and after is not None:
-                        yield held.pop(0)
-                    if num_returns != self._num_returns and after is not None:
+                    if (after := _last_cursor(events) or after) is None:
+                        continue
+                    yield held
+                    held = b""
+                    if b"\n" + _LAGGING_COMMENT in b"\n" + events:
+                        self._leave(url)
+                        if url != self._urls[0]:
+                            break
+                    if num_returns != self._num_returns:
                         break
                 else:
-                    self._urls.append(self._urls.pop(0))
+                    self._urls.sort(key=url.__eq__)
 
     async def event(self, event: str) -> Location:
         """Return an event's newest revision."""
@@ -286,6 +305,9 @@ class Client:
             self._answers_s[method].append(race.took_s)
             # The client may have gone home while the node that it asked first was answering.
             self._prefer(self._urls[0] if url == next(iter(race.causes)) else url)
+        # A stream says so itself.
+        if _LAGGING_HEADER in response.headers and path != _FEED:
+            self._leave(url)
         if response.status >= 300:
             raise Refused(response.status, race.causes[url])
         return response
@@ -322,6 +344,13 @@ class Client:
         if url != self._home and (self._returning is None or self._returning.done()):
             self._returning = asyncio.create_task(self._return_home())
 
+    def _leave(self, url: str) -> None:
+        """Turn from a node that lags. If the client is back there soon, it has found no better one."""
+        if time.monotonic() > self._left_s.get(url, -math.inf) + _RETURN_S:
+            self._left_s[url] = time.monotonic()
+            self._urls.sort(key=url.__eq__)
+            self._prefer(self._urls[0])
+
     async def _return_home(self) -> None:
         """Otherwise the first node to start after a power cut would keep every client."""
         while self._urls[0] != self._home:
@@ -332,7 +361,8 @@ class Client:
                     self._home + "/readyz", headers={"Connection": "close"}, allow_redirects=False
                 )
                 async with asyncio.timeout(_RETURN_S), asking as answer:
-                    if answer.status == 200 and self._urls[0] != self._home:
+                    is_well = answer.status == 200 and _LAGGING_HEADER not in answer.headers
+                    if is_well and self._urls[0] != self._home:
                         self._num_returns += 1
                         self._prefer(self._home)
 
@@ -451,7 +481,7 @@ async def _cause(response: aiohttp.ClientResponse) -> str:
 
 
 async def _events(response: aiohttp.ClientResponse, silence_s: float) -> AsyncIterator[bytes]:
-    """Yield whole events, until the stream ends, breaks or falls silent."""
+    """Yield whole events, several at a time, until the stream ends, breaks or falls silent."""
     rest = b""
     with contextlib.suppress(*_NETWORK_ERRORS):
         while len(rest) < _MAX_EVENT_BYTES:
@@ -459,24 +489,30 @@ async def _events(response: aiohttp.ClientResponse, silence_s: float) -> AsyncIt
                 piece = await response.content.readany()
             if not piece:
                 return
-            *events, rest = (rest + piece).split(b"\n\n")
-            for event in events:
-                yield event
+            events, end, rest = (rest + piece).rpartition(b"\n\n")
+            if end:
+                yield events + end
+
+
+def _last_cursor(events: bytes) -> str | None:
+    """Return where to resume after some events, if any of them says."""
+    stop = len(events) - 2
+    while stop > 0:
+        start = events.rfind(b"\n\n", 0, stop)
+        if found := _CURSOR.match(events, start + 2 if start >= 0 else 0):
+            return found[1].decode()
+        stop = start
+    return None
 
 
 _decode_location = msgspec.json.Decoder(Location).decode
 
 
-def _read_event(event: bytes, cursor: str | None) -> tuple[Location | RegionState | None, str | None]:
-    """Return what an event says, and the cursor to resume from after it."""
+def _read_event(event: bytes) -> Location | RegionState | None:
     head, _, data = event.partition(b"\ndata: ")
     if head.startswith(b"id: "):
         location = _decode_location(data)
         if location.status == "retracted" and (ending := msgspec.json.decode(data, type=Elsewhere)).elsewhere:
             location = ending
-        return location, location.cursor
-    if head == b"event: region":
-        return msgspec.json.decode(data, type=RegionState), cursor
-    if head.startswith(b": cursor "):
-        return None, head.removeprefix(b": cursor ").decode()
-    return None, cursor
+        return location
+    return msgspec.json.decode(data, type=RegionState) if head == b"event: region" else None

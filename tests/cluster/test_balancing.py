@@ -6,7 +6,7 @@ from dataclasses import asdict
 import numpy as np
 import pytest
 
-from soundfix.cli.status import _capacity
+from soundfix.cli.status import _capacity, _state
 from soundfix.cluster.roles import placer
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.cores import CoreRole
@@ -21,6 +21,7 @@ from tests.support.cluster.simulated_faults import (
     Radio,
     Witness,
     check_promises,
+    delay_log,
     enrol,
     identity,
     new_cluster,
@@ -113,6 +114,18 @@ def test_a_standby_that_never_gets_ready_is_replaced(monkeypatch, tmp_path):
         run.until(lambda: run.crews()[LEADER][1:] == [third.name] and third.service._core.ready(LEADER), 40)
 
 
+def test_parts_leave_a_node_that_lags_but_is_never_silent(monkeypatch, tmp_path):
+    world = make_world("fernmoor", 6, duration_s=6, events_per_array_s=0.008)
+    with new_cluster(monkeypatch, tmp_path, world, 0, num_nodes=4) as cluster:
+        cluster.parts = PartOptions(arrays=550)
+        run = Run(cluster, world)
+        run.until(run.is_placed, 30)
+        delay_log(cluster, slow := cluster.leader(), 0.18)
+        run.until(lambda: LEADER not in map(seat_kind, slow.service.seats) and cluster.leader(), 6)
+        states = {node.name: _state(asdict(node)) for node in cluster.leader().service.health()}
+        assert states.pop(slow.name) == "lagging" and set(states.values()) == {"ready"}
+
+
 def test_no_core_keeps_the_arrays_of_a_large_cold_start_for_a_second(monkeypatch, tmp_path):
     with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
         cluster.parts = PartOptions(arrays=100)
@@ -192,6 +205,19 @@ def test_a_machine_offers_no_more_than_its_container_allows(monkeypatch, tmp_pat
     worker, replica = (usage.ThisMachine(runs_etcd)() for runs_etcd in (False, True))
     assert (worker.cores < 0.5 and worker.memory_bytes < 4e9) == is_limited == (worker.cores != whole.cores)
     assert replica.memory_bytes < worker.memory_bytes
+
+
+def test_a_machine_offers_only_the_time_that_its_host_leaves_it(monkeypatch, tmp_path):
+    monkeypatch.setattr(usage, "_STAT", tmp_path / "stat")
+    monkeypatch.setattr(usage, "_CGROUP", tmp_path)
+    monkeypatch.setattr(usage.os, "sched_getaffinity", lambda _: range(4))
+    machine = usage.ThisMachine(runs_etcd=False)
+    for ticks in range(0, 5000, 1000):
+        usage._STAT.write_text(
+            "".join(f"cpu{n} {2 * ticks} 0 0 {ticks} 0 0 0 {ticks} 0 0\n" for n in range(4))
+        )
+        found = machine()
+    assert 0.2 < found.stolen_share < 0.5 and found.cores <= 4 * (1 - found.stolen_share)
 
 
 def test_status_says_whether_the_site_would_survive_a_loss(monkeypatch, tmp_path):

@@ -30,3 +30,11 @@ def test_the_lead_comes_to_rest_after_one_move():
 
         for name in burdens:
             assert next_after(next_after(name) or name) is None
+
+
+def test_the_lead_leaves_a_slow_machine_and_is_not_given_to_one():
+    slow, lagging = Burden(FAST_S, [], pause_s=0.03), Burden(FAST_S, [], lags=True)
+    assert better_place(slow, {"a": LEADING, "b": CALIBRATING}) == "b"
+    assert better_place(lagging, {"a": LEADING}) == "a"
+    assert better_place(LEADING, {"b": slow, "c": lagging}) is None
+    assert better_place(slow, dict.fromkeys("bc", Burden(FAST_S, [], pause_s=0.02))) is None

@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.seats import Seats
 from soundfix.store.records import CALIBRATOR
@@ -35,7 +36,7 @@ def test_a_stop_while_a_lost_term_is_cleaning_up_is_not_forgotten():
             rest=Rest(),
         )
         presence = SimpleNamespace(name="n1", current=True, holds={}, hurry=list, round_trip_s=0.0)
-        presence.trails_others = presence.keeps_timing_out = False
+        presence.lag, presence.keeps_timing_out = Lag(), False
         presence.peers = SimpleNamespace(beats=lambda _: [])
         role = SimpleNamespace(able=bool, ready=bool, work=work)
         keeping.append(asyncio.create_task(Seats(replica, presence, Metrics(), {CALIBRATOR: role}).run()))

@@ -24,6 +24,13 @@ def test_it_gives_up_one_processor_after_another_and_then_pauses():
     assert allowed(allowance, 1.5, 0.1, 45)[13::15] == [1, 2, 3] and allowance.num_cpus == 4
 
 
+def test_it_pauses_while_the_node_itself_is_behind():
+    allowance = Allowance(4)
+    for _ in range(4):
+        allowance.look(1.0, 1.5, 0.0, is_node_late=True)
+    assert allowance.num_cpus == 0
+
+
 def test_the_waits_of_light_cores_take_nothing_from_a_cold_start():
     assert set(allowed(Allowance(4), 0.2, 1.0, 10)) == {4}
 

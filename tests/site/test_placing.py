@@ -188,3 +188,35 @@ def test_no_loss_leaves_one_of_five_nodes_with_three_of_nine_parts(seed):
     site.settle()
     for lost in site.machines:
         assert max(Counter(nodes[nodes[0] == lost] for nodes in site.placing.values()).values()) == 2
+
+
+def test_parts_leave_a_node_that_lags_at_once_for_their_standbys_and_no_others_move():
+    site = Site([3.0] * 6, 8, 0)
+    before = site.placing
+    site.jobs = {seat: replace(job, stays=seat == "part/0") for seat, job in site.jobs.items()}
+    site.machines[slow] = replace(site.machines[slow := before["part/0"][0]], lags=True)
+    site.look(may_move=False)
+    assert site.placing == {
+        seat: nodes[::-1] if nodes[0] == slow else nodes for seat, nodes in before.items()
+    }
+    site.settle()
+    assert slow not in set().union(*site.placing.values())
+
+
+def test_a_node_that_lags_keeps_its_parts_if_they_would_overload_the_others():
+    site = Site([1.4] * 3, 6, 0)
+    before = site.holders("part")
+    site.machines["n0"] = replace(site.machines["n0"], lags=True)
+    site.settle()
+    assert site.holders("part") == before
+
+
+def test_a_part_leaves_a_machine_of_many_slow_processors_only_if_one_is_too_little_for_it():
+    site = Site([3.0] * 6, 9, 0)
+    site.machines["n0"] = replace(site.machines["n0"], speed=0.45)
+    site.scale(lambda: 0.5)
+    site.settle()
+    assert "n0" in site.holders("part").values()
+    site.scale(lambda: 2.0)
+    site.settle()
+    assert "n0" not in site.holders("part").values()

@@ -84,6 +84,34 @@ def test_the_feed_goes_on_from_another_node_with_no_gap_or_repeat(node, relay, f
     assert run([relay.url, node.url], "viewer", listen) == lines
 
 
+def test_a_node_that_lags_says_so_to_plain_senders_and_in_other_answers(node):
+    def headers():
+        asked = [node.ask("POST", "/v1/reports", b"\n"), node.ask("GET", "/readyz")]
+        return [(each.status, each.headers.get("Soundfix-Lagging")) for each in asked]
+
+    assert headers() == [(200, None)] * 2
+    node.lag()
+    assert headers() == [(200, "true")] * 2
+
+
+def test_the_feed_leaves_a_node_that_lags_with_no_gap_or_repeat(node, relay):
+    lines = [node.line() for _ in range(4)]
+
+    async def listen(client):
+        node.decide(lines[:2])
+        async with contextlib.aclosing(client.follow("0")) as feed:
+            heard = [await anext(feed), await anext(feed)]
+            node.lag()
+            third = asyncio.create_task(anext(feed))
+            while not client._left_s:
+                await asyncio.sleep(0.01)
+            node.decide(lines[2:])
+            return [*heard, await third, await anext(feed)], next(iter(client._left_s))
+
+    options = ClientOptions(give_up_s=DEADLINE_S, patience_s=DEADLINE_S, silence_s=DEADLINE_S)
+    assert run([relay.url, node.url], "viewer", listen, options) == (lines, relay.url)
+
+
 def test_the_feed_says_when_it_is_lost(dead_url):
     lost = run([dead_url], "viewer", lambda client: anext(client.follow()), ClientOptions(give_up_s=0.2))
     assert isinstance(lost, Lost)
@@ -221,8 +249,8 @@ def test_a_feed_that_is_cut_before_it_has_given_its_place_leaves_no_gap(node, mo
 
     async def cut_after_the_regions(*arguments):
         is_first = not next(streams)
-        async for event in events(*arguments):
-            yield event
+        async for some in events(*arguments):
+            yield some[: some.index(b"\n\n") + 2] if is_first else some
             if is_first:
                 return
 

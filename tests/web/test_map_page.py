@@ -96,6 +96,16 @@ def test_the_page_goes_on_with_another_node_when_its_own_falls_silent(two_ways, 
     relay.flowing.set()
 
 
+def test_the_page_leaves_a_node_that_lags(two_ways, visit):
+    node, relay = two_ways
+    page = visit(relay.url, siblings=[node.url])
+    expect(page.locator("#link")).to_have_text("Live")
+    with page.expect_request(lambda request: request.url.startswith(f"{node.url}/v1/feed")):
+        node.lag()
+    node.publish(node.line())
+    expect(rows(page)).to_have_count(1)
+
+
 def test_a_feed_whose_cursor_has_expired_gives_up_none_of_the_page_s_other_calls(two_ways, visit):
     node, relay = two_ways
     page = visit(relay.url, siblings=[node.url])

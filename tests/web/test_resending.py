@@ -12,6 +12,7 @@ from aiohttp.test_utils import TestServer
 from soundfix import client, forwarder
 from soundfix.client import Client, ClientOptions
 from soundfix.forwarder import Forwarder
+from soundfix.web.calls import LAGGING_HEADERS
 from tests.support.web.scripted import DEADLINE_S
 
 HASTY = ClientOptions(patience_s=0.01, give_up_s=DEADLINE_S)
@@ -21,12 +22,14 @@ class Server:
     def __init__(self):
         self.requests, self.statuses, self.answering = [], itertools.repeat(200), asyncio.Event()
         self.answering.set()
+        self.headers, self.num_probes = {"Retry-After": "1"}, 0
 
     async def answer(self, request):
         if request.method == "POST":
             self.requests.append(((await request.read()).split(), request.headers.get("Priority")))
+        self.num_probes += request.path == "/readyz"
         await self.answering.wait()
-        return web.json_response({"rejected": []}, status=next(self.statuses), headers={"Retry-After": "1"})
+        return web.json_response({"rejected": []}, status=next(self.statuses), headers=self.headers)
 
 
 def with_servers(count, test):
@@ -98,6 +101,34 @@ def test_a_gateway_that_always_has_a_request_open_comes_back(monkeypatch):
         assert home.requests[-1] == ([b"back"], None)
 
     monkeypatch.setattr(client, "_RETURN_S", 0.05)
+    with_servers(2, test)
+
+
+def test_a_gateway_stays_away_from_its_node_for_as_long_as_that_lags(monkeypatch):
+    async def test(urls, home, other):
+        home.headers = LAGGING_HEADERS
+        async with Client(urls, "device", ClientOptions(patience_s=DEADLINE_S)) as gateway:
+            await gateway.post(b"told")
+            await until(lambda: home.num_probes > 2)
+            await gateway.post(b"away")
+            home.headers = {}
+            await until(lambda: gateway._num_returns)
+            await gateway.post(b"back")
+        assert [body for (body,), _ in home.requests + other.requests] == [b"told", b"back", b"away"]
+
+    monkeypatch.setattr(client, "_RETURN_S", 0.05)
+    with_servers(2, test)
+
+
+def test_a_gateway_whose_nodes_all_lag_does_not_keep_moving(monkeypatch):
+    async def test(urls, home, other):
+        home.headers = other.headers = LAGGING_HEADERS
+        async with Client(urls, "device", ClientOptions(patience_s=DEADLINE_S)) as gateway:
+            for _ in range(10):
+                await gateway.post(b"report")
+        assert (len(home.requests), len(other.requests)) == (9, 1)
+
+    monkeypatch.setattr(client, "_RETURN_S", DEADLINE_S)
     with_servers(2, test)
 
 

@@ -48,13 +48,15 @@ def _print(site: dict[str, Any]) -> None:
         [
             [
                 node["name"],
-                "ready" if node["alive"] and node["ready"] else "not ready" if node["alive"] else "down",
+                _state(node),
                 f"{node['reports_per_s'] / site_hz:.0%}" if site_hz else "-",
                 "; ".join(filter(None, [_seats(node["roles"]), _standbys(node), *node.get("faults", ())])),
             ]
             for node in site["nodes"]
         ],
     )
+    if lagging := [node["name"] for node in site["nodes"] if node.get("lagging")]:
+        click.echo(f"\nGateways, clients and parts are avoiding {' and '.join(lagging)}, which fell behind.")
     if capacity := site.get("capacity"):
         click.echo("\n" + _capacity(capacity))
     click.echo()
@@ -65,6 +67,12 @@ def _print(site: dict[str, Any]) -> None:
         click.echo("\n".join(["\nPROBLEMS", *titles]))
     if advice := site.get("advice"):
         click.echo("\n".join(["\nTO DO", *map(plain, advice)]))
+
+
+def _state(node: dict[str, Any]) -> str:
+    if not (node["alive"] and node["ready"]):
+        return "not ready" if node["alive"] else "down"
+    return "lagging" if node.get("lagging") else "ready"
 
 
 def _capacity(capacity: dict[str, Any]) -> str:

@@ -18,6 +18,8 @@ def add_gauges(node: Surroundings, cores: CoreRole, relay: Relay | None) -> None
     )
     state, gauge = ledger.state, metrics.gauge
     gauge("ready", "Whether this node can serve", lambda: presence.ready)
+    gauge("lagging", "Whether it is so slow that others take its work", lambda: presence.lag.lags)
+    gauge("round_trip_seconds", "How long its writes have lately taken", lambda: presence.round_trip_s)
     gauge("faults", "Parts of this node that do not work", lambda: len(presence.faults()))
     gauge("leading", "Whether this node writes the feed", lambda: LEADER in presence.holds)
     gauge("calibrating", "Whether this node runs the calibrator", lambda: CALIBRATOR in presence.holds)

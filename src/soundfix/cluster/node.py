@@ -44,6 +44,7 @@ from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import keep_running, running
@@ -107,7 +108,8 @@ async def _run_in_folder(
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         check_trial(settings, node)
         port = Port(listener, _client_tls(settings.http))
-        async with running(SpareCpus().run()), front.running(), head_start() as start_worker:
+        lag = Lag()
+        async with running(SpareCpus().run(lag)), front.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
@@ -116,6 +118,7 @@ async def _run_in_folder(
                 calibrator_processes=settings.calibration.processes,
                 districts=settings.calibration.districts(),
                 start_worker=start_worker,
+                lag=lag,
                 parts=settings.parts.options(),
                 hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),
             )
@@ -148,6 +151,7 @@ async def _run_on_log(
     with contextlib.suppress(sqlite3.Error, OSError):
         folder.inspect_archive()
     async with open_backing(settings, node, folder, FolderHistories(node.dir)) as backing:
+        backing.lag = options.lag
         options = replace(
             options,
             rest=backing.rest,

@@ -78,7 +78,7 @@ class Service(SendersDesk, HistoryDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
-        self.rest = options.rest
+        self.rest, self.lag = options.rest, options.lag
         self.late_fault: Callable[[], str | None] = lambda: None
         """What an admin did in a history that this node has set aside, and the site has not done."""
         metrics = Metrics()
@@ -105,7 +105,13 @@ class Service(SendersDesk, HistoryDesk):
         self._replica = replica = Replica(name, log, bundler, options.relay, ledger, self._archiver, metrics)
         replica.passed_over, replica.cadence.is_spaced = options.passed_over, options.num_replicas > 1
         self._presence = presence = Presence(
-            name, options.num_replicas, options.nodes, replica, options.wall_clock, options.ask_clocks
+            name,
+            options.num_replicas,
+            options.nodes,
+            replica,
+            options.wall_clock,
+            options.ask_clocks,
+            self.lag,
         )
         self.agreement, presence.agreement.is_replica = presence.agreement, options.keeps_all
         self.census = census = Census(replica, archive, presence.now_s)
@@ -323,8 +329,9 @@ class Service(SendersDesk, HistoryDesk):
         while True:
             due_s = math.inf if self.rest.is_resting else time.monotonic() + _LOOK_EVERY_S
             await self.rest.sleep(_LOOK_EVERY_S)
+            self.lag.note_pause(late_s := max(time.monotonic() - due_s, 0.0))
             if due_s < math.inf:
-                self._pauses.observe(max(time.monotonic() - due_s, 0.0))
+                self._pauses.observe(late_s)
             ready = self._presence.current and self._core.has_run and not self._archiver.failure
             if ready and not self.ready:
                 try:

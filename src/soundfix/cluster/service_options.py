@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.cluster.roles.worker import StartWorker, start_process
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.presence import AskClocks
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
@@ -34,6 +35,7 @@ class ServiceOptions:
     parts: PartOptions = field(default_factory=PartOptions)
     hardware: Hardware | None = None
     rest: Rest = field(default_factory=Rest)
+    lag: Lag = field(default_factory=Lag)
     relay: Relay | None = None
     searches: SearchPort | None = None
     wall_clock: Callable[[], float] = time.time

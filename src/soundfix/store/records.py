@@ -85,6 +85,8 @@ class Usage(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """What the node's own process, etcd and the kernel's networking take."""
     all_cores: float = 0.0
     """All that it may run on. It is 0 if it has not said."""
+    stolen_share: float = 0.0
+    """The share of the time that its processors wanted, and that a virtual machine's host kept."""
 
 
 class Applied(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -130,6 +132,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     applied: Applied | None = None
     reports_hz: float = 0.0
     """How many live reports it has lately taken in."""
+    lags: bool = False
+    """Whether it is so much slower than the other nodes that they should have its work."""
 
 
 class _ReportsFields(_Record):

@@ -38,7 +38,7 @@ from soundfix.web import (
     ties,
 )
 from soundfix.web.admission import REFUSAL_PACE, RefusalPace, pacing_refusals
-from soundfix.web.calls import SERVICE, USUAL_HEADERS, refusals, reply
+from soundfix.web.calls import LAGGING_HEADERS, SERVICE, USUAL_HEADERS, refusals, reply
 from soundfix.web.lean import LeanPath
 from soundfix.web.openapi import openapi
 from soundfix.web.siblings import ORIGINS, add_siblings
@@ -160,6 +160,8 @@ async def _get_service_worker(request: web.Request) -> web.FileResponse:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(USUAL_HEADERS)
+    if (service := request.app.get(SERVICE)) and service.lag.lags:
+        response.headers.update(LAGGING_HEADERS)
     if isinstance(response, web.FileResponse):
         response.headers["Content-Security-Policy"] = " ".join(
             [_CONTENT_SECURITY_POLICY, *request.app[ORIGINS]]

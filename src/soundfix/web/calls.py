@@ -58,6 +58,8 @@ _LOW_PRIORITY = re.compile(r"\bu=[4-7]\b")  # In RFC 9218 the usual urgency is 3
 _CUT_SHORT = "the body is cut short or wrongly encoded"
 
 USUAL_HEADERS = {"X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
+LAGGING_HEADERS = {"Soundfix-Lagging": "true"}
+"""Every answer has these too, while callers that know another node should use that."""
 """Of every answer. A file's may be cached."""
 
 

@@ -8,6 +8,7 @@ bounded buffer and never a wait.
 
 import asyncio
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -31,6 +32,7 @@ _BEHIND_BYTES = 128 << 10
 _CATCHING_UP_AT_ONCE = 8
 _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
+_LAG_TOLD_EVERY_S = 5.0  # A client that knows no other node stays, and must cost little.
 
 _Sight = tuple[Role, tuple[Section, ...]]
 
@@ -44,9 +46,13 @@ class Framing(NamedTuple):
     """Whether it reads by the rules of Server-Sent Events. Some such clients take a blank line after a
     comment for an empty event, whereas a script that cuts the stream at blank lines needs one."""
 
+    def comment(self, text: bytes) -> bytes:
+        """Return a line that is no event."""
+        return (b": %b\n" if self.standard else b": %b\n\n") % text
+
     def keepalive(self, cursor: int) -> bytes:
         """Return a comment with the client's place, so that even a filtered one resumes near the end."""
-        return (b": cursor %d\n" if self.standard else b": cursor %d\n\n") % cursor
+        return self.comment(b"cursor %d" % cursor)
 
 
 class Stream:
@@ -75,6 +81,7 @@ class Stream:
         """That of the marks when it was last told of them."""
         self.wants_far_regions = True
         self.wrote_s = 0.0
+        self.told_of_lag_s = -math.inf
         self.ended = False
         self.left = asyncio.Event()
         """Set when it stops being live."""
@@ -235,6 +242,7 @@ class Hub:
             is_slow = rest.is_resting and all(each.framing.keepalive_s >= LOOK_S for each in self.streams)
             due_s = now_s + LOOK_S * is_slow
             self._tell_of_marks(cursor, now_s)
+            self._tell_of_lag(cursor, now_s)
             for stream in [each for each in self.streams if due_s - each.wrote_s >= each.framing.keepalive_s]:
                 if stream.transport.is_closing():
                     self._end([stream])
@@ -248,6 +256,14 @@ class Hub:
             if stream.marks_revision != revision and stream in self._live.get(stream.wanted, ()):
                 stream.marks_revision = revision
                 self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
+
+    def _tell_of_lag(self, cursor: int, now_s: float) -> None:
+        for stream in list(self.streams) if self._service.lag.lags else ():
+            is_due = now_s > stream.told_of_lag_s + _LAG_TOLD_EVERY_S
+            if is_due and stream in self._live.get(stream.wanted, ()):
+                stream.told_of_lag_s = now_s
+                events = stream.framing.keepalive(cursor) + stream.framing.comment(b"lagging")
+                self._offer(stream, events, cursor, now_s)
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""

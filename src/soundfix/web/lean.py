@@ -29,7 +29,16 @@ from soundfix.cluster.serving.lanes import Upload
 from soundfix.store.senders import Sender
 from soundfix.store.settings import hash_token
 from soundfix.web.admission import REFUSAL_PACE
-from soundfix.web.calls import SERVICE, USUAL_HEADERS, Call, Taker, can_wait, refusal_of, secret_in
+from soundfix.web.calls import (
+    LAGGING_HEADERS,
+    SERVICE,
+    USUAL_HEADERS,
+    Call,
+    Taker,
+    can_wait,
+    refusal_of,
+    secret_in,
+)
 from soundfix.web.devices import FAULTS, note_refusal
 
 MAX_BODY_BYTES = 64 << 10
@@ -271,6 +280,8 @@ class _Connection(asyncio.Protocol):
             self._answer(*answer)
 
     def _answer(self, status: int, extra: bytes, body: bytes) -> None:
+        if self._service.lag.lags:
+            extra += _header_lines(LAGGING_HEADERS)
         if self._is_last:
             extra += b"Connection: close\r\n"
         if not self.transport.is_closing():

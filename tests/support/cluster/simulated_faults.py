@@ -217,3 +217,17 @@ def check_promises(cluster, world, radio, witness):
 
 def new_cluster(monkeypatch, folder, world, seed, num_nodes=3):
     return Cluster(monkeypatch, folder, true_calibration(world), world.header.start - 3, seed, num_nodes)
+
+
+def delay_log(cluster, node, delay_s):
+    """Have a node see each entry so much later than the others do."""
+    seen = []
+
+    def poll_late():
+        seen.append((cluster.now_s, len(cluster.records)))
+        while len(seen) > 1 and seen[1][0] <= cluster.now_s - delay_s:
+            del seen[0]
+        node.log._visible = seen[0][1]
+        node.log._grown.set()
+
+    node.log.poll = poll_late

@@ -171,6 +171,10 @@ class Node(Author):
     def on_loop(self, function, *arguments):
         self._loop.call_soon_threadsafe(function, *arguments)
 
+    def lag(self):
+        """From now on, pass for much slower than the site's other nodes."""
+        self.service.lag.compare, self.service.lag.lags = lambda *_: None, True
+
     def sample(self, name, labels):
         """Read a metric on the node's own thread, as `/metrics` does, unless the node has stopped."""
         found, read = Future(), self.service.registry.get_sample_value

@@ -35,6 +35,7 @@ from soundfix.cluster.quorum.spare import Spare
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.quorum.voter import Voter
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.tasks import running
@@ -118,6 +119,7 @@ class Replicated:
         self.searches = SearchPort(settings, identity_of(settings.keys, node.name))
         self.holders = Holders(settings, node.name, peers)
         self.seats: Seats = lambda: None
+        self.lag = Lag()
         self.take_reports: TakeReports | None = None
         self._settings = settings
         self._disk = DiskTimer(node.dir)
@@ -266,7 +268,7 @@ class Replicated:
         joining = self._voter is not None and self._voter.joining
         needs_after = self._fetching or (archived if self.seats() is None else self._folder.synced)
         seats = self.seats() if self._voter is not None and not joining else None
-        burden = None if seats is None else Burden(self._disk.sync_s, seats)
+        burden = None if seats is None else Burden(self._disk.sync_s, seats, self.lag.pause_s, self.lag.lags)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
         known = self._folder.taken_up, self._replicas.urls, served, *self._lacks()

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.spare import Spare
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.store.log import Log
@@ -23,6 +24,8 @@ class Backing(Protocol):
     """Set by the node, for each service that it runs."""
     take_reports: TakeReports | None
     """The same."""
+    lag: Lag
+    """Set by the node."""
     rest: Rest
 
     @property
@@ -72,6 +75,7 @@ class Embedded:
 
     def __init__(self, log: SqliteLog, spare: Spare) -> None:
         self.seats: Seats = lambda: None
+        self.lag = Lag()
         self.take_reports: TakeReports | None = None
         self.rest = Rest()
         self._log = log

@@ -1,7 +1,8 @@
 """Which replica should lead etcd. It is a matter of speed alone.
 
-Every write waits for the disk of etcd's leader. And if the node that makes the feed fails with it, the
-takeover can only begin once the election is over, so that the two stalls add up.
+Every write waits for the disk of etcd's leader, and for the event loop of its node, which gathers records.
+And if the node that makes the feed fails with it, the takeover can only begin once the election is over, so
+that the two stalls add up.
 """
 
 import asyncio
@@ -27,6 +28,9 @@ _PROBES = 7
 # A disk is slow if it takes this many times as long as the best, and enough to matter to an acknowledgement.
 _SLOW_RATIO = 3.0
 _SLOW_S = 0.010
+# An event loop is slow if it pauses for as long, and so many times as long as the median replica's. Gathering
+# makes any loop a little slower.
+_SLOW_LOOP_RATIO = 2.0
 # Stands for a write that was refused.
 _LONGEST_S = 60.0
 
@@ -37,21 +41,27 @@ class Burden(msgspec.Struct, frozen=True):
     sync_s: float
     """How long its disk has lately taken to make a write durable."""
     seats: list[SeatName]
+    pause_s: float = 0.0
+    lags: bool = False
+    """Both are as its node's `Lag` has them."""
 
 
-LEAVING = Burden(math.inf, [])
+LEAVING = Burden(math.inf, [], math.inf, lags=True)
 """That of a replica which is about to stop."""
 
 
 def better_place(own: Burden, others: Mapping[str, Burden]) -> str | None:
     """Returns the replica that should take over from the one that leads, if any."""
-    slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in (own, *others.values())))
+    burdens = own, *others.values()
+    slow_s = max(_SLOW_S, _SLOW_RATIO * min(burden.sync_s for burden in burdens))
+    slow_loop_s = max(_SLOW_S, _SLOW_LOOP_RATIO * statistics.median_low(burden.pause_s for burden in burdens))
 
     def weight(burden: Burden) -> tuple[bool, ...]:
-        return burden.sync_s > slow_s, LEADER in burden.seats, CALIBRATOR in burden.seats
+        is_slow = burden.lags or burden.pause_s > slow_loop_s
+        return burden.sync_s > slow_s, is_slow, LEADER in burden.seats, CALIBRATOR in burden.seats
 
-    better = [name for name, other in others.items() if weight(other) < weight(own)]
-    return min(better, key=lambda name: (weight(others[name]), others[name].sync_s), default=None)
+    ranks = [(weight(each), each.sync_s + each.pause_s, name) for name, each in others.items()]
+    return min(ranks)[-1] if ranks and min(ranks)[0] < weight(own) else None
 
 
 class DiskTimer:

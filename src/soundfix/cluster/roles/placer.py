@@ -94,7 +94,7 @@ class Placer:
         now_s = time.monotonic()
         beats = self._presence.peers.beats(now_s)
         self._able_s |= {(beat.node, kind): now_s for beat in beats for kind in beat.able}
-        return list(self._state.seats), [(beat.node, beat.able, beat.holds, beat.ready) for beat in beats]
+        return list(self._state.seats), [(b.node, b.able, b.holds, b.ready, b.lags) for b in beats]
 
     async def _reckon_demands(self) -> None:
         archiver, planner = self._replica.archiver, self._planner
@@ -111,8 +111,15 @@ class Placer:
         usages = {beat.node: self._usages.of(beat.node) for beat in beats}
         # Demands are estimates, so a district waits for memory only while the site has lost most of it.
         may_overfill = not self._presence.lacks_most_nodes()
+        lagging = {beat.node for beat in beats if beat.lags}
         machines = {
-            node: Machine(each.cores * each.speed, each.memory_bytes, may_overfill)
+            node: Machine(
+                cores=each.cores * each.speed,
+                memory_bytes=each.memory_bytes,
+                may_overfill=may_overfill,
+                speed=each.speed * (1 - each.stolen_share),
+                lags=node in lagging,
+            )
             for node, each in usages.items()
         }
         able = {

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from soundfix.cluster import children
+from soundfix.cluster.serving.lag import Lag
 
 _VARIABLE = "SOUNDFIX_SPARE_CPUS_FILE"  # It names the node's file, of one byte: how many to leave alone.
 _PAUSE = 255
@@ -40,11 +41,12 @@ class Allowance:
         self.num_cpus = self._all = num_cpus
         self._calm_s = 0.0
 
-    def look(self, span_s: float, ran_s: float, waited_s: float) -> None:
+    def look(self, span_s: float, ran_s: float, waited_s: float, is_node_late: bool = False) -> None:
         """Take the time for which the cores, all together, have run and have waited for a processor."""
         # On a large machine, other programs are the cause of any wait.
         free = self._all - math.ceil(_MARGIN * ran_s / span_s + _SERVING_CPUS)
         waiting = waited_s / ran_s if ran_s > _BUSY_CORES * span_s else 0.0
+        waiting = math.inf if is_node_late else waiting
         self._calm_s = self._calm_s + span_s if waiting < _CALM else 0.0
         if self.num_cpus <= 1 and free <= 1:
             self.num_cpus = int(waiting <= (_STARVED if self.num_cpus else _CROWDED))
@@ -63,8 +65,8 @@ class SpareCpus:
         os.pwrite(self._file, b"\0", 0)
         os.environ[_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._file}"
 
-    async def run(self) -> NoReturn:
-        """Watch the cores until cancelled."""
+    async def run(self, lag: Lag) -> NoReturn:
+        """Watch the cores and the node until cancelled."""
         num_cpus = len(os.sched_getaffinity(0))
         allowance, looked_s, before, wait_s = Allowance(num_cpus), time.monotonic(), _core_times_s(), _LOOK_S
         while True:
@@ -73,7 +75,7 @@ class SpareCpus:
             both = times_s.keys() & before.keys()
             each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
             ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
-            allowance.look(span_s, ran_s, waited_s)
+            allowance.look(span_s, ran_s, waited_s, lag.is_strained(time.monotonic()))
             left = min(num_cpus - allowance.num_cpus, _PAUSE - 1) if allowance.num_cpus else _PAUSE
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before = looked_s + span_s, times_s

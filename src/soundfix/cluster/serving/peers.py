@@ -19,10 +19,6 @@ from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
 # A node is taken to be down after this long, and so many of the log's round trips, without a beat.
 ALIVE_S = 3.0
 PATIENT_ROUND_TRIPS = 3
-# A node trails the others if its writes take so many times as long as theirs, and this much more. Over a slow
-# link, a follower's take twice as long as those of etcd's leader.
-_TRAILING_RATIO = 2.5
-_TRAILING_S = 0.3
 # A silent standby is replaced after this long, so that the new one is ready before a killed node is back.
 _RELIED_ON_S = ALIVE_S / 2
 _FORGET_S = 24 * 3600.0
@@ -61,6 +57,10 @@ class NodeHealth:
     """The parts' seats that it could take over with no stall."""
     reports_per_s: float = 0.0
     """The live reports that it has taken in, over about the last 30 s."""
+    round_trip_s: float = 0.0
+    """How long its writes have lately taken to become durable and come back to it."""
+    lagging: bool = False
+    """Whether it is so much slower than the others that gateways, clients and parts are leaving it."""
 
     def unheard(self) -> Self:
         """Return it for a node that has just failed to confirm its last beat."""
@@ -134,10 +134,9 @@ class Peers:
         """Return the last beat of each node that is alive, this one included."""
         return [peer.beat for peer in self._peers.values() if self._silent_s(peer, now_s) < ALIVE_S]
 
-    def are_far_quicker(self, round_trip_s: float, now_s: float) -> bool:
-        """Return whether most other nodes' writes take far less than this time."""
-        theirs_s = [peer.beat.round_trip_s for peer in self._others(now_s)]
-        return round_trip_s > _TRAILING_S + _TRAILING_RATIO * statistics.median_low(theirs_s or [math.inf])
+    def other_beats(self, now_s: float) -> list[Beat]:
+        """Return the same, without this node's."""
+        return [peer.beat for peer in self._others(now_s)]
 
     def is_awaited(self, node: str, now_s: float) -> bool:
         """Return whether a node may only be starting later than this one, as after a power cut."""
@@ -194,7 +193,7 @@ class Peers:
         self.offset_s, self._steered_s = target_s, now_s
 
     def _median_offset_s(self, now_s: float, own_s: float, least_s: float) -> float:
-        beats = [peer.beat for peer in self._others(now_s)]
+        beats = self.other_beats(now_s)
         offsets_s = self._offsets_s(now_s, self.offset_s if self.clock_in_use else own_s)
         votes_s = [own_s, *offsets_s.values()]
         if self.clock_in_use:
@@ -249,6 +248,8 @@ class Peers:
                 faults=peer.beat.faults if alive else [],
                 standby_for=[seat for seat in peer.beat.ready if alive and seat_kind(seat) == LEADER],
                 reports_per_s=round(peer.beat.reports_hz, 2) if alive else 0.0,
+                round_trip_s=round(peer.beat.round_trip_s, 3) if alive else 0.0,
+                lagging=alive and peer.beat.lags,
             )
             for name, peer in self._peers.items()
             if name in nodes or now_s - peer.heard_s < _FORGET_S

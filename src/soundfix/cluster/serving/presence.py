@@ -12,12 +12,12 @@ import logging
 import math
 import secrets
 import time
-from collections import deque
 from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple, NoReturn
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.agreement import Agreement
+from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.peers import ALIVE_S, PATIENT_ROUND_TRIPS, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
@@ -55,7 +55,6 @@ _CLOCK_STEP_S = 0.1
 _FRESH_S = 1.5
 # A starting node listens this long for the others' clocks. It never goes by less than a majority's.
 _LISTEN_S = 0.6
-_ROUND_TRIPS = 16
 _PROMPT_S = 0.2  # for a beat to come back: a leader that is slower is in danger of its seat
 _BEHIND_S = 1.0
 _CLOCK_WARNING_S = 1.0
@@ -89,8 +88,10 @@ class Presence:
         replica: Replica,
         wall_clock: Callable[[], float],
         ask_clocks: AskClocks | None,
+        lag: Lag,
     ) -> None:
         self.name = name
+        self.lag = lag
         self.peers = Peers(name, num_replicas, time.monotonic(), wall_clock())
         self.agreement = agreement = Agreement(name, replica.ledger.state, num_replicas)
         with contextlib.closing(Archive(replica.archiver.path, patience_s=0)) as archive:
@@ -110,8 +111,6 @@ class Presence:
         """Of the last entry that woke the site."""
         self.round_trip_s = 0.0
         """How long a write has lately taken."""
-        self.trails_others = False
-        """Whether that is far longer than on the other nodes, so that this one is slow and not the log."""
         self._alone = num_replicas == 1
         self.nodes = nodes
         self._replica = replica
@@ -126,7 +125,6 @@ class Presence:
         self._feed_end = replica.ledger.state.cursor, replica.ledger.state.epoch
         self._prompt_s, self._beating_since_s, self._num_late = -math.inf, math.inf, 0
         self._listening_since_s = math.inf
-        self._round_trips_s = deque([0.0], maxlen=_ROUND_TRIPS)
         self._num_timeouts = 0
         self._clock_is_wrong = self._calls_roll = False
         self._namesake_heard_s = -math.inf
@@ -202,9 +200,9 @@ class Presence:
             self.peers.waiting_since_s = sent_s
             with contextlib.suppress(Unavailable):
                 await self._replica.commit(beat)
-                self._note_round_trip(time.monotonic() - sent_s)
+                self._note_round_trip(took_s := time.monotonic() - sent_s)
                 self._beating_since_s, self._num_late = math.inf, self._num_late + 1
-                if self._round_trips_s[-1] < _PROMPT_S:
+                if took_s < _PROMPT_S:
                     self._prompt_s, self._num_late = time.monotonic(), 0
                 if not self._fresh(time.monotonic()):
                     self._listening_since_s = time.monotonic()
@@ -217,13 +215,10 @@ class Presence:
             await self._until_due(beat.rest_s)
 
     def _note_round_trip(self, took_s: float) -> None:
-        """The estimate is the upper quartile. One stall does not move it, but two slow writes in a row do."""
-        times_s = self._round_trips_s
-        times_s.append(took_s)
-        usual_s = max(sorted(times_s)[len(times_s) * 3 // 4], min(times_s[-2], took_s))
-        self.round_trip_s = self._replica.round_trip_s = usual_s
-        self.peers.note_round_trip(max(usual_s, took_s), time.monotonic())
-        self.trails_others = self.peers.are_far_quicker(usual_s, time.monotonic())
+        self.lag.note_round_trip(took_s)
+        self.round_trip_s = self._replica.round_trip_s = self.lag.round_trip_s
+        self.peers.note_round_trip(max(self.round_trip_s, took_s), now_s := time.monotonic())
+        self.lag.compare(self.name, self.peers.other_beats(now_s), self.ready, now_s)
 
     def _next_beat(self) -> Beat:
         """Return the beat to send now. The node rests from the moment that a beat says so."""
@@ -289,6 +284,7 @@ class Presence:
             applied=self.agreement.applied(),
             round_trip_s=self.round_trip_s,
             reports_hz=self.reports_hz(),
+            lags=self.lag.lags,
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:
@@ -332,7 +328,7 @@ class Presence:
 
 
 def _standing(beat: Beat) -> object:
-    return beat.able, beat.holds, beat.ready, beat.faults, beat.clock_s is None
+    return beat.able, beat.holds, beat.ready, beat.faults, beat.clock_s is None, beat.lags
 
 
 def _wakes(record: Record, outcome: Outcome) -> bool:

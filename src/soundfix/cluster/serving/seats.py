@@ -2,7 +2,7 @@
 
 Timing affects only how soon a takeover happens. Safety is the ledger's: a former holder's records are void.
 So is a claim if the holder has shown any sign of life since the claimant looked, unless it is a *handover*:
-the claim of a node that is ready, on a seat that is meant for it or whose holder is stopping.
+the claim of a node that is ready, on a seat that is meant for it or whose holder is stopping or lags.
 
 A holder's silence does not count during a rest that its beat has announced. It counts again from the first
 entry that wakes the site, so a sound that finds the holder gone waits no longer than it would under load.
@@ -248,8 +248,15 @@ class Seats:
         elif not beat.able:
             for name in beat.holds.keys() & self._ready_since_s.keys():
                 self._offered[name] = beat.holds[name]
+        elif beat.lags and LEADER in beat.holds and self._may_relieve_leader(now_s):
+            self._offered[LEADER] = beat.holds[LEADER]
         if self._offered:
             self._look_again.set()
+
+    def _may_relieve_leader(self, now_s: float) -> bool:
+        """A placing, if there is one, moves the parts of a node that lags."""
+        is_fit = LEADER in self._ready_since_s and not self._presence.lag.lags
+        return is_fit and not self._state.placing and self._damping.may_take_back(LEADER, now_s)
 
     def _standing(self) -> Standing:
         standing, holds = Standing([], {}, []), self._presence.holds
@@ -265,7 +272,7 @@ class Seats:
 
     def _is_ready(self, name: SeatName) -> bool:
         """A role knows only that it has kept up with its node, which may itself trail the log."""
-        return self._roles[seat_kind(name)].ready(name) and not self._presence.trails_others
+        return self._roles[seat_kind(name)].ready(name) and not self._presence.lag.trails
 
     def _list_seats(self) -> None:
         self._listed, now_s = self._state.seats, time.monotonic()
@@ -490,7 +497,8 @@ class Seats:
             return "the plan no longer has it"
         if not self._roles[seat_kind(name)].able(name):
             return f"term {term} is over, since its process had stopped answering"
-        is_handover = self._is_leaving or self._state.placing.get(name, [])[:1] == [seat.node]
+        is_meant = self._state.placing.get(name, [])[:1] == [seat.node]
+        is_handover = self._is_leaving or self._presence.lag.lags or is_meant
         return f"{seat.node} has taken over" if is_handover and seat.term > term else f"term {term} is over"
 
     async def _resign(self, name: SeatName, term: int) -> None:

@@ -37,7 +37,9 @@ _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of i
 _PROBE = random.Random(0).randbytes(8000).hex().encode()
 _PROBE_S = 0.55e-3
 _PROBES = 60
-_IDLE_FIELDS = slice(4, 6)  # of a line of /proc/stat
+# The columns of a processor's line in /proc/stat. One that waits for a disk is idle.
+_COLUMNS = {"busy": (1, 2, 3, 6, 7), "idle": (4, 5), "stolen": (8,)}
+_STAT = Path("/proc/stat")
 _CGROUP = Path("/sys/fs/cgroup")
 
 Hardware = Callable[[], Usage]
@@ -83,19 +85,26 @@ class ThisMachine:
         self._probes_s.append(time.thread_time() - began_s or _PROBE_S)
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
         own_s = time.process_time() + offloading.helpers_cpu_s()
-        cpu_s = {"node": own_s, "etcd": children.cpu_s("etcd"), "idle": _idle_s()}
+        cpu_s = {
+            "node": own_s,
+            "etcd": children.cpu_s("etcd"),
+        } | _processors_s()
         rates = self._own.look(time.monotonic(), cpu_s)
+        # Only a processor that has work can lose time. One that seldom has any loses much to waking up.
+        stolen_cores = rates.get("stolen", 0.0)
+        stolen_share = stolen_cores / max(stolen_cores + rates.get("busy", 0.0), 1.0)
         usual = {"node": _NODE_CORES, "etcd": _ETCD_CORES * self._runs_etcd}
         serving_cores = (1 + _KERNEL_SHARE) * sum(rates.get(name, usual[name]) for name in usual)
         spare_bytes = self._memory_bytes - _NODE_BYTES - _ETCD_BYTES * self._runs_etcd
         return Usage(
-            cores=max(cores - serving_cores, _LEAST_SHARE * cores),
+            cores=max((1 - stolen_share) * cores - serving_cores, _LEAST_SHARE * cores),
             # A cold cache only ever makes a probe slower, so the lower quartile is taken.
             speed=_PROBE_S / sorted(self._probes_s)[len(self._probes_s) // 4],
             memory_bytes=max(spare_bytes, _LEAST_SHARE * self._memory_bytes),
             idle_cores=rates.get("idle", cores),
             serving_cores=serving_cores,
             all_cores=cores,
+            stolen_share=stolen_share,
         )
 
 
@@ -141,7 +150,7 @@ def _load_of(beat: Beat, usage: Usage) -> NodeLoad:
         return {seat: usage.busy_cores.get(seat, 0.0) for seat in seats if seat_kind(seat) == LEADER}
 
     return NodeLoad(
-        cores=usage.all_cores or usage.cores,
+        cores=(1 - usage.stolen_share) * usage.all_cores or usage.cores,
         speed=usage.speed,
         serving_cores=usage.serving_cores,
         held=parts(beat.holds),
@@ -150,12 +159,14 @@ def _load_of(beat: Beat, usage: Usage) -> NodeLoad:
     )
 
 
-def _idle_s() -> float:
-    """Return for how long the processors that this node may use have been idle, or waited for a disk."""
+def _processors_s() -> dict[str, float]:
+    """Return for how long the processors that this node may use have been in each state."""
     own = {f"cpu{number}" for number in os.sched_getaffinity(0)}
-    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
-    ticks = (int(each) for line in lines if line[0] in own for each in line[_IDLE_FIELDS])
-    return sum(ticks) / os.sysconf("SC_CLK_TCK")
+    lines = [line for line in map(str.split, _STAT.read_text().splitlines()) if line[0] in own]
+    return {
+        state: sum(int(line[column]) for line in lines for column in columns) / os.sysconf("SC_CLK_TCK")
+        for state, columns in _COLUMNS.items()
+    }
 
 
 def _cgroup_limit(name: str) -> float:

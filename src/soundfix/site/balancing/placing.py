@@ -7,10 +7,14 @@ A part's standby runs a core. The standbys of one node's parts are spread, so th
 A node that is to leave a part stays listed after those two, until both are ready. A district's second node
 runs nothing, and only claims first. A district that moves loses its evidence, so it leaves only a node that
 is short of time or memory.
+
+A node is *slow* for a part if it lags, or if one of its processors is too little for the part, and much less
+than most nodes'. It then has that part, or stands by for it, only while no other node has room.
 """
 
+import statistics
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 Placing = dict[str, list[str]]
@@ -27,6 +31,9 @@ _FULL_MEMORY = 0.85  # No more than this share of a node's memory is used while 
 # A node sheds standbys while its parts strain it above the first, and takes one on only up to the second.
 _SHED_ABOVE = 1.0
 _STAND_BY_UP_TO = 0.85
+_SLOW_SPEED = 0.75  # Of the median node's. Speeds are measured to about a tenth.
+# A part leaves such a node if it needs the first share of a processor there, and avoids one at the second.
+_TOO_BIG, _BIG = 0.8, 0.6
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +45,9 @@ class Machine:
     memory_bytes: float
     may_overfill: bool = False
     """Whether a district that no node has memory for is better placed here than left to wait."""
+    speed: float = 1.0
+    """What one of its processors gets done."""
+    lags: bool = False
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -61,7 +71,13 @@ class Job:
 def placed(
     before: Placing, jobs: Mapping[str, Job], machines: Mapping[str, Machine], may_move: bool
 ) -> Placing:
-    """Return the placing that follows one. Unless work `may_move`, it only fills what is vacant."""
+    """Return the placing that follows one. Unless work `may_move`, it only does what cannot wait."""
+    # The site's duties are no reason to keep a part on a node that lags.
+    lagging = {node for node, machine in machines.items() if machine.lags}
+    jobs = {
+        seat: replace(job, stays=False) if job.is_part and job.holder in lagging else job
+        for seat, job in jobs.items()
+    }
     placer = _Placer(jobs, machines)
     seats = sorted(jobs, key=lambda seat: (-jobs[seat].cores, seat))
     parts, districts = ([seat for seat in seats if jobs[seat].is_part is each] for each in (True, False))
@@ -76,6 +92,8 @@ def placed(
         placer.find_holder(seat)
     for seat in parts:
         placer.find_standby(seat)
+    for seat in parts:
+        placer.relieve(seat)
     if may_move:
         placer.even_out(parts)
         placer.shed(parts)
@@ -116,6 +134,7 @@ class _Placer:
         self._part_cores = dict.fromkeys(machines, 0.0)
         self._all_cores = dict.fromkeys(machines, 0.0)
         self._memory_bytes = dict.fromkeys(machines, 0.0)
+        self._slow_speed = _SLOW_SPEED * statistics.median_high([m.speed for m in machines.values()] or [0.0])
 
     def put(self, seat: str, nodes: list[str]) -> None:
         job = self._jobs[seat]
@@ -139,6 +158,18 @@ class _Placer:
         if len(self.placing[seat]) == 1 and (node := self._least_strained(seat, 1)):
             self.put(seat, [*self.placing[seat], node])
 
+    def relieve(self, seat: str) -> None:
+        """Move a part off a slow holder: to its standby, which needs no time, or else to another node."""
+        job, nodes = self._jobs[seat], self.placing[seat]
+        if job.stays or nodes[:1] != [job.holder] or not self._is_slow(nodes[0], job, _TOO_BIG):
+            return
+        for node in filter(None, [*nodes[1:2], self._least_strained(seat, 0)]):
+            more_cores = job.cores - _cores(job, 1) * (node in nodes[1:2])
+            has_room = node in nodes or self._has_memory(node, job.memory_bytes)
+            if has_room and self._suits(node, job, more_cores):
+                self.put(seat, [node, *(each for each in nodes[1:] if each != node), nodes[0]])
+                return
+
     def even_out(self, seats: list[str]) -> None:
         """Move work off the most strained nodes, one role of a seat at a time."""
         while moves := [move for seat in seats for move in self._moves(seat)]:
@@ -150,6 +181,14 @@ class _Placer:
             is_settled = len(nodes) == 2 and nodes[0] == self._jobs[seat].holder
             if is_settled and not self._has_room(nodes[1], seat, 0.0, _SHED_ABOVE):
                 self.put(seat, nodes[:1])
+
+    def _is_slow(self, node: str, job: Job, share: float = _BIG) -> bool:
+        machine = self._machines[node]
+        return job.is_part and (machine.lags or machine.speed < min(self._slow_speed, job.cores / share))
+
+    def _suits(self, node: str, job: Job, more_cores: float) -> bool:
+        """Return whether a node is not slow for a job, and has room to spare for more work."""
+        return not self._is_slow(node, job) and self._strain(node, job, more_cores) <= _STAND_BY_UP_TO
 
     def _has_room(self, node: str, seat: str, more_cores: float, up_to: float) -> bool:
         """Return whether a node may stand by for a part. With no other part, it could hold up none."""
@@ -172,12 +211,16 @@ class _Placer:
                     old, new = (self._strain_without(nodes[0], each, seat) for each in (nodes[1], node))
                     is_safer = old > max(_STAND_BY_UP_TO, _WORTH_A_MOVE * new)
                     is_uneven = is_safer or (is_uneven and new <= max(_STAND_BY_UP_TO, old))
+                if self._is_slow(node, job):
+                    is_uneven &= now > _SHED_ABOVE
+                elif rank and self._is_slow(nodes[1], job, _TOO_BIG):
+                    is_uneven |= self._strain_without(nodes[0], node, seat) <= _SHED_ABOVE
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
                     after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
                     yield _Move(is_full, now, -then, seat, after)
         if job.is_part and not job.stays and len(nodes) == 2:
             now, then = self._strain(nodes[0], job), self._strain(nodes[1], job, job.cores - _cores(job, 1))
-            if now > max(_WORTH_A_MOVE * then, _STRAINED):
+            if now > max(_WORTH_A_MOVE * then, _SHED_ABOVE if self._is_slow(nodes[1], job) else _STRAINED):
                 yield _Move(False, 0.0, -then, seat, nodes[::-1])
 
     def _has_too_many_districts(self, node: str, other: str, job: Job) -> bool:
@@ -207,12 +250,10 @@ class _Placer:
             if self._jobs[other].is_part and len(theirs) > 1 and theirs[1] in inherited:
                 inherited[theirs[1]] -= _SHED_SHARE * _cores(self._jobs[other], 1)
 
-        def unfitness(node: str) -> tuple[bool, float, str]:
-            return (
-                not self._has_memory(node, job.memory_bytes),
-                self._strain(node, job, inherited[node]),
-                node,
-            )
+        def unfitness(node: str) -> tuple[bool, bool, float, str]:
+            strain = self._strain(node, job, inherited[node])
+            is_last_resort = self._is_slow(node, job) or strain > _SHED_ABOVE
+            return not self._has_memory(node, job.memory_bytes), is_last_resort, strain, node
 
         return min(inherited, key=unfitness, default=None)
 

@@ -8,6 +8,7 @@ const KEEPALIVE_S = 1;
 const SILENCE_MS = 4000;
 const BEHIND_S = 5;
 const RETRY_MS = 1000;
+const MOVE_EVERY_MS = 30000;
 const CALL_TIMEOUT_MS = 60000;
 /** For a small answer that is asked for again and again, where a request that hangs would hold up the next. */
 export const BRIEF = { timeoutMs: SILENCE_MS };
@@ -129,6 +130,7 @@ export class Feed {
   end = 0;
   #stopped = false;
   #connection = null;
+  #movedMs = -Infinity;
 
   /** The listener has connected(), location(line), region(state), marks(), and gone() for an expired cursor. */
   constructor(after, filter, listener) {
@@ -179,6 +181,11 @@ export class Feed {
     if (head.startsWith(": cursor ")) {
       this.after = head.slice(": cursor ".length);
       if (Number(this.after) >= this.end) this.heardS = nowS();
+    } else if (head === ": lagging") {
+      // The other nodes may be out of this phone's reach, so they are not tried again at once.
+      if (bases.length === 1 || performance.now() - this.#movedMs < MOVE_EVERY_MS) return;
+      this.#movedMs = performance.now();
+      this.#connection.abort();
     } else if (head === "event: region") {
       listener.region(JSON.parse(data));
     } else if (head === "event: marks") {

@@ -1,0 +1,95 @@
+"""Nobody waits for a node that is much slower than the others, and nobody moves when all are slow."""
+
+import itertools
+
+import pytest
+
+from soundfix.cluster.serving.lag import Lag
+from soundfix.model.calibration import Calibration
+from soundfix.store.records import Beat
+from tests.support.cluster.simulated_faults import delay_log
+from tests.support.cluster.simulation import Cluster
+from tests.support.store.ledgers import START_S
+
+PROMPT_S = 0.05
+
+
+class Nodes:
+    """Each has one beat on its way at a time. Some beat more often than others, as holders do."""
+
+    def __init__(self, count):
+        self.now_s, self.lags = 0.0, {f"n{number}": Lag() for number in range(count)}
+        self._heard, self._sent = {}, {name: (0.0, 0.0, self._beat(name)) for name in self.lags}
+
+    def _beat(self, name):
+        return Beat(
+            name, 0, 0, [], {}, 0, round_trip_s=self.lags[name].round_trip_s, lags=self.lags[name].lags
+        )
+
+    def run(self, duration_s, round_trip_s):
+        """Return each change of the nodes that lag, with its time from now."""
+        began_s, changes, lagging = self.now_s, [], self.lagging()
+        while self.now_s < began_s + duration_s:
+            name = min(self._sent, key=lambda name: self._sent[name][0])
+            self.now_s, took_s, self._heard[name] = self._sent[name]
+            self.lags[name].note_round_trip(took_s)
+            others = [beat for beat in self._heard.values() if beat.node != name]
+            self.lags[name].compare(name, others, True, self.now_s)
+            gap_s, next_s = max((0.25 if name < "n2" else 0.1) - took_s, 0), round_trip_s(name)
+            self._sent[name] = self.now_s + gap_s + next_s, next_s, self._beat(name)
+            if lagging != (lagging := self.lagging()):
+                changes.append((self.now_s - began_s, lagging))
+        return changes
+
+    def lagging(self):
+        return [name for name, lag in self.lags.items() if lag.lags]
+
+
+@pytest.fixture
+def nodes():
+    (nodes := Nodes(6)).run(5, lambda _: PROMPT_S)
+    return nodes
+
+
+def test_a_slow_node_lags_within_five_round_trips_and_is_tried_again_after_it_has_been_prompt(nodes):
+    ((began_s, lagging),) = nodes.run(60, lambda name: 0.4 if name == "n3" else PROMPT_S)
+    assert began_s < 2 and lagging == ["n3"] and nodes.lags["n3"].is_strained(nodes.now_s)
+    ((ended_s, lagging),) = nodes.run(60, lambda _: PROMPT_S)
+    assert 20 < ended_s < 22 and not lagging and not nodes.lags["n3"].is_strained(nodes.now_s)
+
+
+def test_a_node_that_is_prompt_only_while_it_is_relieved_is_tried_ever_more_seldom(nodes):
+    changes = nodes.run(1800, lambda name: 0.4 if name == "n0" and not nodes.lagging() else PROMPT_S)
+    tried_s = [time_s for time_s, lagging in changes if not lagging]
+    assert len(tried_s) <= 8 and tried_s[-1] - tried_s[-2] > 300
+
+
+@pytest.mark.parametrize("slow_s", [0.25, 0.6, 3.0])
+def test_nobody_lags_when_the_whole_log_becomes_slow_or_quick_again(nodes, slow_s):
+    for duration_s in (0.3, 1, 2, 5, 30):
+        assert nodes.run(duration_s, lambda _: slow_s) == nodes.run(10, lambda _: PROMPT_S) == []
+
+
+def test_one_pause_is_no_lag(nodes):
+    times_s = itertools.chain([2.5], itertools.repeat(PROMPT_S))
+    assert nodes.run(10, lambda name: next(times_s) if name == "n3" else PROMPT_S) == []
+
+
+def test_fewer_than_half_of_the_nodes_lag(nodes):
+    nodes.run(10, lambda name: 0.5 if name >= "n3" else PROMPT_S)
+    assert len(nodes.lagging()) == 2 and nodes.run(60, lambda name: 0.5 if name >= "n3" else PROMPT_S) == []
+
+
+def test_a_relieved_node_takes_work_again_at_once_if_the_others_cannot_do_without_it(nodes):
+    nodes.run(5, lambda name: 0.4 if name == "n3" else PROMPT_S)
+    ((ended_s, lagging),) = nodes.run(10, lambda name: PROMPT_S if name == "n3" else 0.4)
+    assert ended_s < 3 and not lagging
+
+
+def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, tmp_path):
+    with Cluster(monkeypatch, tmp_path, Calibration(), START_S) as cluster:
+        cluster.start()
+        cluster.run(3)
+        delay_log(cluster, slow := cluster.leader(), 0.18)
+        cluster.until(lambda: cluster.leader() not in (slow, None), limit_s=4)
+        assert [node.name for node in cluster.leader().service.health() if node.lagging] == [slow.name]
