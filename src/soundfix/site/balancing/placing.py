@@ -9,7 +9,8 @@ runs nothing, and only claims first. A district that moves loses its evidence, s
 is short of time or memory.
 
 A node is *slow* for a part if it lags, or if one of its processors is too little for the part, and much less
-than most nodes'. It then has that part, or stands by for it, only while no other node has room.
+than most nodes'. It then has that part, or stands by for it, only while no other node has room. A node that
+lags keeps its districts, and is given no more.
 """
 
 import statistics
@@ -184,7 +185,7 @@ class _Placer:
 
     def _is_slow(self, node: str, job: Job, share: float = _BIG) -> bool:
         machine = self._machines[node]
-        return job.is_part and (machine.lags or machine.speed < min(self._slow_speed, job.cores / share))
+        return machine.lags or (job.is_part and machine.speed < min(self._slow_speed, job.cores / share))
 
     def _suits(self, node: str, job: Job, more_cores: float) -> bool:
         """Return whether a node is not slow for a job, and has room to spare for more work."""
@@ -212,7 +213,7 @@ class _Placer:
                     is_safer = old > max(_STAND_BY_UP_TO, _WORTH_A_MOVE * new)
                     is_uneven = is_safer or (is_uneven and new <= max(_STAND_BY_UP_TO, old))
                 if self._is_slow(node, job):
-                    is_uneven &= now > _SHED_ABOVE
+                    is_uneven &= job.is_part and now > _SHED_ABOVE
                 elif rank and self._is_slow(nodes[1], job, _TOO_BIG):
                     is_uneven |= self._strain_without(nodes[0], node, seat) <= _SHED_ABOVE
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
