@@ -131,6 +131,21 @@ def test_a_table_gets_its_own_section_and_what_may_be_in_it(site, phone):  # noq
     assert sorted(phone.titles[3:]) == ["Gunshot, within 21 m", "UPDATE: Gunshot, within 21 m"]
 
 
+def test_a_table_gets_an_incident_once_it_is_confident_enough(site, phone):  # noqa: F811
+    ask_for(site, "min_confidence = 0.8")
+    with site.node() as node:
+        until_placed(node)
+        sure, unrated, unsure = node.publish(
+            *(node.line(500 * n, 500, confidence=each) for n, each in enumerate((0.8, None, 0.79)))
+        )
+        until_served(node)
+        told = {each["message"].rpartition("=")[2] for each in phone.messages}
+        assert told == {sure.incident, unrated.incident} and len(site.first.all) == 3
+        node.publish(node.line(1000, 500, revises=unsure, confidence=0.95))
+        until_served(node)
+    assert phone.messages[2]["message"].endswith(unsure.incident)
+
+
 @pytest.mark.parametrize(
     ("hours", "on_duty_utc"),
     [("18:00-06:00", [16, 23, 3]), ("6:00 - 18:00", [4, 15]), ("00:00-24:00", [16, 23, 3, 4, 15])],

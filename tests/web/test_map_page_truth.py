@@ -435,3 +435,12 @@ def test_a_verdict_does_not_cover_a_shot_that_has_come_but_is_not_drawn_yet(node
     page.click("#verdicts [value=false]")
     wait_for(lambda: words(node, first))
     expect(rows(visit(node.url))).to_contain_text(["new since false"])
+
+
+def test_an_incident_shows_the_confidence_and_the_level_of_its_surest_sound(node, visit):
+    (line,) = node.publish(node.line(confidence=0.62, source_db=104), regions=[region()])
+    page = visit(node.url)
+    rows(page).click()
+    expect(page.locator("#facts")).to_contain_text(re.compile("62% that it is of this kind.*104 dB at 1 m"))
+    node.publish(node.line(incident=line.incident, confidence=0.97, source_db=133))
+    expect(page.locator("#facts")).to_contain_text(re.compile("97% that it is of this kind.*133 dB at 1 m"))

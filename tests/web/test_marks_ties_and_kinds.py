@@ -121,6 +121,7 @@ def test_emptying_the_ties_must_be_meant(node):
 def test_a_csv_export_s_newest_column_is_its_last(node, path, newest):
     node.publish(node.line())
     header = node.ask("GET", f"/v1/{path}?format=csv").body.decode("utf-8-sig").splitlines()[0].split(",")
+    assert [header.pop(), header.pop()] == ["source_db", "confidence"]
     assert path == "events" or header.pop() == "unlocated_events"
     assert header[-7:-2] == ["as_published_y", "as_published_z", "time_earliest", "time_latest", newest]
     assert header[-2:] == ["may_be", "steady_link_assumed"]

@@ -41,6 +41,8 @@ class Table:
         most_m = self.settings.max_ellipse_m
         if most_m and not (ellipse and ellipse.semi_major_m <= most_m):
             return False
+        if (incident.confidence or 1.0) < (self.settings.min_confidence or 0.0):
+            return False
         return is_in_any(self.sections, incident) and self.is_on_duty(heard_s)
 
     def covers(self, box: Box | None) -> bool:
@@ -90,7 +92,8 @@ class Destination:
     def filters(self) -> int:
         """A number above 0 that changes with what its tables ask for."""
         asked = [(t.settings.sections, t.settings.hours, t.settings.max_ellipse_m) for t in self.tables]
-        return zlib.crc32(repr(asked).encode()) + 1
+        least = [table.settings.min_confidence for table in self.tables]
+        return zlib.crc32(repr((asked, least) if any(least) else asked).encode()) + 1
 
     def adopt(self, place: Place) -> None:
         """Make a place this destination's. A kind that it did not take before starts from its cursor."""

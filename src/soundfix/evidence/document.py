@@ -16,7 +16,7 @@ from soundfix.evidence.markup import table, tag
 from soundfix.evidence.plot import plots
 from soundfix.evidence.record import EpochNote, Evidence, Fix, Sound
 from soundfix.evidence.solve import Fit
-from soundfix.formats.exports import mark_words
+from soundfix.formats.exports import describe_plausibility, mark_words
 from soundfix.formats.times import format_time
 from soundfix.model.cautions import cautions_of
 from soundfix.model.errors import InputError
@@ -126,6 +126,7 @@ def _facts(evidence: Evidence) -> Iterator[tuple[str, object]]:
 
     yield "Status", incident.status
     yield "Kind, as the arrays labelled it", incident.kind
+    yield "That kind", describe_plausibility(msgspec.structs.asdict(incident))
     yield "Sounds", incident.events
     yield "First sound", local(incident.first_time)
     yield "Last sound", incident.events > 1 and local(incident.last_time)

@@ -25,7 +25,16 @@ Row = Mapping[str, Any]
 
 _PLACE = ("lat", "lon", "semi_major_m", "semi_minor_m", "azimuth_deg", "frame", "region", "x", "y", "z")
 _BOUNDS = ("time_earliest", "time_latest")
-_NEWER = (*_BOUNDS, "may_repeat", "possible_repeats", "may_be", "steady_link_assumed", "unlocated_events")
+_NEWER = (
+    *_BOUNDS,
+    "may_repeat",
+    "possible_repeats",
+    "may_be",
+    "steady_link_assumed",
+    "unlocated_events",
+    "confidence",
+    "source_db",
+)
 EVENT_COLUMNS = (
     "event",
     "kind",
@@ -44,6 +53,8 @@ EVENT_COLUMNS = (
     "may_repeat",
     "may_be",
     "steady_link_assumed",
+    "confidence",
+    "source_db",
 )
 INCIDENT_COLUMNS = (
     "incident",
@@ -64,6 +75,8 @@ INCIDENT_COLUMNS = (
     "may_be",
     "steady_link_assumed",
     "unlocated_events",
+    "confidence",
+    "source_db",
 )
 ARRAY_COLUMNS = (
     "array",
@@ -228,9 +241,17 @@ def gpx_waypoint(lat: float, lon: float, tags: Mapping[str, str]) -> str:
     return f'<wpt lat="{lat:.7f}" lon="{lon:.7f}">{body}</wpt>\n'
 
 
+def describe_plausibility(row: Row) -> str:
+    """Return a sound's confidence and source level in words, which are empty if neither is known."""
+    return _describe(row, {"confidence": "confidence {:.0%}", "source_db": "{} dB at 1 m"})
+
+
 def describe_battery(row: Row) -> str:
     """Return an array's battery in words, which are empty if it is not known."""
-    forms = {"battery_percent": "{:.0f}%", "battery_v": "{:.2f} V"}
+    return _describe(row, {"battery_percent": "{:.0f}%", "battery_v": "{:.2f} V"})
+
+
+def _describe(row: Row, forms: Mapping[str, str]) -> str:
     return ", ".join(form.format(row[name]) for name, form in forms.items() if row.get(name) is not None)
 
 
@@ -257,7 +278,7 @@ def _sound_tags(row: Row) -> dict[str, str]:
         f"95% within {math.ceil(row['semi_major_m'])} m",
         *(f"{each.fields[0]}: {each.brief}" for each in cautions_of(row)),
     ]
-    remarks += [row.get("verdict") or "", row.get("note") or ""]
+    remarks += [describe_plausibility(row), row.get("verdict") or "", row.get("note") or ""]
     remarks.append(describe_doubt(row.get("time_earliest"), row.get("time_latest"), *_span_s(row)))
     if row.get("marks"):
         remarks.append(f"marks: {row['marks']}")

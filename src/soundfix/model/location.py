@@ -113,6 +113,10 @@ class Location(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True, gc
     """True if it may be a second event of a sound that is published already, and not a new sound."""
     may_be: str | None = None
     """What else it may be of: a word of `MayBe`, or one that a later release has added."""
+    confidence: float | None = None
+    """The chance that it is of its `kind`. A line that belongs to no frame has none."""
+    source_db: int | None = None
+    """Its level at 1 m, if it is located and its reports give levels."""
     lat: float | None = None
     lon: float | None = None
     ellipse: Ellipse | None = None

@@ -181,6 +181,7 @@ class ToolSettings(TlsSettings, frozen=True, kw_only=True):
     sections: Names | None = None
     hours: Hours | None = None
     max_ellipse_m: Annotated[float, Meta(gt=0)] | None = None
+    min_confidence: Annotated[float, Meta(gt=0, le=0.99)] | None = None
     limit: Limit | None = None
     """How many incidents may be opened in ten minutes. Further ones are summed up in one message."""
     notices: tuple[Topic, ...] = ("regions",)

@@ -22,6 +22,7 @@ from soundfix.model.location import Ellipse
 from soundfix.site.dating.link_lags import heed_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
 from soundfix.site.epochs.epoch import Epoch
+from soundfix.site.feed.plausibility import confidence, source_level_db
 
 # Receipts show how the radio's delay varies, but not its least. That may exceed what is assumed by this much,
 # and by the usual delay, since a radio that varies more is slower too.
@@ -88,10 +89,13 @@ class Dated:
             self._sounds, np.array(self.edges), reports, clock_rows, self._onsets_s, calibration.clocks,
             calibration.placements, spans.rows, spans.radio.usual_s, spans.radio.tolerance_s, spans.ahead_s,
         )  # fmt: skip
+        rows = self._results.tolist()
         self.bounds = [
             Bounds(first_s, last_s, is_open > 0, assumes > 0)
-            for first_s, last_s, is_open, assumes, _ in self._results.tolist()
+            for first_s, last_s, is_open, assumes, _, _, _ in rows
         ]
+        self.plausibilities = [(row[4], int(row[5]) if row[5] > 0 else None) for row in rows]
+        """Each one's `confidence` and `source_db`, which come from the same reports and ranges."""
 
     def onsets(self, row: int) -> Onsets:
         """Return what gives a proposal's bounds again, after further deliveries."""
@@ -101,11 +105,12 @@ class Dated:
 
 
 def _sound(proposal: Proposal, ellipse: Ellipse | None, speeds_mps: Floats) -> tuple[float, ...]:
-    """Return its time, that time's error, its place or NaN, the speed of sound, and whether it is a bang."""
+    """Return its time and its error, its place or NaN, the speed of sound, 1 for a bang, and its kind."""
     if not ((fix := proposal.fix) and ellipse):
-        return proposal.time_s, _UNLOCATED_WAY_S, *[math.nan] * 5
+        return proposal.time_s, _UNLOCATED_WAY_S, *[math.nan] * 5, proposal.kind
     error_s, is_bang = _WAY_ERROR_S + _ERROR_S_PER_M * ellipse.semi_major_m, float(proposal.sort == Sort.BANG)
-    return proposal.time_s, error_s, fix.x_m, fix.y_m, fix.z_m, speeds_mps.item(proposal.region), is_bang
+    speed_mps = speeds_mps.item(proposal.region)
+    return proposal.time_s, error_s, fix.x_m, fix.y_m, fix.z_m, speed_mps, is_bang, proposal.kind
 
 
 @brief
@@ -122,15 +127,18 @@ def _date(
     tolerance_s: float,
     ahead_s: float,
 ) -> Floats:
-    """Return a row for each `_sound`: its `Bounds`, and `Onsets.lasted_s`. It replaces a bang's onsets."""
-    results = np.empty((len(sounds), 5))
+    """Return a row for each `_sound`: its `Bounds`, its plausibility, and `Onsets.lasted_s`.
+
+    It replaces a bang's onsets.
+    """
+    results = np.empty((len(sounds), 7))
     for report in range(len(reports)):
         fetch(spans[reports[report]["array"]], spans.itemsize // LINE_BYTES + 1)
         if clock_rows[report] != NO_ROW:
             fetch(placements[clocks[clock_rows[report]]["placement"]], 1)
     for row in range(len(sounds)):
-        time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang = sounds[row]
-        first, stop, lasted_s = edges[row], edges[row + 1], 0.0
+        time_s, error_s, x_m, y_m, z_m, speed_mps, is_bang, kind = sounds[row]
+        first, stop, lasted_s, source_db = edges[row], edges[row + 1], 0.0, np.nan
         if not np.isnan(x_m):
             ways_s = _ways_s((x_m, y_m, z_m), speed_mps, clock_rows[first:stop], clocks, placements)
             for report in range(first, stop):
@@ -139,12 +147,15 @@ def _date(
                     onsets_s[report] = time_s + ways_s[report - first]
                 else:
                     lasted_s = np.fmax(lasted_s, time_s + ways_s[report - first] - onsets_s[report])
+            ways_s *= speed_mps
+            source_db = source_level_db(reports[first:stop], ways_s)
         own = slice(first, stop)
         earliest_s, latest_s, is_open, assumes = _bounds(
             time_s, error_s, lasted_s, reports[own], onsets_s[own], spans, usual_s, tolerance_s, ahead_s
         )
         results[row, 0], results[row, 1], results[row, 2] = earliest_s, latest_s, is_open
-        results[row, 3], results[row, 4] = assumes, lasted_s
+        results[row, 3], results[row, 4] = assumes, confidence(int(kind), reports[own], source_db)
+        results[row, 5], results[row, 6] = np.rint(source_db), lasted_s
     return results
 
 

@@ -25,6 +25,7 @@ from soundfix.site.feed.dealer import Dealer
 from soundfix.site.feed.doubts import Doubts, Later
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
 from soundfix.site.feed.packed.layout import ANY_ARRAY
+from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
 from soundfix.site.health.lost_sounds import LostSounds
@@ -240,7 +241,10 @@ class FeedWriter:
         self._date()
         for each in self.doubts.lines_lacking(later, epoch):
             may_repeat = each.location.may_repeat or later.may_be == MayBe.ECHO or None
-            self._amend(each, may_be=later.may_be, may_repeat=may_repeat)
+            confidence = each.location.confidence and min(
+                each.location.confidence, MOST_CONFIDENCE[later.may_be]
+            )
+            self._amend(each, may_be=later.may_be, may_repeat=may_repeat, confidence=confidence)
 
     def retract(self, previous: Revision, merged_into: str | None = None) -> None:
         """Withdraw an event, which frees its reports."""
@@ -308,6 +312,11 @@ class FeedWriter:
             force_setattr(line.location, "time_earliest", bounds.earliest_s)
             force_setattr(line.location, "time_latest", bounds.latest_s)
             force_setattr(line.location, "steady_link_assumed", bounds.assumes_steady_link or None)
+            confidence, source_db = dated.plausibilities[row]
+            if may_be := line.location.may_be:
+                confidence = min(confidence, MOST_CONFIDENCE.get(may_be, 1.0))
+            force_setattr(line.location, "confidence", confidence)
+            force_setattr(line.location, "source_db", source_db)
             first, stop = dated.edges[row], dated.edges[row + 1]
             force_setattr(line, "labels", labels[first * LABEL_BYTES : stop * LABEL_BYTES])
             if _is_wide(line.location, bounds):

@@ -37,6 +37,10 @@ class Incident(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
     """So many of a located incident's have no position. Each may be of several shots. Absent if none."""
     may_be: str | None = None
     """That of its newest event of its kind, unless any such event has none."""
+    confidence: float | None = None
+    """The highest among its events of its kind."""
+    source_db: int | None = None
+    """That event's."""
     first_time: float | None = None
     last_time: float | None = None
     time_earliest: float | None = None
@@ -75,6 +79,7 @@ def summarise(events: Sequence[Location]) -> Incident:
     kind = max(engines, key=lambda event: (event.kind == SAW, int(event.cursor)), default=latest).kind
     alike = [event for event in live if event.kind == kind]
     doubted = max(alike, key=lambda event: (not event.may_be, int(event.cursor)), default=None)
+    surest = max(alike, key=lambda event: (event.confidence or 0.0, int(event.cursor)), default=None)
     summary = Incident(
         incident=newest.incident,
         status=latest.status,
@@ -83,6 +88,8 @@ def summarise(events: Sequence[Location]) -> Incident:
         possible_repeats=min(sum(bool(event.may_repeat) for event in counted), len(counted[1:])) or None,
         unlocated_events=len(counted) - len(live) or None,
         may_be=doubted.may_be if doubted else None,
+        confidence=surest.confidence if surest else None,
+        source_db=surest.source_db if surest else None,
         first_time=min(times),
         last_time=max(times),
         steady_link_assumed=any(event.steady_link_assumed for event in live) or None,

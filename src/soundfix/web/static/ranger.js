@@ -379,12 +379,14 @@ const timesOf = (span) => (span.lastS === undefined ? span : { since: nowS() - s
 const whereabouts = ({ region_bbox: area }) =>
   `Its place is not known yet${area ? ", but it is somewhere in the dashed area" : ""}.`;
 
-function facts({ id, place, count, cautions, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
+function facts({ id, place, count, cautions, surest, firstS, lastS, earliestS, latestS, delayed, summary }, mark) {
   const isTimeVague = Math.max(firstS - earliestS, latestS - lastS) > VAGUE_TIME_S;
   const { semi_major_m: major, semi_minor_m: minor, azimuth_deg: azimuth } = place.ellipse;
   return {
     "95% ellipse": `±${metres(major)} along ${Math.round(azimuth)}°, ±${metres(minor)} across`,
     Sounds: count > 1 ? `${count} over ${duration(lastS - firstS)}` : "1",
+    Confidence: surest.confidence && `${Math.round(100 * surest.confidence)}% that it is of this kind`,
+    Level: surest.source_db && `${surest.source_db} dB at 1 m`,
     Time: isTimeVague && `Not sure: between ${moment(earliestS)} and ${moment(latestS)}`,
     Moving: place.sort === "moving" && "This is where it was last heard",
     ...Object.fromEntries(cautions.map(({ fact }) => fact)),

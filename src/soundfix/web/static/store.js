@@ -21,7 +21,7 @@ class Incident {
     this.id = id;
   }
 
-  /** Work out kind, place, firstS, lastS and their bounds, count, cautions, delayed, cursor and joined. */
+  /** Work out kind, place, firstS, lastS and their bounds, count, cautions, surest, delayed, cursor and joined. */
   update() {
     const [summary, events] = [this.summary, [...this.events.values()]];
     const newer = events.filter((event) => !summary || Number(event.cursor) > Number(summary.cursor));
@@ -45,7 +45,9 @@ class Incident {
     this.latestS = Math.max(this.lastS, ...all.map((each) => each.time_latest ?? -Infinity));
     this.count = (summary?.events ?? 0) + newer.filter(isNew).length;
     // One sound that is beyond doubt settles what the incident is.
-    const doubts = all.filter((each) => each.kind === this.kind).map((each) => each.may_be);
+    const alike = all.filter((each) => each.kind === this.kind);
+    const doubts = alike.map((each) => each.may_be);
+    this.surest = alike.reduce((a, b) => ((b.confidence ?? 0) >= (a.confidence ?? 0) ? b : a), {});
     this.cautions = cautionsOf({
       ...this.place,
       may_be: doubts.every(Boolean) && doubts.at(-1),

@@ -106,6 +106,8 @@ PIECES = (
     Piece(11, ',"unconfirmed":true'),
     Piece(38, ',"may_repeat":true'),
     Piece(39, ',"may_be":"', TEXT, '"'),
+    Piece(41, ',"confidence":', NUMBER, decimals=2),
+    Piece(42, ',"source_db":', NUMBER),
     Piece(5, ',"lat":', NUMBER, decimals=7),
     Piece(6, ',"lon":', NUMBER, decimals=7),
     Piece(26, ',"ellipse":{"semi_major_m":', NUMBER, decimals=2),
