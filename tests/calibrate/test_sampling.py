@@ -5,6 +5,7 @@ import pytest
 
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.sampling import useful_sample
+from soundfix.calibrate.workers import InProcess
 from soundfix.model.calibration import ClockIndex, Reason
 from soundfix.simulator.truth import make_world
 from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m, grove
@@ -130,3 +131,19 @@ def test_an_array_that_is_given_late_is_placed_by_its_past_reports():
         world.reports[is_late & (world.reports["received_s"] < world.header.start + 110)]
     )
     assert np.isin(late, calibrated(drive.until(145).last)).all()
+
+
+def test_a_map_that_gives_way_mends_reboots_and_grows_only_afterwards(large, monkeypatch):
+    world, gives_way = make_world("fernmoor", 4, num_arrays=120, duration_s=300.0), True
+    monkeypatch.setattr(InProcess, "must_give_way", lambda _: gives_way)
+    rebooted, *late = central(world, 5).tolist()
+    reports = world.reports.copy()
+    reports["boot"][after(world, reports, [rebooted], 150)] += 1
+    reports = reports[~np.isin(reports["array"], late) | after(world, reports, late, 130)]
+    drive = Drive(world, reports).until(230)
+    assert len(placed := calibrated(drive.last)) > 100 and rebooted in placed
+    boot = reports["boot"][reports["array"] == rebooted].max()
+    assert drive.last.clocks["boot"][drive.last.arrays["clock"][rebooted]] == boot
+    assert not np.isin(late, drive.last.placements["array"]).any()
+    gives_way = False
+    assert np.isin(late, drive.until(300).last.placements["array"]).all()

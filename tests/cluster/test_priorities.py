@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from soundfix.cluster.helpers import Stream
+from soundfix.cluster.roles.calibration.precedence import Precedence
 from soundfix.cluster.roles.history import BackfillProcess
 from soundfix.cluster.roles.old_debts import must_hold_old_debts
 from soundfix.cluster.roles.priorities import use_spare_time, yield_to_node
@@ -77,5 +78,5 @@ def test_old_debts_wait_only_beside_districts_on_a_full_machine_and_never_for_ev
     held = []
     for second in range(1200):
         monkeypatch.setattr(time, "monotonic", lambda second=second: second + 0.5)
-        held.append(must_hold_old_debts(presence, census, usages))
+        held.append(must_hold_old_debts(presence, census, usages, Precedence(4)))
     assert held.count(False) == free_s

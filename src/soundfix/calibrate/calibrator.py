@@ -110,7 +110,7 @@ class Calibrator:
             workers or InProcess(),
         )
         intake = self._intake = Intake(working_map)
-        self._evidence = evidence
+        self._evidence, self._workers = evidence, workers
         self._working_map, self._coarse, self._unpadded = working_map, CoarseTimes(), UnpaddedTimes()
         self._ages, self._boot_habits = Ages(working_map), BootHabits(working_map.arrays["boot"])
         self._roster, self._aliases, self._tied = roster, Aliases(working_map), set[str]()
@@ -198,6 +198,11 @@ class Calibrator:
     def _is_starting(self) -> bool:
         """Whether its first map waits only for the reports that a vote on headings needs."""
         return self._initializer.tied_start.is_gathering and not self._working_map.frames()
+
+    @property
+    def _gives_way(self) -> bool:
+        """Whether it only keeps its map right for now, and neither grows nor sharpens it."""
+        return self._workers.must_give_way() and bool(self._working_map.placements["shown"].any())
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""
@@ -289,7 +294,7 @@ class Calibrator:
         """A frame that grows by resection is always due a pass, so only a new frame or seam holds this up."""
         return (
             []
-            if self._refiner.busy or unsettled_frames(self._working_map)
+            if self._refiner.busy or unsettled_frames(self._working_map) or self._gives_way
             else self._initializer.register(now_s, effort)
         )
 
@@ -304,20 +309,23 @@ class Calibrator:
             steps = self._reassociator.run_passes(now_s, now_s - self._tracker.wait_s, effort)
             self._reshaped()
         elif not self._repairer.holds_up_frames(now_s):
-            if (frame := self._solve_scheduler.frame_to_refine(now_s)) is not None:
+            may_solve = not self._gives_way or self._solve_scheduler.hastened_frames()
+            if (frame := self._solve_scheduler.frame_to_refine(now_s) if may_solve else None) is not None:
                 self._reassociator.refine(frame, now_s, effort)
             if frame is not None or self._timekeeper.check_clocks(now_s):
                 self._reshaped()
         return steps
 
     def _merge(self, effort: Effort) -> None:
-        if not self._refiner.busy:
+        if not (self._refiner.busy or self._gives_way):
             self._merger.merge(effort)
 
     def _register_arrays(self, now_s: float, effort: Effort) -> None:
         self._repairer.repair(self._tracker.newest, now_s, effort)
-        self._registrar.register(self._tracker.newest, effort)
-        self._reassociator.welcome_newcomers(now_s, self._registrar.behind)
+        self._registrar.behind = False
+        if not self._gives_way:
+            self._registrar.register(self._tracker.newest, effort)
+            self._reassociator.welcome_newcomers(now_s, self._registrar.behind)
 
     def _filter(self, now_s: float, effort: Effort) -> None:
         self._working_map.confine_clocks()

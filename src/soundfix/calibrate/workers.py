@@ -34,6 +34,12 @@ class Workers(Protocol):
         Workers whose callers must give the same answers every time never say so.
         """
 
+    def must_give_way(self) -> bool:
+        """Return whether others need the processors more, so that a map in use should not be improved now.
+
+        The same holds as for `is_late`.
+        """
+
 
 class InProcess:
     """Runs everything in the caller."""
@@ -52,6 +58,8 @@ class InProcess:
 
     def is_late(self) -> bool:
         return False
+
+    must_give_way = is_late
 
 
 def processes_for(num_arrays: int) -> int:

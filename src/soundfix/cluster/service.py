@@ -116,7 +116,11 @@ class Service(SendersDesk, HistoryDesk):
         self.agreement, presence.agreement.is_replica = presence.agreement, options.keeps_all
         self.census = census = Census(replica, archive, presence.now_s)
         usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
-        holds = functools.partial(must_hold_old_debts, presence, census, usages)
+        prepare = Prepare(
+            str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
+        )
+        host = HostNode(replica, presence, census, metrics, prepare)
+        holds = functools.partial(must_hold_old_debts, presence, census, usages, host.precedence)
         surroundings = Surroundings(replica, presence, census, metrics, tail, holds_old_debts=holds)
         self._core: CoreRole = CoreRole(surroundings, options.start_worker)
         self._feed = FeedTail(replica, presence, metrics)
@@ -126,12 +130,7 @@ class Service(SendersDesk, HistoryDesk):
         self.epochs = EpochsDesk(replica, self.barrier)
         self.retention = Retention(replica, metrics, presence.now_s)
         self.intake = Intake(replica, presence, census, metrics)
-        prepare = Prepare(
-            str(archive_path), options.calibrator, options.calibrator_processes, districts=options.districts
-        )
-        self._calibrator: CalibratorRole = CalibratorRole(
-            HostNode(replica, presence, census, metrics, prepare), options.start_worker, options.searches
-        )
+        self._calibrator: CalibratorRole = CalibratorRole(host, options.start_worker, options.searches)
         self._seats = Seats(replica, presence, metrics, {LEADER: self._core, CALIBRATOR: self._calibrator})
         self._seats.used_share = lambda: usages.used_share(presence.peers.beats(time.monotonic()))
         self._seats.on_silence = self._core.expect

@@ -18,7 +18,7 @@ from soundfix.districts.shortlist import Shortlist
 from soundfix.districts.stitching.pieces import condense, with_clocks
 from soundfix.districts.version import Version
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import Calibration
+from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -64,6 +64,12 @@ class District:
         if (asked := (self.assignment, len(self._site.arrays))) != self._read[0]:
             self._read = asked, self.assignment.read(asked[1])
         return self._read[1]
+
+    @property
+    def mapped_share(self) -> float:
+        """Of its own arrays that are listed, the share that its newest version can locate with."""
+        is_own, clocks = self.assignment.owns(self.shortlist.arrays), self.version.calibration.arrays["clock"]
+        return int(np.sum(clocks[is_own[: len(clocks)]] != NO_ROW)) / max(int(is_own.sum()), 1)
 
     def memory_s(self, now_s: float) -> float:
         """Return how far back it should be given reports, when it starts or restarts at this time."""

@@ -211,6 +211,8 @@ class Calibrate(_Message):
     """Like `ties`."""
     uptime_s: float = math.nan
     """The same moment as `now_s`, by a clock that nothing sets or slews."""
+    gives_way: bool = False
+    """As `Workers.must_give_way`."""
 
 
 class Calibrated(_Message):
@@ -229,6 +231,8 @@ class Calibrated(_Message):
     """Whether the site, which is not cut, has more arrays than one calibrator should."""
     cpu_s: float = 0.0
     """What a district's round took."""
+    mapped_share: float = 0.0
+    """Of those of a district's own arrays that have reported, the share that have a place and a clock."""
 
 
 class Stitch(_Message):

@@ -2,6 +2,7 @@
 
 import time
 
+from soundfix.cluster.roles.calibration.precedence import Precedence
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.usage import Usages
@@ -15,8 +16,11 @@ _TURN_EVERY_S = 60.0
 _COLD_TURN_EVERY_S = 1200.0
 
 
-def must_hold_old_debts(presence: Presence, census: Census, usages: Usages) -> bool:
+def must_hold_old_debts(presence: Presence, census: Census, usages: Usages, precedence: Precedence) -> bool:
     """Return whether this node's backfills should leave the distant past alone for now."""
+    # Processors are left idle for the cores' sake, so a machine that is short of time may not seem full.
+    if precedence.is_short(time.monotonic()):
+        return True
     has_districts = any(seat_kind(seat) == CALIBRATOR and seat_number(seat) for seat in presence.holds)
     if not has_districts or usages.of(presence.name).idle_cores > _FULL_IDLE_CORES:
         return False

@@ -55,6 +55,8 @@ class ProcessPool:
     def is_late(self) -> bool:
         return False
 
+    must_give_way = is_late
+
     def close(self) -> None:
         """End the processes."""
         if self._aside is not None:
@@ -126,6 +128,8 @@ class SiteWorkers:
 
     def is_late(self) -> bool:
         return False
+
+    must_give_way = is_late
 
     def close(self) -> None:
         """End the processes."""

@@ -46,7 +46,7 @@ class DistrictHost(Rounds):
         self._archive.close()
 
     def run(self, request: Calibrate) -> Calibrated:
-        began_s, districts = time.thread_time(), self._archive.state().districts
+        began_s, districts = time.thread_time(), self._archive.shared_state().districts
         if self._prepare.district not in districts.numbers:
             return Calibrated(None, False, _ENDED_PAUSE_S)
         if request.exclude and not self._can_follow(request.exclude):
@@ -54,7 +54,7 @@ class DistrictHost(Rounds):
         if districts.plan != self._plan:
             self._follow(districts.plan, request)
         result = super().run(request)
-        result.cpu_s = time.thread_time() - began_s
+        result.cpu_s, result.mapped_share = time.thread_time() - began_s, self._work.district.mapped_share
         return result
 
     def _can_follow(self, exclude: Exclude) -> bool:

@@ -31,6 +31,7 @@ class DistrictSeat:
         self.supervisor = Supervisor(node, f"calibrator of district {district}")
         self.cpu_s = 0.0
         """What its rounds have taken on this node."""
+        self._precedence = node.precedence
         self._state, self._start, self._district = node.replica.ledger.state, start, district
         self._rounds: asyncio.Task[NoReturn] | None = None
         self._ending: asyncio.TimerHandle | None = None
@@ -63,6 +64,7 @@ class DistrictSeat:
         if self._rounds:
             self._rounds.cancel()
         self._rounds = self._unstored = None
+        self._precedence.forget(self._district)
 
     async def _store(self, tenure: Tenure) -> None:
         """An earlier term's records can no longer land, so the ledger shows whether they stored it."""

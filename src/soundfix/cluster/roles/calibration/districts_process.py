@@ -38,7 +38,7 @@ class _Ended(Exception):
 class _Stoppable(InProcess):
     """A thread's `Workers`. All its heavy work passes through them, so they can cut a round short."""
 
-    has_ended = False
+    has_ended = gives_way = False
 
     def __init__(self, new_thread: Callable[[], Executor]) -> None:
         super().__init__()
@@ -53,6 +53,9 @@ class _Stoppable(InProcess):
 
     def is_late(self) -> bool:
         return self._started is not None and not self._started.done()
+
+    def must_give_way(self) -> bool:
+        return self.gives_way
 
     def call(self, method: Callable[..., _Result], arguments: Sequence[tuple[Any, ...]]) -> list[_Result]:
         if self.has_ended:
@@ -105,6 +108,7 @@ class Threads:
             case Prepare():
                 self.hosts[thread] = DistrictHost(request, self._roster, workers, self._kept)
             case Calibrate():
+                workers.gives_way = request.gives_way
                 return self.hosts[thread].run(request)
         return None
 

@@ -4,14 +4,16 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
 from soundfix.calibrate.pace import AWAKE_S
+from soundfix.cluster.roles.calibration.precedence import Precedence
 from soundfix.cluster.roles.forgetting import changes_with
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.worker import Crashes, Worker, WorkerEnded
@@ -59,6 +61,7 @@ class HostNode:
     metrics: Metrics
     prepare: Prepare
     """What every child is first told, but for what its supervisor fills in."""
+    precedence: Precedence = field(default_factory=lambda: Precedence(len(os.sched_getaffinity(0))))
 
     async def until_turn(self) -> None:
         """A cut site's many children have the archive written at the same instants, to add no writes."""
@@ -157,7 +160,7 @@ class Supervisor:
         )
         while True:
             round_began_s = time.monotonic()
-            await take(result := await self._run_round(worker))
+            await take(result := await self._run_round(worker, prepare.district))
             if prepare.afresh and result.pause_s:
                 self._num_blind_crashes = 0
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
@@ -170,7 +173,7 @@ class Supervisor:
             if not prepare.district and changes_with(self._node.census.withdrawals) != names:
                 return result
 
-    async def _run_round(self, worker: Worker) -> Calibrated:
+    async def _run_round(self, worker: Worker, district: int) -> Calibrated:
         node = self._node
         await node.until_turn()
         now_s, uptime_s = node.presence.now_s(), time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
@@ -180,9 +183,12 @@ class Supervisor:
         await node.replica.archiver.flush()
         with node.metrics.calibration.time():
             since_s = node.census.awaited_since_s(_COPY_WAIT_S)
-            worker.send(Calibrate(now_s, ties, self._exclude(), since_s, test_sounds, uptime_s))
+            gives_way = bool(district) and node.precedence.begin(district, time.monotonic())
+            worker.send(Calibrate(now_s, ties, self._exclude(), since_s, test_sounds, uptime_s, gives_way))
             result = await worker.receive(STUCK_S)
         assert isinstance(result, Calibrated)
+        if district:
+            node.precedence.end(district, time.monotonic(), result.cpu_s, result.mapped_share)
         self.note_answer()
         return result
 
