@@ -50,7 +50,7 @@ async def keep_reporting(site: Site) -> None:
 
 
 async def voter_ids(member: Member) -> set[int]:
-    answer = await member.cluster.MemberList(rpc.MemberListRequest(), wait_for_ready=True)
+    answer = await member.cluster.MemberList(rpc.MemberListRequest())
     return {each.ID for each in answer.members if not each.isLearner}
 
 

@@ -36,6 +36,7 @@ from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Pulse, frame
 from soundfix.cluster.serving import archive_work, bundler
+from soundfix.cluster.serving.offloading import helpers_cpu_s
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.tables import rows_of
@@ -260,13 +261,9 @@ async def serve(options, settings, folder, pipe):
 
 async def measure(options, service):
     def look():
-        helpers_s = sum(sum(child.cpu_times()[:2]) for child in children)
-        state = service._state
-        return np.array(
-            [time.time(), time.thread_time(), time.process_time(), helpers_s, state.next_report_id]
-        )
+        cpu_s = time.thread_time(), time.process_time(), helpers_cpu_s()
+        return np.array([time.time(), *cpu_s, service._state.next_report_id])
 
-    children = psutil.Process().children()
     if options.profile:
         command = f"py-spy record --gil --nonblocking -t -f raw -r 400 -d {int(options.duration) - 1}"
         subprocess.Popen(

@@ -25,12 +25,10 @@ BURST = 200
 
 
 async def by_watch(log: EtcdLog) -> None:
-    call = log._quorum.member.watch.Watch()
-    await call.write(rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=b"log", start_revision=1)))
-    count = 0
-    while count < BEHIND:
-        count += len((await call.read()).events)
-    call.cancel()
+    request, count = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=b"log", start_revision=1)), 0
+    async with contextlib.aclosing(log._quorum.member.watch.Watch(request)) as answers:
+        while count < BEHIND:
+            count += len((await anext(answers)).events)
 
 
 async def by_reads(log: EtcdLog) -> None:

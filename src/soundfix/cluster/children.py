@@ -14,7 +14,7 @@ from weakref import WeakKeyDictionary
 from soundfix.cluster.vitals import cpu_ns
 
 # Asks Linux for a signal at the parent's death, and then becomes the child. A `preexec_fn` would do the same,
-# but needs a fork, which is not safe once gRPC has threads.
+# but needs a fork, which is not safe in a process with threads.
 _TIE_TO_PARENT = """
 import ctypes, os, sys
 PR_SET_PDEATHSIG, PR_SET_TIMERSLACK = 1, 29

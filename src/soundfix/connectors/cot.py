@@ -20,11 +20,11 @@ from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Alert, Area, Memo, Notice, Traits, Undelivered
 from soundfix.connectors.cot_edits import Edits, find_edits, is_work, keep_edits, state_fields
 from soundfix.connectors.http import HttpTool
-from soundfix.connectors.resolver import Resolver
 from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.feed.incidents import Incident
+from soundfix.store.resolver import Resolver
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"

@@ -47,9 +47,9 @@ from soundfix.connectors.mqtt_link import (
     Terms,
     pattern_of,
 )
-from soundfix.connectors.resolver import Resolver
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.errors import DeviceError, InputError
+from soundfix.store.resolver import Resolver
 from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
 
 _TOPICS: dict[RadioServer, str] = {

@@ -11,6 +11,7 @@ slow, it is etcd's leader, so that no follower's failure or slow disk holds this
 
 import asyncio
 import contextlib
+import ssl
 import statistics
 import time
 from collections import deque
@@ -19,9 +20,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import grpc
 from aetcd import rpc
 
+from soundfix.store.grpc_channel import Channel
 from soundfix.store.log import Unavailable
 from soundfix.store.rest import LOOK_S, Rest
 
@@ -53,24 +54,6 @@ _READ_TIMEOUT_S = 10.0
 # The event loop rounds a shorter wait down to none.
 _SHORTEST_WAIT_S = 0.001
 
-_CHANNEL_OPTIONS = {
-    "grpc.max_receive_message_length": -1,
-    "grpc.enable_http_proxy": 0,
-    # The log sends its own writes again, and nobody reads the library's statistics.
-    "grpc.enable_retries": 0,
-    "grpc.enable_channelz": 0,
-    "grpc.use_local_subchannel_pool": 1,
-    # A member that has come back must be usable at once, however long it was away.
-    "grpc.initial_reconnect_backoff_ms": 100,
-    "grpc.max_reconnect_backoff_ms": 250,
-    # This is the time allowed for connecting, which takes three round trips.
-    "grpc.min_reconnect_backoff_ms": 5000,
-    # After a partition TCP can back off for minutes; a fresh connection does not.
-    "grpc.keepalive_time_ms": 2000,
-    "grpc.http2.ping_timeout_ms": 3000,
-    "grpc.http2.max_pings_without_data": 0,
-}
-
 
 @dataclass(frozen=True)
 class Identity:
@@ -79,6 +62,13 @@ class Identity:
     authority: Path
     certificate: Path
     key: Path
+
+    def tls(self, purpose: ssl.Purpose) -> ssl.SSLContext:
+        """Returns a context that shows this certificate, and accepts only the authority's own."""
+        context = ssl.create_default_context(purpose, cafile=self.authority)
+        context.load_cert_chain(self.certificate, self.key)
+        context.verify_mode = ssl.CERT_REQUIRED
+        return context
 
 
 def stamp_in(answer: Any) -> bytes | None:
@@ -90,11 +80,8 @@ class Member:
     """The calls of one etcd member, over mutual TLS."""
 
     def __init__(self, address: str, identity: Identity) -> None:
-        credentials = grpc.ssl_channel_credentials(
-            identity.authority.read_bytes(), identity.key.read_bytes(), identity.certificate.read_bytes()
-        )
         self.address = address
-        self.channel = grpc.aio.secure_channel(address, credentials, list(_CHANNEL_OPTIONS.items()))
+        self.channel = Channel(address, identity.tls(ssl.Purpose.SERVER_AUTH))
         self.kv = rpc.KVStub(self.channel)
         self.watch = rpc.WatchStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
@@ -116,14 +103,11 @@ class Member:
 
     async def changes(self, key: bytes) -> AsyncGenerator[Any, None]:
         """Yields the answers of a watch that starts at the present, until it fails."""
-        call = self.watch.Watch()
-        try:
-            with contextlib.suppress(rpc.AioRpcError, asyncio.InvalidStateError):
-                await call.write(rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=key)))
-                async for answer in call:
+        request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=key))
+        with contextlib.suppress(rpc.AioRpcError):
+            async with contextlib.aclosing(self.watch.Watch(request)) as answers:
+                async for answer in answers:
                     yield answer
-        finally:
-            call.cancel()
 
     async def led_term(self, timeout_s: float) -> int | None:
         """Returns the Raft term that the member takes itself to lead: 0 for none, or None for no answer."""

@@ -53,17 +53,14 @@ def any_identity(settings: Settings) -> Identity:
 
 
 def tls_context(identity: Identity, purpose: ssl.Purpose) -> ssl.SSLContext:
-    """Returns a context that shows this node's certificate, and accepts only the site's own."""
+    """Returns `Identity.tls`, or raises `InputError`."""
     try:
-        context = ssl.create_default_context(purpose, cafile=identity.authority)
-        context.load_cert_chain(identity.certificate, identity.key)
+        return identity.tls(purpose)
     except OSError as error:
         raise InputError(
             f"cannot use {identity.certificate}, its key or its authority: {error}. "
             "`soundfix init` makes them"
         ) from error
-    context.verify_mode = ssl.CERT_REQUIRED
-    return context
 
 
 def certify(keys: Path, nodes: Sequence[NodeSettings]) -> None:
