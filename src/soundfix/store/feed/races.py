@@ -16,7 +16,7 @@ complete, a report is then in at most one live event, and an event's revisions r
 import numpy as np
 
 from soundfix.model.arrays import Ints, Mask, Table
-from soundfix.model.jit import brief
+from soundfix.model.jit import brief, inlined
 from soundfix.site.feed.packed.integers import Bytes
 from soundfix.site.feed.packed.lines import PackedLines
 from soundfix.site.feed.packed.rendering import read_report_ids
@@ -90,16 +90,33 @@ def _standing(
     if ring[(count + 1) % len(ring), _CURSOR] > seen:
         return np.zeros(len(heads), np.bool_)
     (starts, keys), stands = _keys(heads, bodies), np.ones(len(heads), np.bool_)
+    last_seen = _last_touch_through(ring, count, seen)
     for row in range(len(heads)):
         for key in keys[starts[row] : starts[row + 1]]:
             # An unseen event's id may equal one that this batch gave to a new event, but they differ.
             touch = chains[key & len(chains) - 1] if key <= seen else 0
-            while touch > max(count - len(ring), 0) and ring[touch % len(ring), _CURSOR] > seen:
+            while touch > last_seen:
                 stands[row] &= ring[touch % len(ring), _KEY] != key
                 touch = ring[touch % len(ring), _EARLIER]
     if not stands.all():
         _spread(heads, starts, keys, seen, joined, freed, stands)
     return stands
+
+
+@inlined
+def _last_touch_through(ring: Ints, count: int, cursor: int) -> int:
+    """Return the number of the last touch up to a cursor, or else of the last that has left the ring.
+
+    It is sought from the newest, since the older ones have left the processor's cache.
+    """
+    low, high, step = max(count - len(ring), 0), count + 1, 1
+    while high - low > 1:
+        middle = max(high - step, (low + high) // 2)
+        if ring[middle % len(ring), _CURSOR] > cursor:
+            high, step = middle, 2 * step
+        else:
+            low = middle
+    return low
 
 
 @brief

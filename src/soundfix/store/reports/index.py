@@ -5,7 +5,8 @@ import secrets
 import numpy as np
 from numpy.typing import NDArray
 
-from soundfix.model.arrays import Ints, Table
+from soundfix.compiler.prefetch import fetch_at
+from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.report import REPORT
 from soundfix.site.storage.repeats import is_same_report
@@ -16,6 +17,7 @@ from soundfix.store.reports.repeats import NEW, REPEAT, UNSURE
 
 _BUCKET_BITS = 18  # At the reserve's peak a bucket then holds three reports, and the table fits the cache.
 _NONE = -1
+_BUCKET = np.dtype([("newest", "i8")])
 
 
 class IndexedReports(RecentReports):
@@ -35,14 +37,14 @@ class IndexedReports(RecentReports):
         """
         if self._make_room(len(rows)):
             self._index_all()
-        tables = self._ring.rows, self._earlier.rows, self._newest, self._factor
+        tables = self._ring.rows, self._earlier.rows, self._buckets, self._factor
         count = _append(rows, verdicts, max(checked_id, self.first_id), self.next_id, received_s, *tables)
         self.next_id += count
         return count
 
     def repeated_by(self, rows: Table, first_id: int = 0) -> Table:
         """Return the reports in memory that these repeat, leaving out those below an id."""
-        tables = self._ring.rows, self._earlier.rows, self._newest, self._factor
+        tables = self._ring.rows, self._earlier.rows, self._buckets, self._factor
         found = np.empty(len(rows), REPORT)
         while (count := _find_all(rows, max(first_id, self.first_id), found, *tables)) > len(found):
             found = np.empty(count, REPORT)
@@ -62,9 +64,9 @@ class IndexedReports(RecentReports):
 
     def _index_all(self) -> None:
         self._earlier = Ring(np.dtype(np.int64), len(self._ring.rows))
-        self._newest = np.full(1 << _BUCKET_BITS, _NONE)
+        self._buckets = np.full(1 << _BUCKET_BITS, _NONE).view(_BUCKET)
         _link_all(
-            self.first_id, self.next_id, self._ring.rows, self._earlier.rows, self._newest, self._factor
+            self.first_id, self.next_id, self._ring.rows, self._earlier.rows, self._buckets, self._factor
         )
 
 
@@ -77,39 +79,41 @@ def _append(
     received_s: float,
     ring: Table,
     earlier: Table,
-    newest: Ints,
+    buckets: Table,
     factor: int,
 ) -> int:
-    count = 0
+    count, places = 0, np.empty(len(rows), np.int64)
     for i in range(len(rows)):
-        row = rows[i]
-        bucket = _bucket_of(row, factor)
+        places[i] = _bucket_of(rows[i], factor)
+        fetch_at(buckets[places[i]], 0)
+    for i in range(len(rows)):
+        row, bucket = rows[i], buckets[places[i]]
         if verdicts[i] == UNSURE:
-            verdicts[i] = NEW if _find(row, newest[bucket], checked_id, ring, earlier) == _NONE else REPEAT
+            verdicts[i] = NEW if _find(row, bucket["newest"], checked_id, ring, earlier) == _NONE else REPEAT
         if verdicts[i] == NEW:
             row["id"], row["received_s"] = next_id + count, received_s
             slot = _slot_of(row["id"], ring)
-            ring[slot], earlier[slot], newest[bucket] = row, newest[bucket], row["id"]
+            ring[slot], earlier[slot], bucket["newest"] = row, bucket["newest"], row["id"]
             count += 1
     return count
 
 
 @brief
-def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, newest: Ints, factor: int) -> None:
+def _link_all(first_id: int, stop_id: int, ring: Table, earlier: Table, buckets: Table, factor: int) -> None:
     for report_id in range(first_id, stop_id):
         slot = _slot_of(report_id, ring)
-        bucket = _bucket_of(ring[slot], factor)
-        earlier[slot], newest[bucket] = newest[bucket], report_id
+        bucket = buckets[_bucket_of(ring[slot], factor)]
+        earlier[slot], bucket["newest"] = bucket["newest"], report_id
 
 
 @brief
 def _find_all(
-    rows: Table, first_id: int, stored: Table, ring: Table, earlier: Table, newest: Ints, factor: int
+    rows: Table, first_id: int, stored: Table, ring: Table, earlier: Table, buckets: Table, factor: int
 ) -> int:
     """Return how many there are, and fill `stored` with as many as it has room for."""
     count = 0
     for row in rows:
-        found = _find(row, newest[_bucket_of(row, factor)], first_id, ring, earlier)
+        found = _find(row, buckets[_bucket_of(row, factor)]["newest"], first_id, ring, earlier)
         while found != _NONE:
             if count < len(stored):
                 stored[count] = ring[_slot_of(found, ring)]

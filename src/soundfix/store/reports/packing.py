@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.report import NUM_MEASUREMENTS, REPORT, REPORT_BITS
+from soundfix.site.feed.packed.integers import get_varint
 
 _NUM_DIRECTIONAL = 4
 # The low four flags say which measurements follow: those of the direction, and then each of the others.
@@ -80,21 +81,21 @@ def _pack(rows: Table, near_s: float, packed: Bytes) -> int:
 
 @brief
 def _unpack(packed: Bytes, near_s: float, rows: Table) -> None:
-    near, at, sender, kind = np.float64(near_s).view(np.int64), 0, np.int64(0), np.int64(0)
+    near, at, sender, kind = np.float64(near_s).view(np.int64), 0, 0, 0
     for place, row in enumerate(rows.view(REPORT_BITS)):
         flags, at = packed[at], at + 1
         if flags & _NEW_SENDER:
-            sender, at = _get(packed, at)
+            sender, at = get_varint(packed, at)
         if flags & _NEW_KIND:
-            kind, at = _get(packed, at)
+            kind, at = get_varint(packed, at)
         row["id"], row["sender"], row["kind"] = place, sender, kind
-        row["array"], at = _get(packed, at)
-        row["boot"], at = _get(packed, at)
-        row["seq"], at = _get(packed, at)
-        time, at = _get(packed, at)
+        row["array"], at = get_varint(packed, at)
+        row["boot"], at = get_varint(packed, at)
+        row["seq"], at = get_varint(packed, at)
+        time, at = get_varint(packed, at)
         row["array_time_s"] = time ^ near
         if flags & _HAS_AGE:
-            row["age_s"], at = _get(packed, at)
+            row["age_s"], at = get_varint(packed, at)
         for column in range(NUM_MEASUREMENTS):
             bits = np.int64(_absent(column))
             if flags & _flag_of(column):
@@ -122,11 +123,3 @@ def _put(number: np.int64, packed: Bytes, at: int) -> int:
         packed[at], rest, at = rest & 0x7F | 0x80, rest >> 7 & (1 << 57) - 1, at + 1
     packed[at] = rest
     return at + 1
-
-
-@inlined
-def _get(packed: Bytes, at: int) -> tuple[np.int64, int]:
-    number, shift = np.int64(0), 0
-    while packed[at] & 0x80:
-        number, shift, at = number | np.int64(packed[at] & 0x7F) << shift, shift + 7, at + 1
-    return number | np.int64(packed[at]) << shift, at + 1

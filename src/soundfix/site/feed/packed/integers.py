@@ -3,12 +3,16 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from soundfix.compiler.words import WORD_BYTES, lowest_bit, word_at
 from soundfix.locate.kernels.kernel import kernel
 from soundfix.model.arrays import Ints
+from soundfix.model.jit import inlined
 
 Bytes = NDArray[np.uint8]
 
 MOST_VARINT_BYTES = 10
+_TOP_BITS = 0x8080808080808080 - 2**64
+_WIDEST_IN_A_WORD = 57  # A value so wide fits, wherever in a byte it begins.
 
 
 @kernel
@@ -21,9 +25,22 @@ def put_varint(data: Bytes, at: int, value: int) -> int:
     return at + 1
 
 
-@kernel
+@inlined
+def _has_word(data: Bytes, at: int) -> bool:
+    return 0 <= at <= len(data) - WORD_BYTES
+
+
+@inlined
 def get_varint(data: Bytes, at: int) -> tuple[int, int]:
     """Return what `put_varint` wrote, and the next place."""
+    # Lengths are hard to predict, so the usual ones are read with no branch for each byte.
+    word = word_at(data, at) if _has_word(data, at) else -1
+    ends = ~word & _TOP_BITS
+    if ends:
+        word &= ends ^ ends - 1
+        word = word & 0x007F007F007F007F | word >> 1 & 0x3F803F803F803F80
+        word = word & 0x00003FFF00003FFF | word >> 2 & 0x0FFFC0000FFFC000
+        return word & 0x0FFFFFFF | word >> 4 & 0x00FFFFFFF0000000, at + (lowest_bit(ends) >> 3) + 1
     value = shift = 0
     while True:
         byte = int(data[at])
@@ -38,7 +55,7 @@ def put_signed(data: Bytes, at: int, value: int) -> int:
     return put_varint(data, at, value << 1 ^ value >> 63)
 
 
-@kernel
+@inlined
 def get_signed(data: Bytes, at: int) -> tuple[int, int]:
     """Return what `put_signed` wrote, and the next place."""
     value, at = get_varint(data, at)
@@ -69,6 +86,9 @@ def get_column(data: Bytes, at: int, values: Ints) -> int:
     """Fill `values` with what `put_column` wrote."""
     width, bit = int(data[at]), 8 * (at + 1)
     for row in range(len(values)):
+        if width <= _WIDEST_IN_A_WORD and _has_word(data, bit >> 3):
+            values[row], bit = word_at(data, bit >> 3) >> (bit & 7) & (1 << width) - 1, bit + width
+            continue
         done = value = 0
         while done < width:
             count = min(8 - (bit & 7), width - done)

@@ -37,6 +37,7 @@ LINE_END, MINUS, POINT, ZERO, LETTER_A, OPEN_LIST, CLOSE_LIST, COMMA = b"\n-.0a[
 REPORTS_FIELD = b',"reports":'
 _REPORTS_FIELD = np.frombuffer(REPORTS_FIELD, np.uint8)
 _MOST_LABEL_BYTES = len("[,,],") + 2 * len(str(-(2**63)))  # besides its array's name
+_IN_BODY = np.flatnonzero(np.isin(FORMS, (layout.NUMBER, layout.TIME, layout.TEXT, layout.LABELS)))
 _PUBLISHED_DECIMALS = 7  # These tell any two of this century's times apart that a float can.
 
 
@@ -66,7 +67,7 @@ def read_pieces(head: Record, bodies: Bytes, values: Ints) -> int:
     """Return a `PIECED` body's mask, and fill in each piece's number, or the place of its text or labels."""
     mask, at = get_varint(bodies, skip_ids(head, bodies)[1])
     mask ^= USUAL_MASK
-    for piece in range(NUM_PIECES):
+    for piece in _IN_BODY:
         form = FORMS[piece] if mask & MASKS[piece] else layout.NOTHING
         if form in (layout.NUMBER, layout.TIME):
             value, at = get_signed(bodies, at)
