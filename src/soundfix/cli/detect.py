@@ -15,9 +15,10 @@ import msgspec
 import soundfile
 
 from soundfix.cli.logs import log_to_stderr
-from soundfix.cli.remote import ca_option, trusting
+from soundfix.cli.options import LocalPath, ca_option, trusting
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.detect.audio_files import RAW_FORMATS, open_audio
+from soundfix.detect.clips import ClipFolder
 from soundfix.detect.detector import BLOCK_S, Classifier, Detector, DetectorOptions
 from soundfix.detect.directions import spans
 from soundfix.formats.microphones import parse_microphones
@@ -46,9 +47,17 @@ _USUAL = DetectorOptions(array="", boot=0, start_s=0.0)
     "--start", help="The time of the first sample. Default: now for a stream, or by the file's date."
 )
 @click.option("--boot", type=click.IntRange(0, 2**63 - 1), help="Default: the start in Unix seconds.")
-@click.option("--kind", default=_USUAL.kind, show_default=True, help="The label of every sound.")
+@click.option("--kind", help="The label of every sound. Default: gunshot, chainsaw or other, as it sounds.")
 @click.option("--lasting-kind", help="Another label for sounds that go on, such as chainsaw.")
 @click.option("--classifier", metavar="MODULE:FUNCTION", help="Your function from audio and rate to a label.")
+@click.option("--keep-clips", type=LocalPath(file_okay=False), help="Keep each sound's audio in this folder.")
+@click.option(
+    "--clips-mb",
+    type=click.IntRange(1),
+    default=1000,
+    show_default=True,
+    help="The most that those clips may take. The oldest make room.",
+)
 @click.option(
     "--threshold-db",
     type=click.FloatRange(6, 80),
@@ -92,8 +101,11 @@ def detect(
     rate: int | None,
     start: str | None,
     boot: int | None,
+    kind: str | None,
     lasting_kind: str | None,
     classifier: str | None,
+    keep_clips: Path | None,
+    clips_mb: int,
     urls: tuple[str, ...],
     token: str | None,
     ca: Path | None,
@@ -105,14 +117,17 @@ def detect(
     if urls and not token:
         raise click.UsageError("--to needs a device token, in --token or SOUNDFIX_TOKEN")
     microphones_m = _read_geometry(geometry)
-    options = replace(_USUAL, lasting_kind=lasting_kind or chosen["kind"], **chosen)
-    options = replace(options, classifier=_load_classifier(classifier) if classifier else None)
-    for kind in (options.kind, options.lasting_kind):
-        _check_names(options.array, kind)
-    with open_audio(audio, raw, rate, len(microphones_m), lambda text: click.echo(text, err=True)) as (
-        file,
-        length_s,
-    ):
+    for label in (kind, lasting_kind):
+        _check_names(chosen["array"], "other" if label is None else label)
+    own = _load_classifier(classifier) if classifier else None
+    options = replace(
+        _USUAL,
+        kind=own or kind or _USUAL.kind,
+        lasting_kind=own or lasting_kind or kind or _USUAL.lasting_kind,
+        keep_clip=ClipFolder(keep_clips, clips_mb * 10**6, _warn).keep if keep_clips else None,
+        **chosen,
+    )
+    with open_audio(audio, raw, rate, len(microphones_m), _warn) as (file, length_s):
         if start:
             start_s = parse_time(start)
         elif audio.is_file():
@@ -136,6 +151,10 @@ def detect(
                 click.echo(msgspec.json.Encoder().encode_lines(batch), nl=False)
 
 
+def _warn(text: str) -> None:
+    click.echo(text, err=True)
+
+
 def _read_geometry(path: Path) -> Floats:
     try:
         microphones_m = parse_microphones(path.read_bytes())
@@ -144,9 +163,7 @@ def _read_geometry(path: Path) -> Floats:
     if not len(microphones_m):
         raise InputError(f"{path} lists no microphone")
     if spans(microphones_m) < 2:
-        click.echo(
-            "Directions need three microphones that are not in a line, so there will be none.", err=True
-        )
+        _warn("Directions need three microphones that are not in a line, so there will be none.")
     return microphones_m
 
 
@@ -185,10 +202,7 @@ def _detect(file: soundfile.SoundFile, detector: Detector) -> Iterator[list[Repo
                 yield reports
                 for channel in sorted(detector.deaf_channels - named):
                     named.add(channel)
-                    click.echo(
-                        f"Channel {channel + 1} does not hear what the others do: check its microphone.",
-                        err=True,
-                    )
+                    _warn(f"Channel {channel + 1} does not hear what the others do: check its microphone.")
     except soundfile.LibsndfileError as error:
         raise InputError(f"the audio is damaged: {error.error_string}") from None
     yield detector.finish()
@@ -221,7 +235,7 @@ async def _send(
             reports = [report for item in items if isinstance(item, list) for report in item]
             try:
                 for rejection in await client.send(reports):
-                    click.echo(f"A report was refused: {plain(rejection.error)}", err=True)
+                    _warn(f"A report was refused: {plain(rejection.error)}")
             except Refused as error:
                 raise click.ClickException(plain(str(error))) from error
             if isinstance(items[-1], Exception):

@@ -63,8 +63,13 @@ class _Commands(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
             return None
-        with waiting(lambda: "Starting"):
-            module = importlib.import_module(f"soundfix.cli.{COMMANDS[cmd_name][0]}")
+        try:
+            with waiting(lambda: "Starting"):
+                module = importlib.import_module(f"soundfix.cli.{COMMANDS[cmd_name][0]}")
+        except ModuleNotFoundError as error:
+            raise click.ClickException(
+                f"`soundfix {cmd_name}` needs {error.name}: install soundfix with all of its dependencies"
+            ) from error
         command: click.Command = getattr(module, cmd_name.replace("-", "_"))
         return command
 

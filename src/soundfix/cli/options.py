@@ -1,10 +1,14 @@
 """Options that several commands share."""
 
 import re
+import ssl
 from pathlib import Path
 from typing import Any
 
 import click
+
+from soundfix.cluster.files.tls import client_context
+from soundfix.model.errors import InputError
 
 
 class LocalPath(click.Path):
@@ -28,3 +32,15 @@ plain_http = click.option(
     is_flag=True,
     help="Serve HTTP without TLS beyond this machine. Tokens then cross the network in clear.",
 )
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+ca_option = click.option(
+    "--ca", type=_FILE, envvar="SOUNDFIX_CA", show_envvar=True, help="Trust this PEM certificate for HTTPS."
+)
+
+
+def trusting(ca: Path | None) -> ssl.SSLContext | None:
+    """Return the context for --ca."""
+    try:
+        return client_context(ca) if ca else None
+    except ssl.SSLError as error:
+        raise InputError(f"--ca, {ca}, must be a PEM certificate: {error}") from None

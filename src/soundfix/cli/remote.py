@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -11,10 +10,9 @@ import click
 import msgspec
 from click.core import ParameterSource
 
-from soundfix.cli.options import LocalPath
+from soundfix.cli.options import LocalPath, ca_option, trusting
 from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
-from soundfix.cluster.files.tls import client_context
 from soundfix.formats.text import plain
 from soundfix.model.errors import InputError
 from soundfix.store.settings import Role
@@ -34,10 +32,6 @@ def _read_cluster_file(folder: Path) -> ClusterFile:
         raise InputError(f"{path}: {error}") from None
 
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-ca_option = click.option(
-    "--ca", type=_FILE, envvar="SOUNDFIX_CA", show_envvar=True, help="Trust this PEM certificate for HTTPS."
-)
 _OPTIONS = (
     click.option(
         "--dir",
@@ -63,14 +57,6 @@ _OPTIONS = (
     ),
     ca_option,
 )
-
-
-def trusting(ca: Path | None) -> ssl.SSLContext | None:
-    """Return the context for --ca."""
-    try:
-        return client_context(ca) if ca else None
-    except ssl.SSLError as error:
-        raise InputError(f"--ca, {ca}, must be a PEM certificate: {error}") from None
 
 
 def with_client(

@@ -10,8 +10,7 @@ import click
 import msgspec
 import uvloop
 
-from soundfix.cli.options import LocalPath
-from soundfix.cli.remote import ca_option, trusting
+from soundfix.cli.options import LocalPath, ca_option, trusting
 from soundfix.formats.plans import parse_plan
 from soundfix.simulator.districts import Districts
 from soundfix.simulator.folder import write_world

@@ -3,11 +3,12 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy import fft, signal
 
+from soundfix.detect.classifier import AFTER_ONSET_S, CLIP_S, saw_or_other, shot_or_other
 from soundfix.detect.directions import Beamformer, Bearing, spans
 from soundfix.detect.lasting import FRAMES_PER_SPAN, LastingFinder
 from soundfix.detect.onsets import Onset, OnsetFinder
@@ -23,7 +24,7 @@ MAX_CHANNELS = 32
 WIDTHS_M = (0.02, 3.0)
 """The least and the most between the two microphones that are farthest apart."""
 
-_KEPT_S = 1.2
+_KEPT_S = CLIP_S + 2 * BLOCK_S
 _FRAME_S = 0.032
 # A bang's direction is taken from this much of its start, before most echoes have come.
 _DIRECT_S = 0.006
@@ -41,7 +42,18 @@ _FIXTURE_EVERY_S = 60.0
 _SAME_DIRECTION = math.cos(math.radians(10))
 
 Classifier = Callable[[Floats, int], str | None]
-"""Takes a sound's audio, as (samples, channels), and the rate. It gives a label, or None to drop it."""
+"""Takes `CLIP_S` of audio, as (samples, channels), and the rate. It gives a label, or None for no report."""
+
+
+class _Sound(NamedTuple):
+    """One that has been found, and has yet to be labelled."""
+
+    kind: str | Classifier
+    clip_end: int
+    time_s: float
+    bearing: Bearing | None
+    power: float
+    duration_s: float
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -52,9 +64,11 @@ class DetectorOptions:
     boot: int
     start_s: float
     """The array's clock at the first sample."""
-    kind: str = "other"
-    lasting_kind: str = "other"
-    classifier: Classifier | None = None
+    kind: str | Classifier = shot_or_other
+    """The label of every bang, or what chooses each one's."""
+    lasting_kind: str | Classifier = saw_or_other
+    keep_clip: Callable[[Report, Floats, int], None] | None = None
+    """Takes each sound's report, the audio that a classifier gets, and the rate."""
     threshold_db: float = 12.0
     full_scale_db: float = 120.0
     temperature_c: float | None = None
@@ -73,6 +87,7 @@ class Detector:
         self._audio: Any = np.zeros((len(microphones_m), round(_KEPT_S * rate_hz)), np.float32)
         self._waiting = self._audio[:, :0]
         self._end = self._seq = 0
+        self._unlabelled: list[_Sound] = []
         self._heartbeat_due_s = 0.0 if options.heartbeat_s else math.inf
         self._lasting_due_s = 0.0
         self._lasting_since: tuple[float, Floats] | None = None
@@ -108,24 +123,26 @@ class Detector:
         block, self._waiting = self._waiting[:, :length], self._waiting[:, length:]
         self._audio, self._end = np.concatenate([self._audio[:, length:], block], axis=1), self._end + length
         now_s = self._end / self._rate_hz
-        reports = [self._bang(onset) for onset in self._onsets.find(self._audio, self._end, is_last)]
+        sounds = [*self._unlabelled, *map(self._bang, self._onsets.find(self._audio, self._end, is_last))]
         if self._beamformer and not is_last and self._lasting.add(self._audio):
-            reports.append(self._steady(now_s))
+            sounds += filter(None, [self._steady(now_s)])
+        self._unlabelled = [sound for sound in sounds if sound.clip_end > self._end and not is_last]
+        reports = [self._labelled(sound) for sound in sounds if sound.clip_end <= self._end or is_last]
         if now_s >= self._heartbeat_due_s:
             self._heartbeat_due_s += self._options.heartbeat_s
             reports.append(self._report(now_s, HEARTBEAT))
         return [report for report in reports if report]
 
-    def _bang(self, onset: Onset) -> Report | None:
-        start = self._audio.shape[1] - (self._end - onset.sample)
-        if not (kind := self._kind(self._options.kind, start - self._block)):
-            return None
+    def _bang(self, onset: Onset) -> _Sound:
+        start, kind = self._audio.shape[1] - (self._end - onset.sample), self._options.kind
+        is_clip_used = callable(kind) or self._options.keep_clip
+        clip_end = onset.sample + round(AFTER_ONSET_S * self._rate_hz) if is_clip_used else self._end
         time_s, bearing = onset.sample / self._rate_hz, None
         if self._beamformer:
             bearing = self._direct_bearing(self._beamformer, start)
             # The pick is of the first microphone that the sound reached, and a report is of their centre.
             time_s += float((self._leads_s @ bearing.doa).max())
-        return self._report(time_s, kind, bearing, onset.power, onset.duration_s)
+        return _Sound(kind, clip_end, time_s, bearing, onset.power, onset.duration_s)
 
     def _direct_bearing(self, beamformer: Beamformer, start: int) -> Bearing:
         """Each phase counts by how far the sound stands above the noise just before it, at that frequency."""
@@ -144,7 +161,7 @@ class Detector:
         num_phases = float(weights.mean(axis=0).sum()) * length / (_FRAME_S * self._rate_hz)
         return bearing._replace(agreement=bearing.agreement * num_phases / (num_phases + _FEW_PHASES))
 
-    def _steady(self, now_s: float) -> Report | None:
+    def _steady(self, now_s: float) -> _Sound | None:
         span_s = FRAMES_PER_SPAN * BLOCK_S
         if (steady := self._lasting.steady()) is None:
             self._lasting_since = None
@@ -157,12 +174,20 @@ class Detector:
         if now_s < self._lasting_due_s + wait_s:
             return None
         self._lasting_due_s = now_s + self._options.lasting_every_s - span_s / 2
-        kind = self._kind(self._options.lasting_kind, -round(2 * span_s * self._rate_hz))
-        return self._report(now_s - span_s, kind, steady.bearing, steady.power, duration_s) if kind else None
+        kind = self._options.lasting_kind
+        return _Sound(kind, self._end, now_s - span_s, steady.bearing, steady.power, duration_s)
 
-    def _kind(self, otherwise: str, start: int) -> str | None:
-        classifier = self._options.classifier
-        return classifier(self._audio[:, start:].T.copy(), self._rate_hz) if classifier else otherwise
+    def _labelled(self, sound: _Sound) -> Report | None:
+        """The clip has silence for whatever came before the audio's start, or after its end."""
+        length = round(CLIP_S * self._rate_hz)
+        heard = self._audio[:, sound.clip_end - self._end - length :][:, :length]
+        clip = np.pad(heard, ((0, 0), (0, length - heard.shape[1]))).T
+        if not (kind := sound.kind(clip.copy(), self._rate_hz) if callable(sound.kind) else sound.kind):
+            return None
+        report = self._report(sound.time_s, kind, sound.bearing, sound.power, sound.duration_s)
+        if self._options.keep_clip:
+            self._options.keep_clip(report, clip, self._rate_hz)
+        return report
 
     def _report(
         self,

@@ -5,7 +5,7 @@ import math
 import re
 
 from soundfix.model.errors import InputError
-from soundfix.model.tie import SWAPPED
+from soundfix.model.fix_error import SWAPPED
 
 _NUMBER = r"\d+(?:\.\d+)?"
 _ANGLE = re.compile(

@@ -14,7 +14,6 @@ import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
-from soundfix.formats.datums import refuse_other_datums
 from soundfix.formats.degrees import is_angle, last_digit_deg, parse_place
 from soundfix.formats.times import format_time, parse_time
 from soundfix.formats.waypoints import read_waypoints
@@ -303,6 +302,8 @@ def _check_digits(rows: list[dict[str, str]], fixes: list[Fix]) -> None:
 
 
 def _check_datum(text: str, kind: Columns, rows: list[dict[str, str]], fix: Fix) -> None:
+    from soundfix.formats.datums import refuse_other_datums  # An array reads CSV, and does not install PROJ.
+
     header = _find_header(lines := _first_lines(text), kind)
     others = {
         heading: {row.get(name, "") for row in rows}

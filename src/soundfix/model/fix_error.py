@@ -13,6 +13,8 @@ from numpy.typing import ArrayLike
 
 from soundfix.model.arrays import Floats
 
+SWAPPED = "latitude and longitude look swapped"
+
 SIGMAS_68 = 1.51
 """A 2-D Gaussian lies within this many sigmas 68% of the time, which is the radius that phones show."""
 USUAL_ACCURACY_M = 10.0

@@ -9,8 +9,8 @@ import numpy as np
 
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import JUDGED_TIE, NO_ROW
+from soundfix.model.fix_error import SWAPPED as SWAPPED
 
-SWAPPED = "latitude and longitude look swapped"
 MIRRORED = (
     "the ties are the map's mirror image: their minus signs were dropped, or latitude and longitude are "
     "swapped, or the setting for left-handed arrays is wrong, or most arrays hang upside down"

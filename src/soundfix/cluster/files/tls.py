@@ -10,8 +10,6 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from cryptography import x509
-
 from soundfix.model.errors import InputError
 
 _Content = TypeVar("_Content")
@@ -93,6 +91,8 @@ def lifetime_s(certificate: Path, is_bundle: bool) -> tuple[float, float]:
 
     Of a chain it is the first. Of a bundle of authorities, it is the one that ends last.
     """
+    from cryptography import x509  # An array uses this module, and does not install that.
+
     every = x509.load_pem_x509_certificates(certificate.read_bytes())
     first = max(every, key=lambda each: each.not_valid_after_utc) if is_bundle else every[0]
     return first.not_valid_before_utc.timestamp(), first.not_valid_after_utc.timestamp()
