@@ -6,3 +6,15 @@
 - **Cause.** A step kept the rough moment that its detector gave it, unless it had a backlog. Clocks that were withdrawn by mistake left gaps.
 - **Fix.** [Every step's stretch is solved again](../solving-a-stretch-again.md).
 - **Tests.** `tests/calibrate/test_dating.py`. That the step is found only after up to 80 s is still an expected failure in `test_checker.py`.
+
+## Two tests that each failed once
+
+They were `test_a_slight_step_ends_dated_to_three_seconds` and `test_arrays_keep_their_placements_if_the_checker_finds_the_step_first`. Their epochs are the same to the bit under other hash seeds and with memory filled with junk.
+More threads, or fewer vector instructions, change the last bits and none of the figures. But both depend on when the rounds fall, which any change in the calibrator's effort shifts. Each was run with 11 other phases of the rounds.
+
+| Test | Failures | Cause |
+|---|---|---|
+| The slight step | 1 of 33 | The checker stepped the 35 clocks that had not stepped, by 0.14 s. All clocks then agree, so no sound is misplaced, but site time is out by the step until its next check. |
+| The checker first | 9 of 11 | In one, the audits mended every clock before the checker found anything. In the one that was traced of the others, four withdrawn arrays had no new clock 40 s later. Their reports were unread, and not misdated. |
+
+Neither cause is mended. The second test switches off both searches that find such a step sooner.

@@ -53,3 +53,17 @@
 - **Outages of over half an hour.** The landmarks were only part of the cause. The backlog itself pushed its first reports out of those held, before most of its steps had been found.
   Room is now made for a backlog, and the kept sounds date a step that is older than the landmarks. In a world of 2,500 s with seed 79, 5.7% were misdated before, 1.9% with the room alone, and 0.07% with both.
   The expected failure remains. Its world ends while some backlogs still drain, with 26% misdated for 17% before. A minute later 11% are, since three arrays' steps are never recorded. That was not traced.
+- **The cause of that.** A step was found only once its array delivered live again, and four of those backlogs drained for longer than the world lasted. Until then every report after the step was misdated.
+  `backlog_steps.py` now sets the newest 100 reports of each draining backlog against the sounds of their time. In that world all 12 steps are found within 20 s of the outage's end, and under 0.5% are misdated after 50 s.
+  These are the misdated shares of the reports that had come, in percent, 60 s and 120 s after the outage, on seeds that were not used for tuning. After 300 s both versions have the same, within 0.02.
+
+  | Seed | Step | Reports a second | Before | After |
+  |---|---|---|---|---|
+  | 401 | 0.45 s | 30 | 33, 4.7 | 0.01, 0.01 |
+  | 402 | -0.8 s | 15 | 11, 25 | 1.1, 0.05 |
+  | 404 | -2.5 s | 10 | 11, 29 | 0.7, 0 |
+  | 409 | 0.25 s | 20 | 22, 0.02 | 0.03, 0.03 |
+  | 403, 405, 406, 407 | 3, 1, 0 and 8 s | 10 to 30 | 0 | 0 |
+  | 408, live reports first | -1 s | 5 | 1.3, 2.3 | 1.3, 2.3 |
+
+  A step of over 4 s is beyond that search, and still waits for its array's first live delivery.

@@ -3,13 +3,14 @@
 import functools
 
 import numpy as np
+import pytest
 
+from soundfix.calibrate.clocks.repair.backlog_steps import BacklogSteps
 from soundfix.calibrate.repair.repairer import Repairer
 from soundfix.calibrate.validate.checker import Checker
 from soundfix.simulator.scenario import Radio
 from tests.support.calibrate.driving import Drive, central, grove, true_xy
 from tests.support.calibrate.outages import Troubles
-from tests.support.open_bugs import open_bug
 
 busy_grove = functools.partial(grove, 1, num_arrays=36, events_per_array_s=4 / 36)
 
@@ -20,6 +21,11 @@ def western_outage(stepped_s, until_s, after_s=76.0):
     return Troubles(world).step(stepped_s, 0.45, west).cut_off(150, until_s, per_s=30, arrays=west), west
 
 
+def leave_steps_to_the_checker(monkeypatch):
+    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
+    monkeypatch.setattr(BacklogSteps, "find", lambda *_: None)
+
+
 def test_a_step_late_in_the_backlog_is_dated():
     troubles, _ = western_outage(620, 700)
     last = Drive(troubles.world, troubles.reports).until(776).last
@@ -27,7 +33,7 @@ def test_a_step_late_in_the_backlog_is_dated():
 
 
 def test_arrays_keep_their_placements_if_the_checker_finds_the_step_first(monkeypatch):
-    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
+    leave_steps_to_the_checker(monkeypatch)
     troubles, _ = western_outage(200, 484)
     drive = Drive(troubles.world, troubles.reports).until(560)
     assert any(found.regions["fault"].any() for _, found in drive.epochs)
@@ -46,7 +52,7 @@ def test_clocks_that_were_just_mended_are_not_withdrawn_for_what_the_old_ones_mi
             checker._working_map.step_clocks(mended[0], 0.45, 0.01)
         answer(checker, *rest)
 
-    monkeypatch.setattr(Repairer, "find_steps", lambda *_: False)
+    leave_steps_to_the_checker(monkeypatch)
     monkeypatch.setattr(Checker, "_answer_group", mend_and_answer)
     drive = Drive(troubles.world, troubles.reports).until(470)
     monkeypatch.setattr(Repairer, "_work_on_due", lambda *_: None)
@@ -92,8 +98,17 @@ def test_a_step_that_is_older_than_the_landmarks_is_dated_by_the_kept_sounds():
     assert troubles.share_right(Drive(world, troubles.reports).until(2500).last, 150, 2200, 0.2) > 0.99
 
 
-@open_bug("Some backlogs are still draining then, and three arrays' steps are never recorded")
 def test_a_step_early_in_an_outage_of_over_half_an_hour_is_dated():
     arrays = central(world := grove(79, duration_s=2350.0, num_arrays=36, events_per_array_s=4 / 36), 12)
     troubles = Troubles(world).step(250, 1.0, arrays).cut_off(150, 2200, per_s=30, arrays=arrays)
     assert troubles.share_right(Drive(world, troubles.reports).until(2350).last, 150, 2200, 0.2) > 0.99
+
+
+@pytest.mark.parametrize("step_s", [0.0, -0.7])
+def test_a_step_is_found_while_its_backlog_drains_and_none_is_made_up(step_s):
+    arrays = central(world := busy_grove(duration_s=560.0), 12)
+    troubles = Troubles(world).step(200, step_s, arrays).cut_off(150, 480, per_s=8, arrays=arrays)
+    last = Drive(world, troubles.reports).until(560).last
+    errors_s = troubles.errors_s(last, 150, 480, received_s=550)
+    assert np.mean(np.abs(errors_s) < 0.2) > 0.99
+    assert set(last.changes["array"]) == set(arrays[: 12 * bool(step_s)])

@@ -2,7 +2,7 @@
 
 | Job | By receipts | By sounds |
 |---|---|---|
-| Detect a step | `clock_steps`, `lone_sounds` | `twin_steps` from 0.2 s, and `resync` below that |
+| Detect a step | `clock_steps`, `lone_sounds` | `twin_steps` from 0.2 s, `resync` below, `backlog_steps` |
 | Date it | `dating` | `dating` |
 | Give a rough offset | `receipt_clocks`, `queues` | `pairing` |
 | Solve the offsets | | `offsets`, for `mass_reboot`, `clock_segments`, `resync` and `step_review` |

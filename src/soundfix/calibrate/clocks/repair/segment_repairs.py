@@ -4,6 +4,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
+from soundfix.calibrate.clocks.repair.backlog_steps import BacklogSteps
 from soundfix.calibrate.clocks.repair.clock_segments import PastRuns
 from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
 from soundfix.calibrate.clocks.repair.dating import StepDater
@@ -28,6 +29,7 @@ class SegmentRepairs:
         self.by_receipts = StepFinder(working_map, intake, evidence)
         self.by_twins = TwinSteps(working_map, intake, evidence)
         self._review = StepReview(working_map, intake, evidence)
+        self._backlogs = BacklogSteps(working_map, intake, evidence)
         self._dater = StepDater(working_map, intake, evidence)
         self._past_runs, self._lone_sounds = PastRuns(working_map, intake), LoneSounds(working_map, intake)
 
@@ -37,6 +39,7 @@ class SegmentRepairs:
         provide_receipt_clocks(self._working_map, self._intake, now_s)
         self._past_runs.seek(now_s, effort)
         self._record_overlaps()
+        self._backlogs.find(effort)
         self._dater.date(now_s, effort)
         self.by_receipts.take(self._lone_sounds.check(now_s, effort))
 
