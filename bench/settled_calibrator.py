@@ -171,8 +171,11 @@ class Judge:
             steps_s += size_s * (later & np.isin(self._reports["array"][rows], fault.arrays))
         return steps_s
 
-    def sounds(self, found: Calibration, at_s: float, near_m: Floats) -> tuple[Floats, Floats, int]:
-        """Return the next sounds' squared errors in sigmas and in metres, and how many four arrays heard."""
+    def sounds(self, found: Calibration, at_s: float, near_m: Floats) -> tuple[Floats, Floats, Floats, int]:
+        """Return the next sounds' squared errors in sigmas and in metres, and their semi-major axes.
+
+        Last is how many sounds four arrays heard.
+        """
         world, rows = self._world, self._rows(at_s - 3.0, JUDGED_FOR_S + 6.0)
         since_s = world.events["time_s"] - world.header.start - at_s
         wanted = (since_s > 0) & (since_s < JUDGED_FOR_S) & world.bangs & (world.num_direct() >= 4)
@@ -186,7 +189,8 @@ class Judge:
         true_m = (world.events["position_m"][event, :2] @ [1, 1j] - fit[1]) / fit[0]
         error_m = heard.sounds["position_m"][sound, :2] - np.column_stack([true_m.real, true_m.imag])
         sigmas = np.vecdot(error_m, np.matvec(np.linalg.inv(heard.sounds["covariance_m2"][sound]), error_m))
-        return sigmas, np.vecdot(error_m, error_m), int(wanted.sum())
+        majors_m = np.sqrt(5.99 * np.linalg.eigvalsh(heard.sounds["covariance_m2"][sound])[:, 1])
+        return sigmas, np.vecdot(error_m, error_m), majors_m, int(wanted.sum())
 
     def waits_s(self, epochs: Epochs, fault: Fault) -> tuple[float, float]:
         """Return how long it took until an epoch allowed for a fault, and until one had mended it."""
@@ -224,11 +228,11 @@ def report(judge: Judge, epochs: Epochs, faults: list[Fault], near_m: Floats, en
         end="",
     )
     print("; p95 by time:", *(clocks_ms[:, 1] * 1e3).round(1))
-    sigmas, errors_m2, counts = zip(
+    sigmas, errors_m2, majors_m, heard = zip(
         *(judge.sounds(found, at_s, near_m) for at_s, found in in_force), strict=True
     )
     print(
-        f"sounds: {sum(map(len, sigmas)) / sum(counts):.2%} located,"
+        f"sounds: {sum(map(len, sigmas)) / sum(heard):.2%} located,"
         f" {np.mean(np.concatenate(sigmas) > 5.99):.2%}"
         f" missed, median error {np.median(np.concatenate(errors_m2)) ** 0.5:.2f} m; arrays' median error"
         f" {np.nanmedian(judge.places(epochs[-1][1], end_s)[0]):.2f} m; {len(epochs[-1][1].changes)} changes"
@@ -236,6 +240,13 @@ def report(judge: Judge, epochs: Epochs, faults: list[Fault], near_m: Floats, en
     if faults:
         counts = [np.sum(found.arrays["state"] == State.CALIBRATED) for _, found in in_force]
         print("calibrated, every 20 s:", *counts)
+        print("missed, %:", *(f"{100 * np.mean(each > 5.99):.0f}" for each in sigmas))
+        print(
+            "located, %:",
+            *(f"{100 * len(each) / count:.0f}" for each, count in zip(sigmas, heard, strict=True)),
+        )
+        print("median error, m:", *(f"{np.median(each) ** 0.5:.1f}" for each in errors_m2))
+        print("median semi-major, m:", *(f"{np.median(each):.0f}" for each in majors_m))
     for kind in dict.fromkeys(fault.kind for fault in faults):
         waits_s = np.sort([judge.waits_s(epochs, fault) for fault in faults if fault.kind == kind], axis=0)
         print(

@@ -15,7 +15,7 @@ from soundfix.calibrate.tracking.plain_sounds import PlainSounds
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.support.calibrate.driving import Drive, calibrated, central
+from tests.support.calibrate.driving import Drive, calibrated, central, errors_m
 
 FAULT_S = 70.0
 
@@ -109,3 +109,36 @@ def test_a_district_that_is_bent_is_noticed_within_half_a_minute(is_smooth):
     arms_m = np.abs(true_xy(world)[arrays] - true_xy(world)[arrays[0]])
     moves_m = 150.0 * (1 - (arms_m / arms_m.max()) ** 2) if is_smooth else 80.0
     assert with_fault("shift", arrays, moves_m)[1] < 30
+
+
+def test_a_bend_too_gentle_for_any_area_to_show_is_covered_in_half_a_minute_and_then_mended():
+    world = make_world("fernmoor", 62, num_arrays=700, duration_s=240.0)
+    arrays, true = central(world, 300), true_calibration(world)
+    arms_m = np.abs(true_xy(world)[arrays] - true_xy(world)[arrays[0]])
+    fault = Fault("bend", 40.0, arrays, 35.0 * np.cos(np.pi / 2 * arms_m / arms_m.max()) ** 2 + 0j)
+    spoil(reports := world.reports.copy(), world, fault)
+    epochs, judge = (
+        [(0.0, true), *Drive(world, reports, true).until(220).epochs],
+        Judge(world, reports, [fault]),
+    )
+    noticed_s, mended_s = judge.waits_s(epochs, fault)
+    assert noticed_s < 30 and mended_s < 180
+    for at_s in (41, 70, 130, 220):
+        found = [each for since_s, each in epochs if since_s <= at_s][-1]
+        sigmas, _, majors_m, count = judge.sounds(found, at_s, true_xy(world)[arrays])
+        assert (np.mean(sigmas > 5.99) < 0.05) == (at_s > 41)
+        assert len(sigmas) > 0.98 * count and np.median(majors_m) < 100
+
+
+def test_a_solve_after_a_restart_keeps_the_busy_ground_on_both_sides_of_a_quiet_band_together():
+    world, true = site()
+    across_m = world.events["position_m"][:, 0] - true_xy(world).real.mean()
+    is_hushed = (np.abs(across_m) < 800) & (np.arange(len(across_m)) % 8 > 0)
+    placements = true.placements.copy()
+    placements["num_observations"] = 9
+    reports = world.reports[~np.append(is_hushed, False)[world.origins["event"]]]
+    drive = Drive(world, reports, replace(true, placements=placements)).until(200)
+    drive.calibrator._solve_scheduler.refine_soon(0, 1)
+    drive.until(220)
+    assert 0.2 < drive.calibrator._working_map.placements["inherited"].mean() < 0.5
+    assert 0.1 < np.median(np.abs(errors_m(world, drive.last, scaled=True))) < 1.4

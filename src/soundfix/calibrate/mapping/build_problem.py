@@ -56,6 +56,8 @@ class Job:
     reports: Table
     air_regions: Ints
     """By row of air. A region's rows are in order of time."""
+    is_thin: Mask
+    """By pose: whether it keeps its inherited place. It is solved too, since it may join two busy tracts."""
 
 
 def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) -> Job | None:
@@ -66,14 +68,15 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
     inherited, own = working_map.placements["inherited"], working_map.frame_of_placements() == frame
     behind = working_map.placements["num_observations"]
     working_map.disinherit(counts >= np.maximum(behind, np.minimum(_OUTGROWN * behind, _AMPLE_OBSERVATIONS)))
+    is_thin = np.zeros(len(own), bool)
     if inherited[own].mean() <= _ANCHORING_SHARE:
-        own &= ~have_thin_evidence(row, working_map, evidence)
-        working_map.disinherit(own)
+        is_thin = have_thin_evidence(row, working_map, evidence)
+        working_map.disinherit(own & ~is_thin)
     used = own & (counts >= np.where(working_map.placements["shown"], SHOWN_OBSERVATIONS, _MIN_OBSERVATIONS))
     pose = renumbering(used)[row]
     sound = evidence.reports["sound"]
     heard = np.bincount(sound[pose != NO_ROW], minlength=len(evidence.sounds)) >= MIN_SUPPORT
-    if heard.sum() < _MIN_SOUNDS:
+    if heard.sum() < _MIN_SOUNDS or is_thin[used].all():
         return None
     rows = np.flatnonzero((pose != NO_ROW) & heard[sound])
     placements, kept, reports = working_map.placements[used], evidence.sounds[heard], evidence.reports[rows]
@@ -88,7 +91,7 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
     fresh = working_map.clock_states()[placements["array"]] == ClockState.FRESH
     noise = working_map.calibration.noise
     sounds["onset_sigma_s"] = noise.onset_sigma_s[kept["kind"]]
-    poses = _poses(placements)
+    poses = _poses(placements, is_thin[used])
     poses["temperature_c"] = mean_readings(reports["temperature_c"], pose, len(poses))
     problem = Problem(
         poses,
@@ -101,7 +104,7 @@ def pose_frame(frame: int, working_map: WorkingMap, evidence: SoundReservoir) ->
         lateness=working_map.frame_states[frame].lateness,
         crest_share=working_map.frame_states[frame].crest_share,
     )
-    return Job(frame, problem, np.flatnonzero(used), kept, reports, air_regions)
+    return Job(frame, problem, np.flatnonzero(used), kept, reports, air_regions, is_thin[used])
 
 
 def _are_astride(frame: int, row: Ints, working_map: WorkingMap, evidence: SoundReservoir) -> Mask:
@@ -148,16 +151,16 @@ def _observations(
     return observations
 
 
-def _poses(placements: Table) -> Table:
+def _poses(placements: Table, is_thin: Mask) -> Table:
     poses = blank(POSE, len(placements))
     for name in ("position_m", "frame_from_array", "sensing"):
         poses[name] = placements[name]
     poses["region"] = np.unique(placements["region"], return_inverse=True)[1]
     # A frame that has just been taken in may lie far from its place, and would lend the whole a false size.
-    poses["gauge_weight"] = placements["shown"] & ~placements["withheld"]
+    poses["gauge_weight"] = placements["shown"] & ~placements["withheld"] & ~is_thin
     poses["spot"] = _spots(placements)
     for name in SIGMAS:
-        poses[name] = np.where(placements["inherited"], placements[name], np.inf)
+        poses[name] = np.where(placements["inherited"] & ~is_thin, placements[name], np.inf)
     if (tied := placements["tie_sigma_m"] > 0).any():
         lat, lon = placements["tie_lat_lon"][tied].T
         poses["tie_m"][tied] = np.column_stack(projection((lat[0], lon[0]))(lon, lat))

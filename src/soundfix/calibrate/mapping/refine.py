@@ -127,7 +127,8 @@ class Refiner:
             return None
         clock_share = np.median(job.reports["clock_sigma_s"] / job.problem.observations["time_sigma_s"])
         old = working_map.placements[job.placements]
-        is_tested = assessed and old["inherited"].any() and len(job.reports) >= _WELL_OBSERVED * len(old)
+        is_held = (old["inherited"] & ~job.is_thin).any()
+        is_tested = assessed and is_held and len(job.reports) >= _WELL_OBSERVED * len(old)
         is_slow = bool(clock_share > _SLOW_CLOCK_SHARE)
         order = _Order(job.problem, rough, assessed, is_slow, old if is_tested else None)
         if len(job.reports) > self._most_inline and working_map.frame_states[frame].published is not None:
@@ -175,10 +176,11 @@ class Refiner:
         fitted, placements = answer.fitted, self._working_map.placements
         # A placement that was fitted again meanwhile has a clock to match, and stays out of this answer.
         kept = (placements["position_m"][job.placements] == job.problem.poses["position_m"]).all(axis=1)
+        kept &= (firm := ~job.is_thin)
         pose = np.full(len(placements), NO_ROW)
         pose[job.placements[kept]] = np.flatnonzero(kept)
-        before_m = job.problem.poses["position_m"]
-        warp = Warp(before_m, fitted.poses["position_m"] - before_m, fitted.clocks["offset_s"])
+        before_m = job.problem.poses["position_m"][firm]
+        warp = Warp(before_m, fitted.poses["position_m"][firm] - before_m, fitted.clocks["offset_s"][firm])
         self._evidence.warp(job.frame, warp)
         self._adopt_clocks(self._adopt_poses(job.frame, fitted, pose, warp))
         self._adopt_sounds(job, fitted)
@@ -264,9 +266,9 @@ class Refiner:
         # A large map's linked arrays are first shown on no better terms, and a further pass is dear.
         if is_large(working_map) and not placements["shown"].any():
             misheard &= _moved_m(job.problem, fitted) > _MISHEARD_M
-        if own.all():
+        if (own | job.is_thin).all():
             for name in _SHARED:
-                placements[name] = getattr(found, name)
+                placements[name][own] = getattr(found, name)[own]
         else:
             # The solve sees bending only against the inherited placements, which have their own.
             nearest = KDTree(placements["position_m"][~own]).query(placements["position_m"][own])[1]
@@ -319,7 +321,7 @@ class Refiner:
         if found is None:
             return
         sigma = float(np.hypot(found.sigma, geometry_sigma))
-        inherited = working_map.placements["inherited"][job.placements].any()
+        inherited = (working_map.placements["inherited"][job.placements] & ~job.is_thin).any()
         # Unless it is inherited, the frame's size is this solve's, and no earlier sigma holds for it.
         if inherited:
             vaguer = sigma > _SURER_SCALE * frame_state.scale_sigma

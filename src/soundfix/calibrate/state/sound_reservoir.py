@@ -147,6 +147,11 @@ class SoundReservoir:
         self.landmarks = self.landmarks.compress(kept(self.landmarks))
         self._keep(kept(self.sounds)[self.reports["sound"]])
 
+    def forget_kept(self, frame: int) -> None:
+        """Forget the sounds that a frame's next solve would rest on, but not its landmarks."""
+        self._gather()
+        self._keep((self.sounds["frame"] != frame)[self.reports["sound"]])
+
     def forget_landmarks(self, frame: int, within: Callable[[Table], Mask]) -> None:
         """Forget a frame's landmarks in an area where they may be wrong."""
         self.landmarks = self.landmarks.compress((self.landmarks["frame"] != frame) | ~within(self.landmarks))

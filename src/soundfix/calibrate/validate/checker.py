@@ -32,6 +32,7 @@ from soundfix.calibrate.mapping.solve_scheduler import SolveScheduler
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.state.intake import Intake
+from soundfix.calibrate.state.sampling import is_large
 from soundfix.calibrate.state.sound_reservoir import SoundReservoir
 from soundfix.calibrate.state.working_map import ClockState, WorkingMap
 from soundfix.calibrate.tracking.plain_sounds import Tried
@@ -82,6 +83,7 @@ _UNREPAIRED_REPORTS = 40  # the repairer has tried an array's old place and the 
 _GRACE_REPORTS = 20  # So many must follow the finding, since a backlog brings the rest before any try.
 _MOST_FAILURES = 3
 _UNBENDING_REPORTS = 45  # So many an array allow a solve without the priors from before a restart.
+_LARGE_UNBENDING_REPORTS = 120  # A large map's quiet ground needs longer.
 # A frame is idle while under this share of its reports are explained. It gets a second opinion at so many
 # reports an array, and each time that they have doubled, or have filled the linker's window anew.
 _IDLE_SHARE = 0.1
@@ -262,7 +264,14 @@ class Checker:
         # A bend makes residuals lean as a slight turn would, and a refit would carry it past the solve.
         self._working_map.excuse_symptoms(self._bent_m > 0)
         for frame in np.setdiff1d(frames[self._bent_m > 0], frames[np.flatnonzero(before_m)]).tolist():
-            if frame not in self._solve_scheduler.hastened_frames():
+            if frame in self._solve_scheduler.hastened_frames():
+                continue
+            if is_large(self._working_map):
+                # Its priors and its kept sounds would hold the bend, so it is solved from new ones.
+                self._evidence.forget_kept(frame)
+                self._working_map.disinherit(self._working_map.frame_of_placements() == frame)
+                self._solve_scheduler.refine_soon(frame, _LARGE_UNBENDING_REPORTS)
+            else:
                 self._solve_scheduler.refine_soon(frame, _UNBENDING_REPORTS)
 
     def _answer_slump(self, slump: Slump, effort: Effort) -> None:
