@@ -131,3 +131,10 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Alerts are not reaching {{ $labels.name }}. The leader's log says why."
+
+      - alert: SoundfixBatteriesLow
+        expr: max(soundfix_low_batteries) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} arrays are low on battery. `soundfix arrays --to-visit` lists them."

@@ -19,7 +19,7 @@ from bench.audio.figures import NOISE, SHOT_AT_1_M
 
 START_S = 1_800_000_000.0
 _SPACING_M, _HEARD_M, _FIX_SIGMA_M = 250.0, 800.0, 3.0
-_EARTH = pyproj.Proj(proj="aeqd", lat_0=54.3, lon_0=-2.5)
+EARTH = pyproj.Proj(proj="aeqd", lat_0=54.3, lon_0=-2.5)
 
 
 def soundfix(*arguments):
@@ -55,7 +55,7 @@ def run(folder, seed, side=4, seconds=150.0, rate_hz=16_000):
     (folder / "reports.jsonl").write_text("".join(sorted(reports, key=lambda line: json.loads(line)["time"])))
     ties = ["array,lat,lon,accuracy_m"]
     for number in (0, side - 1, len(grid) - side, len(grid) - 1):
-        lon, lat = _EARTH(*places_m[number, :2] + rng.normal(0, _FIX_SIGMA_M, 2), inverse=True)
+        lon, lat = EARTH(*places_m[number, :2] + rng.normal(0, _FIX_SIGMA_M, 2), inverse=True)
         ties.append(f"a{number},{lat:.7f},{lon:.7f},{1.51 * _FIX_SIGMA_M}")
     (folder / "ties.csv").write_text("\n".join(ties))
     soundfix("replay", folder / "reports.jsonl", "--ties", folder / "ties.csv", "--out", folder / "result")
@@ -67,7 +67,7 @@ def _score(path, times_s, shots_m):
     newest = {line["event"]: line for line in map(json.loads, path.read_text().splitlines())}
     rows = []
     for line in (line for line in newest.values() if "lat" in line):
-        errors_m = shots_m[:, :2] - _EARTH(line["lon"], line["lat"])
+        errors_m = shots_m[:, :2] - EARTH(line["lon"], line["lat"])
         # With no times of receipt the site's clock is the arrays' median, which is a little out.
         shot = np.argmin(np.hypot(*errors_m.T) + 1e6 * (abs(times_s + START_S - line["time"]) > 2.5))
         ellipse = line["ellipse"]

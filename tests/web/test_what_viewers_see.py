@@ -54,7 +54,7 @@ def test_no_call_that_a_viewer_may_make_names_an_array(node):
     paths = [
         call.path.format(id=line.incident if "incidents" in call.path else line.event)
         for call in CALLS
-        if f"GET {call.path}" in VIEWER - {"GET /v1/feed"}
+        if f"GET {call.path}" in VIEWER - {"GET /v1/feed", "GET /v1/tiles/{id}"}
     ]
     paths += [
         f"/v1/{what}?format={to}" for what in ("events", "incidents") for to in ("csv", "gpx", "geojson")

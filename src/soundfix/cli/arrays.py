@@ -17,6 +17,9 @@ from soundfix.model.errors import InputError
 @click.command()
 @click.argument("name", required=False)
 @click.option("--state", help="Only these, separated by commas, such as silent,suspect.")
+@click.option(
+    "--to-visit", is_flag=True, help="Only those that are silent, suspect, moved or low on battery."
+)
 @click.option("--gateway", help="Only the arrays of this gateway.")
 @click.option(
     "--limit", type=click.IntRange(1, 1000), default=100, show_default=True, help="Arrays on a page."
@@ -29,6 +32,7 @@ async def arrays(
     client: Client,
     name: str | None,
     state: str | None,
+    to_visit: bool,
     gateway: str | None,
     limit: int,
     after: str | None,
@@ -40,6 +44,7 @@ async def arrays(
     `soundfix export arrays` saves them as CSV, GeoJSON or GPX.
     """
     query = {"search": name, "state": state, "gateway": gateway, "limit": str(limit), "page": after}
+    query["to_visit"] = "true" if to_visit else None
     with waiting():
         found = await client.call("GET", "/v1/arrays", query | area)
     lines = found["arrays"]

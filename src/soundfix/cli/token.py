@@ -1,5 +1,6 @@
 """`soundfix token`: issue, limit, list and revoke tokens."""
 
+import time
 from collections.abc import Callable
 from typing import Any
 from urllib.parse import quote
@@ -21,6 +22,9 @@ def token() -> None:
 
 def _limit_options(command: Callable[..., None]) -> Callable[..., None]:
     command = click.option(
+        "--expires", metavar="WHEN", help="A time, a span from now such as 90d or 12h, or never."
+    )(command)
+    command = click.option(
         "--max-unplaced",
         type=click.IntRange(0),
         help=f"How many of its arrays may have no place yet. For a new token, {MAX_UNPLACED:,}.",
@@ -34,10 +38,14 @@ def _limit_options(command: Callable[..., None]) -> Callable[..., None]:
     )(command)
 
 
-def _limits(arrays: tuple[str, ...], any_array: bool, max_unplaced: int | None) -> dict[str, Any]:
+def _limits(
+    arrays: tuple[str, ...], any_array: bool, max_unplaced: int | None, expires: str | None
+) -> dict[str, Any]:
     if any_array and arrays:
         raise click.UsageError("give --array or --any-array, not both")
     limits: dict[str, Any] = {} if max_unplaced is None else {"max_unplaced": max_unplaced}
+    if expires is not None:
+        limits["expires"] = None if expires == "never" else expires
     return limits | ({"arrays": arrays or None} if arrays or any_array else {})
 
 
@@ -63,7 +71,8 @@ async def issue(client: Client, role: str, label: str, sections: tuple[str, ...]
         )
     body = msgspec.json.encode({"role": role, "label": label, "sections": sections or None, **wish})
     issued = await client.call("POST", "/v1/tokens", body=body)
-    click.echo(f"Issued the {role} token with the id {issued['id']}:", err=True)
+    until = f", until {format_time(issued['expires'])}" if issued.get("expires") else ""
+    click.echo(f"Issued the {role} token with the id {issued['id']}{until}:", err=True)
     click.echo(issued["token"])
 
 
@@ -72,9 +81,9 @@ async def issue(client: Client, role: str, label: str, sections: tuple[str, ...]
 @_limit_options
 @with_client("admin")
 async def limit(client: Client, name: str, **limits: Any) -> None:
-    """Change what a device token may report. The arrays that you give replace those that it had."""
+    """Change when a token expires, or what a device's may report. New arrays replace the old."""
     if not (wish := _limits(**limits)):
-        raise click.UsageError("give --array, --any-array or --max-unplaced")
+        raise click.UsageError("give --array, --any-array, --max-unplaced or --expires")
     path = f"/v1/tokens/{quote(id_of(name), safe='')}"
     _print([await client.call("PATCH", path, body=msgspec.json.encode(wish))])
 
@@ -82,7 +91,7 @@ async def limit(client: Client, name: str, **limits: Any) -> None:
 @token.command("list")
 @with_client("admin")
 async def list_tokens(client: Client) -> None:
-    """List the tokens in force, without their secrets."""
+    """List the tokens that have not been revoked, without their secrets."""
     _print((await client.call("GET", "/v1/tokens"))["tokens"])
 
 
@@ -92,8 +101,10 @@ def _print(tokens: list[dict[str, Any]]) -> None:
         limits = [len(each["arrays"] or ()) or "any", f"{each['unplaced']}/{each['max_unplaced']}"]
         shown = ["-", "-"] if each["role"] == "viewer" else limits
         label = each["label"] + (f" (only {', '.join(each['sections'])})" if each["sections"] else "")
-        rows.append([each["id"], each["role"], format_time(each["issued"]), *shown, label])
-    print_table(["ID", "ROLE", "ISSUED", "ARRAYS", "UNPLACED", "LABEL"], rows)
+        end_s = each.get("expires")
+        expiry = f"{'EXPIRED ' * (end_s <= time.time())}{format_time(end_s)}" if end_s else "never"
+        rows.append([each["id"], each["role"], format_time(each["issued"]), *shown, expiry, label])
+    print_table(["ID", "ROLE", "ISSUED", "ARRAYS", "UNPLACED", "EXPIRES", "LABEL"], rows)
 
 
 @token.command()

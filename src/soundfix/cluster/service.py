@@ -29,6 +29,7 @@ from soundfix.cluster.roles.worker import shorten_pauses
 from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.archiver import Archiver
+from soundfix.cluster.serving.batteries import Batteries
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.day_sums import DaySums
@@ -143,6 +144,8 @@ class Service(SendersDesk, HistoryDesk):
         self._leader_work += self._balancing
         presence.usage, self._usages = usages.if_due, usages
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]
+        self.batteries = Batteries(self, lambda: self.heard, presence.now_s)
+        self._leader_tasks.append(self.batteries.keep_recording)
         add_gauges(surroundings, self._core, options.relay)
 
     async def run(self) -> None:

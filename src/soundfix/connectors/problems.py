@@ -16,9 +16,11 @@ from soundfix.connectors.mqtt_breaks import Cause, needless_qos_0, recent_losses
 from soundfix.connectors.node_checks import findings_of
 from soundfix.districts.overview import Overview
 from soundfix.formats.times import format_time
+from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, State
 from soundfix.model.tables import rows_of
 from soundfix.store.queries import Box
+from soundfix.store.settings import Token
 
 FAILING_PREFIX = "failing/"
 """With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""
@@ -32,6 +34,7 @@ _UNLIMITED_TOKEN = (
 )
 _DAY_S = 86_400.0
 _UNLIMITED_S = _DAY_S  # A limit needs the arrays' names, so a new site has this long to learn them.
+_EXPIRY_NOTICE_S = 14 * _DAY_S  # A token that lives for less than four times this gets a quarter of its life.
 _MOVED_S = _DAY_S  # A move is a problem for this long, since somebody should go and see why.
 _DEVICE_FAULT_S = 3600.0  # A device's fault is a problem for this long after it last showed.
 _MOST_SECTIONS_NAMED = 4
@@ -50,6 +53,7 @@ _KINDS: dict[str, tuple[Topic, float, str]] = {
     "crowded": ("regions", 1800.0, "Faint sounds may be missed among so many{where}: {count} crowded"),
     "silent": ("arrays", 900.0, "{count} silent{where}"),
     "moved": ("arrays", 60.0, "{count} found moved or turned in the last day{where}"),
+    "batteries": ("arrays", 900.0, "{count} low on battery{where}: `soundfix arrays --to-visit` lists them"),
     "devices": ("devices", 60.0, "{count} losing reports: `soundfix device-faults` says why"),
 }
 _KEYS_BY_REASON = {
@@ -104,8 +108,10 @@ class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
 async def find_signs(service: Service, backup_days: float) -> list[Sign]:
     """Return the signs of every problem. Raises `Unavailable`."""
     overview = await service.epochs.overview()
-    signs = [*_of_regions(service), *_of_arrays(service, overview), *_of_nodes(service, backup_days)]
-    if service.now_s() > await _unlimited_from_s(service):
+    low, tokens = await service.batteries.low(service.census.absent()), await service.tokens()
+    signs = [*_of_regions(service), *_of_arrays(service, overview, low), *_of_nodes(service, backup_days)]
+    signs += _of_expiries(tokens, service.now_s())
+    if service.now_s() > _unlimited_from_s(tokens):
         signs.append(Sign("token", _UNLIMITED_TOKEN))
     since_s = service.now_s() - _DEVICE_FAULT_S
     return signs + [
@@ -133,14 +139,27 @@ def as_problems(signs: Sequence[Sign], locale: Locale) -> list[Problem]:
 
 async def find_advice(service: Service) -> list[str]:
     """Return what will become a problem unless somebody acts. Raises `Unavailable`."""
-    return [_UNLIMITED_TOKEN] * (service.now_s() <= await _unlimited_from_s(service) < math.inf)
+    return [_UNLIMITED_TOKEN] * (service.now_s() <= _unlimited_from_s(await service.tokens()) < math.inf)
 
 
-async def _unlimited_from_s(service: Service) -> float:
+def _unlimited_from_s(tokens: Sequence[Token]) -> float:
     """Return from when a token is a problem that may report for any array, though no admin chose that."""
-    tokens = await service.tokens()
     found = [each for each in tokens if each.label == "first device token" and each.arrays is None]
     return min((each.issued + _UNLIMITED_S for each in found if not each.limited_s), default=math.inf)
+
+
+def _of_expiries(tokens: Sequence[Token], now_s: float) -> Iterator[Sign]:
+    """A person's token may be meant to lapse. A device's is a problem until it is renewed or revoked."""
+    for token in tokens:
+        if token.expires is None or (token.has_expired(now_s) and token.role != "device"):
+            continue
+        if token.expires - now_s < min(_EXPIRY_NOTICE_S, (token.expires - token.issued) / 4):
+            verb, key = ("expired", "expired") if token.has_expired(now_s) else ("expires", "expiring")
+            yield Sign(
+                f"{key}/{token.id}",
+                f"The {token.role} token {token.id} {verb} at {format_time(token.expires)}: renew it with "
+                "`soundfix token limit`, or revoke it",
+            )
 
 
 def _of_regions(service: Service) -> Iterator[Sign]:
@@ -152,13 +171,14 @@ def _of_regions(service: Service) -> Iterator[Sign]:
             yield Sign(key, _CAUSES.get(cause, cause), 1, region.bbox)
 
 
-def _of_arrays(service: Service, overview: Overview) -> Iterator[Sign]:
+def _of_arrays(service: Service, overview: Overview, low_batteries: Ints) -> Iterator[Sign]:
     rows = overview.padded(len(present := ~service.census.absent()))
     silent = (rows["state"] == State.SILENT) | np.isin(
         np.arange(len(rows)), service.last_heard()[1].unreachable
     )
     boxes = {region.region: region.bbox for region in service.regions}
-    for key, chosen in (("silent", silent), ("moved", rows["moved_s"] > service.now_s() - _MOVED_S)):
+    moved, low = rows["moved_s"] > service.now_s() - _MOVED_S, np.isin(np.arange(len(rows)), low_batteries)
+    for key, chosen in (("silent", silent), ("moved", moved), ("batteries", low)):
         own = rows_of(rows, np.flatnonzero(chosen & present))
         # Those with no place are counted under a number that no region has.
         numbers, sizes = np.unique(

@@ -90,6 +90,8 @@ ARRAY_COLUMNS = (
     "gateway",
     "battery_percent",
     "battery_v",
+    "battery_days",
+    "battery_low",
 )
 _TIMES = ("time", "last_heard", "state_since", "first_time", "last_time", *_BOUNDS)
 
@@ -248,7 +250,8 @@ def describe_plausibility(row: Row) -> str:
 
 def describe_battery(row: Row) -> str:
     """Return an array's battery in words, which are empty if it is not known."""
-    return _describe(row, {"battery_percent": "{:.0f}%", "battery_v": "{:.2f} V"})
+    forms = {"battery_percent": "{:.0f}%", "battery_v": "{:.2f} V", "battery_days": "{:.0f} days left"}
+    return _describe(row, {"battery_low": "low", **forms})
 
 
 def _describe(row: Row, forms: Mapping[str, str]) -> str:

@@ -38,6 +38,19 @@ def parse_end(text: str) -> float:
     return parse_time(text)
 
 
+def parse_future(text: str, now_s: float) -> float:
+    """Return a time that is yet to come. It may be given from now, in days or hours, such as "90d"."""
+    if span := re.fullmatch(r"(\d+(?:\.\d+)?) ?([dh])", text.strip()):
+        time_s = round(now_s + float(span[1]) * 3600 * (24 if span[2] == "d" else 1), 3)
+    else:
+        time_s = parse_time(text)
+    if time_s > MAX_TIME_S:
+        raise InputError(f"{text[:40]!r} is too far off")
+    if time_s <= now_s:
+        raise InputError(f"{format_time(time_s)} has passed. Give a later time, or a span such as 90d or 12h")
+    return time_s
+
+
 def day_start_s(text: str, zone: tzinfo) -> float | None:
     """Return when a bare date such as 2027-01-05 begins in a zone, or None if the text has another form."""
     if not re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", text):

@@ -50,9 +50,14 @@ class Token(msgspec.Struct, frozen=True):
     """When its limits were last set, which orders them between histories. 0 if that is not known."""
     sections: tuple[str, ...] | None = None
     """The only sections whose sounds a viewer is shown. None for the whole site."""
+    expires: float | None = None
+    """From then on it is refused, but it is kept, so that an admin can renew it."""
+
+    def has_expired(self, now_s: float) -> bool:
+        return self.expires is not None and now_s >= self.expires
 
     def limited(self, now_s: float, **limits: object) -> "Token":
-        """Return it with other `arrays` or `max_unplaced`."""
+        """Return it with other `arrays`, `max_unplaced` or `expires`."""
         return msgspec.structs.replace(self, limited_s=now_s, **limits)
 
     @property

@@ -16,6 +16,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.assembly import Radios, add_couriers
 from soundfix.connectors.locale import Locale
 from soundfix.connectors.node_checks import NodeChecks
+from soundfix.formats.tiles import TileFile
 from soundfix.web import (
     admin,
     arrays,
@@ -92,6 +93,7 @@ def create_app(
     node_urls: Sequence[str] = (),
     site: SiteSettings | None = None,
     checks: NodeChecks | None = None,
+    tiles_path: Path | None = None,
 ) -> web.Application:
     """Return the application. The basemap is a GeoJSON file to draw under the map."""
     app = bare_app(receivers)
@@ -100,6 +102,7 @@ def create_app(
     app[admin.SHELF] = admin.Shelf()
     app[condition.PAST] = deque()
     app[basemap.BASEMAP] = basemap.read_basemap(basemap_path)
+    app[basemap.TILES] = TileFile(tiles_path) if tiles_path else None
     service.registry.register(receivers.registry)
     needs.log_needs(service)
     site = site or SiteSettings()

@@ -33,8 +33,8 @@ _STATES = tuple(state.name.lower() for state in State)
 _QUERY = {
     "search": "Only names that contain this, in any case.",
     "state": f"Only these, separated by commas: {', '.join(_STATES)}.",
-    "to_visit": "`true` for only those that are suspect, may have moved, or have a tie and have never "
-    "reported, and those that are silent here or in `/v1/condition`.",
+    "to_visit": "`true` for only those that are suspect, may have moved, have a low battery, or have a "
+    "tie and have never reported, and those that are silent here or in `/v1/condition`.",
     "gateway": "Only the arrays of this gateway.",
     **params.AREA,
     "limit": params.PAGING["limit"],
@@ -86,14 +86,15 @@ async def _to_visit(service: Service, arrays: LiveArrays, names: list[str]) -> l
     async for lines in _in_pieces(service, arrays, unsettled, live_lines):
         chosen.update(line.array for line in lines if line.reason == "unheard" or may_have_moved(line))
     silent = silent_arrays(service, arrays.overview)
-    chosen.update(itertools.compress(arrays.now.roster.arrays.names, silent.tolist()))
+    for marked in (silent, arrays.now.heard["battery_low"]):
+        chosen.update(itertools.compress(arrays.now.roster.arrays.names, marked.tolist()))
     return [name for name in names if name in chosen]
 
 
 async def live_arrays(service: Service) -> LiveArrays:
     """Return the arrays as they are now, in a form that another thread may read."""
     overview, ties = await service.epochs.overview(), await newest_ties(service)
-    heard = service.heard.copy()
+    heard = await service.batteries.rows()
     counted = ~service.census.absent()[: len(heard)]
     return await asyncio.to_thread(
         LiveArrays, overview, Present(service.roster, heard, counted, service.last_heard()[1], ties)

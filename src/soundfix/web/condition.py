@@ -18,7 +18,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.districts.overview import Overview
-from soundfix.model.arrays import Mask
+from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import State
 from soundfix.store.areas import Area
 from soundfix.web import params
@@ -43,6 +43,8 @@ class Condition(msgspec.Struct):
     """Whether that is because no array at all has reported for a minute."""
     absent: list[str]
     """The arrays of the calibration that are retired or have lapsed, which nobody need look at."""
+    low_battery: list[str]
+    """The arrays whose batteries should be changed."""
     past: list[_Sample]
     """Times, and the count from each on, as this node saw it in the last six hours: null if it could not."""
 
@@ -65,7 +67,8 @@ calls = Calls()
 async def get_condition(request: web.Request) -> web.Response:
     """Get the arrays that have fallen silent, and the number that were working over time."""
     app, area = request.app, params.area_of(request)
-    return reply(await asyncio.to_thread(_named, await _look(app), app[SERVICE], area, list(app[PAST])))
+    found, low = await _look(app), await app[SERVICE].batteries.low(app[SERVICE].census.absent())
+    return reply(await asyncio.to_thread(_named, found, low, app[SERVICE], area, list(app[PAST])))
 
 
 async def keep_sampling(app: web.Application) -> AsyncIterator[None]:
@@ -127,11 +130,12 @@ def _judge(service: Service, overview: Overview) -> _Look:
     )
 
 
-def _named(found: _Look, service: Service, area: Area | None, past: list[_Sample]) -> Condition:
+def _named(found: _Look, low: Ints, service: Service, area: Area | None, past: list[_Sample]) -> Condition:
     silent, gone = np.flatnonzero(found.silent), np.flatnonzero(found.absent)
     if area is not None:
         inside = np.append(area.arrays_in(found.overview), False)
-        silent, gone = (each[inside.take(each, mode="clip")] for each in (silent, gone))
+        silent, gone, low = (each[inside.take(each, mode="clip")] for each in (silent, gone, low))
     names, heard_s = service.roster.arrays.names, service.heard["received_s"]
     since = {names[array]: round(heard_s.item(array), 1) for array in silent.tolist()}
-    return Condition(found.working, since, found.all_quiet, [names[array] for array in gone.tolist()], past)
+    absent, low_battery = ([names[array] for array in each.tolist()] for each in (gone, low))
+    return Condition(found.working, since, found.all_quiet, absent, low_battery, past)

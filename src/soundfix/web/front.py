@@ -6,9 +6,9 @@ out of date, so each token is judged again before its uplinks are stored.
 
 import contextlib
 import sqlite3
+import time
 from collections.abc import Mapping, Sequence
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -22,7 +22,7 @@ from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.uplink_copies import exchange_uplinks
 from soundfix.store.archive import Archive
 from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_token
+from soundfix.store.settings import TOKEN_PREFIX, Role, Token, decode_token, hash_token, new_token
 from soundfix.store.state import Setting
 from soundfix.web import radios
 from soundfix.web.app import bare_app, create_app
@@ -57,6 +57,7 @@ class WebFront:
             self._urls,
             settings.site,
             self._checks,
+            settings.http.tiles,
         )
 
     def waiting_app(self, first_tokens: Mapping[str, Role], not_ready: Handler) -> web.Application:
@@ -84,7 +85,8 @@ class WebFront:
 
     def _token(self, digest: str, first_tokens: Mapping[str, Role]) -> Token | None:
         if setting := self._archived.get(TOKEN_PREFIX + digest):
-            return msgspec.msgpack.decode(setting.value, type=Token) if setting.value else None
+            token = decode_token(setting.value)
+            return None if token and token.has_expired(time.time()) else token
         return new_token(digest, first_tokens[digest], "", 0.0) if digest in first_tokens else None
 
 

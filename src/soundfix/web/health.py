@@ -33,6 +33,8 @@ class Status(msgspec.Struct):
     """That of the caller's token."""
     label: str
     """That of the caller's token, which signs its marks."""
+    expires: float | None
+    """When the caller's token does."""
     now: float
     epoch: int
     frames: list[str]
@@ -82,6 +84,8 @@ async def metrics(request: web.Request) -> web.Response:
         if service.ready:
             for state, count in _count_states(await service.epochs.overview(), service).items():
                 states.labels(state).set(count)
+    low = await service.batteries.low(service.census.absent())
+    Gauge("soundfix_low_batteries", "Arrays whose batteries should be changed", registry=site).set(len(low))
     text = generate_latest(service.registry) + generate_latest(site)
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
@@ -103,6 +107,7 @@ async def get_status(request: web.Request) -> web.Response:
         node=service.name,
         role=request[TOKEN].role,
         label=request[TOKEN].label,
+        expires=request[TOKEN].expires,
         now=service.now_s(),
         epoch=epoch.number,
         frames=[frame.name for frame in epoch.frames],

@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 from msgspec import UNSET, UnsetType
 
-from soundfix.formats.times import parse_end, parse_time
+from soundfix.formats.times import parse_end, parse_future, parse_time
 from soundfix.model.errors import InputError
 from soundfix.store.senders import ArrayName, ArrayNames, Places, Quota, Withdrawal, permitted
 from soundfix.store.settings import Role, Token
@@ -16,16 +16,20 @@ from soundfix.web.sections import LOCALE
 
 
 class TokenLimits(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
-    """What a token may report. A limit that is left out stays as it is."""
+    """What a token may report, and until when it holds. A limit that is left out stays as it is."""
 
     arrays: ArrayNames | UnsetType | None = UNSET
     """The only arrays that it may report for, or null for any."""
     max_unplaced: Quota | UnsetType = UNSET
     """How many of the names that it brings may be without a place at one time."""
+    expires: float | str | UnsetType | None = UNSET
+    """A time in Unix seconds or ISO 8601, or from now, such as "90d" or "12h". Null is never."""
 
-    def given(self) -> dict[str, Any]:
+    def given(self, now_s: float) -> dict[str, Any]:
         """Return those that are set, as fields of a `Token`."""
-        limits = {"arrays": self.arrays, "max_unplaced": self.max_unplaced}
+        limits = {"arrays": self.arrays, "max_unplaced": self.max_unplaced, "expires": self.expires}
+        if isinstance(self.expires, float | int | str):
+            limits["expires"] = _time_of("expires", self.expires, lambda text: parse_future(text, now_s))
         if isinstance(self.arrays, list):
             limits["arrays"] = permitted(self.arrays)  # type: ignore[assignment]
         return {name: value for name, value in limits.items() if value is not UNSET}
@@ -41,7 +45,7 @@ class NewToken(TokenLimits, kw_only=True):
 
 
 class ListedToken(msgspec.Struct):
-    """A token in force, without its secret."""
+    """A token that has not been revoked, without its secret."""
 
     id: str
     role: Role
@@ -52,6 +56,7 @@ class ListedToken(msgspec.Struct):
     unplaced: int
     """How much of `max_unplaced` is used."""
     sections: list[str] | None
+    expires: float | None
 
 
 class IssuedToken(ListedToken):
@@ -126,20 +131,24 @@ async def post_token(request: web.Request) -> web.Response:
     if wish.sections and wish.role != "viewer":
         raise InputError("only a viewer token can have `sections`")
     sections = tuple(section.name for section in request.app[LOCALE].named(wish.sections or ())) or None
-    token, secret = await request.app[SERVICE].issue_token(
-        wish.role, wish.label, request[CALLER], sections=sections, **wish.given()
+    service = request.app[SERVICE]
+    limits = wish.given(service.now_s())
+    token, secret = await service.issue_token(
+        wish.role, wish.label, request[CALLER], sections=sections, **limits
     )
     return reply(IssuedToken(**_fields(token, {}), token=secret))
 
 
 @calls.add("PATCH /v1/tokens/{id}", "admin", takes=TokenLimits, gives=ListedToken)
 async def patch_token(request: web.Request) -> web.Response:
-    """Change what a token may report."""
+    """Change what a token may report, or when it expires."""
     service, limits = request.app[SERVICE], await read_json(request, TokenLimits)
     for token in await service.tokens():
         if token.id == request.match_info["id"]:
             _check_limits(token.role, limits)
-            if changed := await service.limit_token(token.id, request[CALLER], **limits.given()):
+            if changed := await service.limit_token(
+                token.id, request[CALLER], **limits.given(service.now_s())
+            ):
                 return reply(ListedToken(**_fields(changed, await service.unplaced())))
     raise web.HTTPNotFound(text="no token in force has this id")
 
@@ -154,7 +163,7 @@ async def delete_token(request: web.Request) -> web.Response:
 
 def _check_limits(role: Role, limits: TokenLimits) -> None:
     """On another role they would seem to limit what they do not: a viewer's reading, or an admin."""
-    if role != "device" and limits.given():
+    if role != "device" and (limits.arrays, limits.max_unplaced) != (UNSET, UNSET):
         raise InputError("only a device token can have `arrays` or `max_unplaced`")
 
 

@@ -82,7 +82,7 @@ def named_files(settings: Settings) -> dict[str, Path]:
         _carried_path(label, key): path
         for label, section in sections.items()
         for key, path in msgspec.structs.asdict(section).items()
-        if isinstance(path, Path)
+        if isinstance(path, Path) and key != "tiles"  # Those may take gigabytes, and can be had again.
     }
 
 

@@ -66,6 +66,7 @@ class HttpSettings(Section, frozen=True):
     key: Path | None = None
     plain: bool = False
     basemap: Path | None = None
+    tiles: Path | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate is None) != (self.key is None):
@@ -317,6 +318,8 @@ listen = {_toml(http.listen)}
 {unless_plain}plain = {_toml(http.plain)}
 # A GeoJSON file of tracks, rivers and borders, drawn under the map page.
 # basemap = "basemap.geojson"
+# An MBTiles or PMTiles file, drawn under that. Backups leave it out.
+# tiles = "basemap.pmtiles"
 
 [log]
 # The etcd program: a name on PATH, or an absolute path. A site of one node needs none.

@@ -50,10 +50,12 @@ class SendersDesk(SettingsDesk):
     async def limit_token(
         self, token_id: str, caller: Caller = SERVICE_ITSELF, **limits: object
     ) -> Token | None:
-        """Change a token's `arrays` or `max_unplaced`. Return None if no such token is in force."""
+        """Change a token's limits or its expiry. Return None if no such token is in force."""
 
         def decide() -> Change:
             key, token = self._find_token(token_id)
+            if token.role == "admin" and limits.get("expires") and not token.expires:
+                raise InputError("an admin token that never expires must stay so: issue another")
             return Change(key, _encode(token.limited(self._presence.now_s(), **limits)))
 
         try:

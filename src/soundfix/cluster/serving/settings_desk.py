@@ -65,7 +65,7 @@ class SettingsDesk:
         await write(self._replica, SERVICE_ITSELF, decide)
 
     async def authenticate(self, secret: str) -> Token | None:
-        """Return the token as this node knows it, or None if it is unknown or revoked.
+        """Return the token as this node knows it, or None if it is unknown, expired or revoked.
 
         A known one costs no round trip. To be sure that it is still in force, ask again after `catch_up`.
         """
@@ -83,7 +83,8 @@ class SettingsDesk:
 
     def token_with(self, digest: str) -> Token | None:
         """Like `token_of`, given the secret's `hash_token`."""
-        return decode_token(self._replica.ledger.setting(TOKEN_PREFIX + digest).value)
+        token = decode_token(self._replica.ledger.setting(TOKEN_PREFIX + digest).value)
+        return None if token and token.expires and token.has_expired(self._presence.now_s()) else token
 
     async def catch_up(self) -> None:
         """Return once this node knows all that any node has answered with, and the service's time."""
@@ -107,20 +108,22 @@ class SettingsDesk:
 
         await write(self._replica, caller, decide)
         if (token := self.token_of(secret)) is None:
-            raise Conflict("this request has issued a token, which has since been revoked")
+            raise Conflict("this request has issued a token, which has since expired or been revoked")
         return token, secret
 
     async def revoke_token(self, token_id: str, caller: Caller = SERVICE_ITSELF) -> bool:
-        """Return whether there was such a token. The last admin token is refused with `InputError`."""
+        """Return whether there was such a token. The last lasting admin token raises `InputError`."""
 
         def decide() -> Change:
             key, token = self._find_token(token_id)
-            if token.role != "admin":
+            if token.role != "admin" or token.expires:
                 return Change(key, None)
             tokens = self._read_all(TOKEN_PREFIX, Token).items()
-            admins = tuple(TOKEN_PREFIX + digest for digest, each in tokens if each.role == "admin")
+            admins = tuple(
+                TOKEN_PREFIX + digest for digest, each in tokens if each.role == "admin" and not each.expires
+            )
             if admins == (key,):
-                raise InputError("that is the last admin token: issue another first")
+                raise InputError("that is the last admin token that never expires: issue another first")
             return Change(key, None, rests_on=admins)
 
         try:
@@ -130,7 +133,7 @@ class SettingsDesk:
         return True
 
     async def tokens(self) -> list[Token]:
-        """Return the tokens that are in force, oldest first."""
+        """Return the tokens that have not been revoked, oldest first."""
         await self._replica.barrier()
         return sorted(self._read_all(TOKEN_PREFIX, Token).values(), key=lambda token: token.issued)
 

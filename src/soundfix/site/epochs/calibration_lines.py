@@ -66,10 +66,13 @@ class ArrayLine(msgspec.Struct, omit_defaults=True, kw_only=True):
     last_heard: float | None = None
     """In live lines only: when its newest report or heartbeat was received."""
     state_since: float | None = None
-    """In live lines only, like the next three: since when it has been in this state."""
+    """In live lines only, like the next five: since when it has been in this state."""
     gateway: str | None = None
     battery_percent: float | None = None
     battery_v: float | None = None
+    battery_days: float | None = None
+    """How long the battery will last at its recent drain."""
+    battery_low: bool | None = None
     refusal: str | None = None
     """Why the last attempt to place it or to find its clock was declined."""
     at_tie: bool | None = None

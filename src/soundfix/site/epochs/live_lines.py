@@ -31,7 +31,7 @@ class Present(NamedTuple):
 
     roster: Roster
     heard: Table
-    """By array: its last `received_s`, `battery_percent` and `battery_v`."""
+    """By array: its last `received_s`, and the four `battery_` fields of its line."""
     counted: Mask
     """False for an array that is retired or has lapsed."""
     verdicts: Verdicts
@@ -82,6 +82,8 @@ class Chosen(NamedTuple):
         line.gateway = self.gateways[row]
         line.battery_percent = _rounded(heard["battery_percent"], 0)
         line.battery_v = _rounded(heard["battery_v"], 2)
+        line.battery_days = _rounded(heard["battery_days"], 0)
+        line.battery_low = bool(heard["battery_low"]) or None
         if self.quiet[row]:
             line.reason = "quiet"
         if self.quiet[row] or line.state == "silent":

@@ -6,7 +6,7 @@ import { byId, coordinates, fill, fillFacts, item, metres, moment, plural, say }
 
 const ROWS = 100;
 const MOST_FOUND = 1000; // The service gives no more in one page.
-const URGENCY = ["suspect", "moved", "silent", "calibrating", "unconfirmed"];
+const URGENCY = ["suspect", "moved", "silent", "low battery", "calibrating", "unconfirmed"];
 const WHY = {
   unlinked: "Has not shared enough sounds with its neighbours yet.",
   weak_geometry: "Has heard too few sounds, or all from one side.",
@@ -93,10 +93,10 @@ export class ArrayList {
       : URGENCY.flatMap((state) => arrays.filter((array) => standingOf(array) === state));
     const row = (array) =>
       item({
-        tone: standingOf(array) === "moved" ? "suspect" : array.state,
+        tone: standingOf(array) === array.state ? array.state : "suspect",
         title: array.array,
         aside: standingOf(array),
-        text: whyOf(array, condition) ?? (hasPlace(array) ? coordinates(array) : ""),
+        text: (standingOf(array) === "low battery" ? "Change its battery." : whyOf(array, condition)) ?? (hasPlace(array) ? coordinates(array) : ""),
         onClick: () => {
           const latest = arrays.find((each) => each.array === array.array);
           if (hasPlace(latest)) this.#page.goTo(latest);
@@ -115,8 +115,11 @@ export class ArrayList {
   }
 }
 
-/** An array that has been moved needs a visit, unlike the others that are calibrating. */
-const standingOf = ({ state, reason }) => (reason === "moved" && URGENCY.indexOf(state) > 2 ? "moved" : state);
+/** An array that has been moved or has a low battery needs a visit, unlike the others that are calibrating. */
+function standingOf({ state, reason, isLow }) {
+  if (state === "suspect" || state === "silent") return state;
+  return reason === "moved" && URGENCY.includes(state) ? "moved" : isLow ? "low battery" : state;
+}
 
 const searched = () => byId("array-search").value.trim();
 
@@ -137,14 +140,16 @@ function whyOf({ array, state, reason, refusal }, { silent, all_quiet: allQuiet 
 }
 
 function factsOf(line) {
-  const { battery_percent: percent, battery_v: volts } = line;
+  const { battery_percent: percent, battery_v: volts, battery_days: days } = line;
   const changes = (line.changes ?? []).map((change) => `${moment(change.time)}: ${describeChange(change)}`);
   return {
     State: [line.state, WHY[line.reason]].filter(Boolean).join(". "),
     Since: line.state_since && moment(line.state_since),
     "Last heard": line.last_heard && moment(line.last_heard),
     Gateway: line.gateway,
-    Battery: [percent !== undefined && `${percent}%`, volts !== undefined && `${volts} V`].filter(Boolean).join(", "),
+    Battery: [percent !== undefined && `${percent}%`, volts !== undefined && `${volts} V`, days !== undefined && `${plural(days, "day")} left`]
+      .filter(Boolean)
+      .join(", "),
     [line.at_tie ? "Its tie" : "Place"]: !hasPlace(line)
       ? "Not known"
       : !line.ellipse

@@ -18,6 +18,7 @@ const RENDER_MS = 500;
 const POLL_MS = 5000;
 const MARKS_PAUSE_MS = 500;
 const OPERATOR_POLL_MS = 2000;
+const EXPIRY_NOTICE_S = 3 * 86400;
 const FAILURE_S = 8;
 const FIRST_CONNECTION_S = 4;
 // A page that is this far behind reads history again, which has the newest incidents first.
@@ -90,8 +91,9 @@ class Page {
   /** Put back what this tab showed before it was reloaded, or else another did, since nothing newer can be had. */
   async #showKept() {
     if (this.#feed || this.#keptS !== null) return;
-    const [basemap, sections, anyShown] = await Promise.all(["basemap", "sections", "shown"].map(keptForOffline));
+    const [basemap, tiles, sections, anyShown] = await Promise.all(["basemap", "tiles", "sections", "shown"].map(keptForOffline));
     if (basemap && this.#status === null) this.#map.setBasemap(basemap);
+    if (tiles && this.#status === null) this.#map.setTiles(tiles);
     if (sections && !this.#sections) this.#map.setSections(sections);
     if (!(this.#kept?.shown ?? anyShown)) return;
     const { store, regions, heardS } = this.#kept?.shown ?? anyShown;
@@ -209,6 +211,7 @@ class Page {
     byId("tabs").hidden = byId("evidence").hidden = this.#status.role !== "admin";
     if (firstTab === "operator" && this.#status.role === "admin") this.openTab(firstTab);
     this.report(api.get("basemap").then((features) => (this.#map.setBasemap(features), keepForOffline("basemap", features))));
+    this.report(api.get("tiles").then((found) => (this.#map.setTiles(found), keepForOffline("tiles", found))));
   }
 
   async #loadSections() {
@@ -326,6 +329,9 @@ class Page {
     const trouble = feed?.isConnected ? " The page is catching up." : ` New sounds cannot reach you.${cause} Trying again…`;
     say(byId("lost"), lost && age + trouble);
     const degraded = regions.filter((region) => region.state === "degraded" || region.state === "unconfirmed");
+    const leftS = (this.#status?.expires ?? Infinity) - api.nowS();
+    const expiry = `Your token expires in ${duration(Math.min(leftS, EXPIRY_NOTICE_S))}, and this page then stops. Ask an admin to renew it.`;
+    say(byId("expiry"), leftS < EXPIRY_NOTICE_S && expiry);
     say(byId("degraded"), warningsOf(degraded).join(" "));
     say(byId("notice"), api.nowS() < this.#failure.untilS ? this.#failure.text : this.#notice());
   }
@@ -397,7 +403,7 @@ byId("sign-in-form").onsubmit = async (event) => {
   await keepToken(byId("token").value);
   location.reload();
 };
-addEventListener("unauthorised", () => signOut("That token is unknown or has been revoked."));
+addEventListener("unauthorised", () => signOut("That token is unknown, has expired or has been revoked."));
 // A link that is followed while the page is open has no state, unlike the page's own steps.
 addEventListener("hashchange", () => location.hash && history.state === null && location.reload());
 

@@ -7,6 +7,7 @@
 import { nowS } from "./api.js";
 import { element, toneOf } from "./dom.js";
 import { labelOf } from "./regions.js";
+import { tileLayer } from "./tiles.js";
 
 export const EARTH = "earth";
 export const METRES_PER_DEGREE = 111319.49;
@@ -108,6 +109,13 @@ export class SiteMap {
     this.#replace("basemap", layer);
     const named = layer.getLayers().filter(({ feature }) => typeof feature.properties?.name === "string");
     this.#names = named.map((each) => ({ name: each.feature.properties.name, latLon: middleOf(each) }));
+  }
+
+  setTiles({ tiles }) {
+    if (!tiles) return;
+    const [layer, credit] = [tileLayer(tiles), L.control({ position: "bottomright" })];
+    credit.onAdd = () => element("div", "credit", tiles.attribution);
+    this.#replace("tiles", layer.on({ add: () => credit.addTo(this.#map), remove: () => credit.remove() }));
   }
 
   #replace(name, layer) {

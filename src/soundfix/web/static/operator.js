@@ -59,7 +59,7 @@ export class Operator {
       this.#list.refresh(),
     ]);
     // The lines are as of when they were fetched. Any of these changes them.
-    const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent}`;
+    const silent = (each) => `${Object.keys(each?.silent ?? {})} ${each?.absent} ${each?.low_battery}`;
     const version = `${status.epoch} ${Object.values(status.arrays)} ${this.#ties.version} ${silent(condition)}`;
     const isOutdated = version !== this.#fetched.version && nowS() >= this.#fetched.atS + this.#lines.length / ARRAYS_PER_S;
     const isDue = (isOutdated || query.bbox !== this.#fetched.bbox) && isFocused === Boolean(query.bbox);
@@ -77,6 +77,7 @@ export class Operator {
       const byName = new Map(lines.map((line) => [line.array, line]));
       for (const array of Object.keys(condition.silent))
         if (byName.get(array)?.reason !== "quiet") byName.set(array, { ...byName.get(array), array, state: "silent" });
+      for (const array of condition.low_battery) byName.set(array, { state: "calibrating", ...byName.get(array), array, isLow: true });
       for (const array of condition.absent) byName.delete(array);
       this.#arrays = [...byName.values()];
       this.placed = this.#arrays.filter(hasPlace);

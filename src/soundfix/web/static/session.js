@@ -79,12 +79,15 @@ export function remember(name, value) {
 export const recall = (name) => JSON.parse(sessionStorage.getItem(`soundfix-${name}`))?.value;
 
 /** Keep something for every tab that opens with no network, until the ranger signs out. That needs HTTPS. */
-export async function keepForOffline(name, value) {
+export async function keepFileForOffline(name, file) {
   if (!isSecureContext || !isCurrent()) return;
   // A browser that has no room for it still works while it has a network.
-  await (await caches.open(STORE_PREFIX + session.id)).put(`kept/${name}`, Response.json(value)).catch(() => {});
+  await (await caches.open(STORE_PREFIX + session.id)).put(`kept/${name}`, file).catch(() => {});
 }
 
-export async function keptForOffline(name) {
-  return isSecureContext ? (await caches.match(`kept/${name}`, { cacheName: STORE_PREFIX + session.id }))?.json() : undefined;
+export async function keptFileForOffline(name) {
+  return isSecureContext ? caches.match(`kept/${name}`, { cacheName: STORE_PREFIX + session.id }) : undefined;
 }
+
+export const keepForOffline = (name, value) => keepFileForOffline(name, Response.json(value));
+export const keptForOffline = async (name) => (await keptFileForOffline(name))?.json();
