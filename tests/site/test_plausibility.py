@@ -41,11 +41,11 @@ def test_arrays_that_call_it_something_else_lower_the_confidence():
 
 
 @pytest.mark.parametrize("peal_s", [40.0, 100.0])
-def test_a_shot_that_may_be_thunder_has_even_odds_at_most(peal_s):
+def test_a_shot_that_may_be_thunder_is_less_sure(peal_s):
     peal = thunder(peal_s, (200.0, 0.0, 1500.0))
     peal["array_time_s"] += GROVE.clocks["offset_s"]
     line = line_of(135, peal)
-    assert (line.may_be, line.confidence) == ("thunder", 0.5)
+    assert (line.may_be, line.confidence) == ("thunder", 0.9)
 
 
 def test_an_incident_has_those_of_its_surest_event_in_every_export():

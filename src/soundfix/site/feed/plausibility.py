@@ -12,12 +12,12 @@ from soundfix.model.location import MayBe
 from soundfix.model.report import CHAINSAW_KIND, GUNSHOT_KIND
 
 MOST_CONFIDENCE: dict[str | None, float] = {
-    MayBe.THUNDER: 0.5,
+    MayBe.THUNDER: 0.9,
     MayBe.ECHO: 0.5,
-    MayBe.NOISE: 0.8,
-    MayBe.ENGINE: 0.8,
+    MayBe.NOISE: 0.7,
+    MayBe.ENGINE: 0.9,
 }
-"""For a line with that doubt."""
+"""For a line with that doubt. The locator keeps most thunder back, so what is left is mostly real."""
 
 _LOSS_DB_PER_M = 0.01  # to the air and the foliage, below 1 kHz
 _NEAREST_M = 20.0  # A shorter range is mostly the fix's own error.
