@@ -37,6 +37,8 @@ def joined(*tables: Table) -> Table:
 
 def rows_of(table: Table, rows: Ints) -> Table:
     """Return `table[rows]`, as fast as bytes are copied."""
+    if table.flags.c_contiguous:
+        return table.take(rows)
     return table.view((np.void, table.dtype.itemsize)).take(rows).view(table.dtype)
 
 

@@ -19,7 +19,6 @@ from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
 from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import Roster
-from soundfix.model.tables import rows_of
 from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.backfill.copies import Copies
 from soundfix.site.backfill.corrections import Corrections
@@ -209,7 +208,8 @@ class Leader:
         tracks = list((self._tracks.recent if (own != was_own).any() else self._inherited).values())
         proposals = [track.proposal for track in tracks]
         waiting = np.array([each.track in self._inherited for each in proposals], np.bool_)
-        firsts, chosen = self._own_sounds(proposals)
+        firsts = self._labels.reports([each.report_ids[0] for each in proposals])["array"]
+        chosen = self._are_own(proposals, firsts)
         # The locator will withdraw the tracks on lost ground, whose reports it can no longer read.
         lost = list(compress(proposals, (~self._owns(firsts)).tolist()))
         self._dealer.deal(partial(self._live_arbiter.release, lost))
@@ -218,9 +218,10 @@ class Leader:
 
     def publish(self, proposals: list[Proposal]) -> None:
         """Write those of the live locator's next proposals that are this part's to make."""
-        if proposals:
-            # The arbiter passes over the withdrawal of a track that it has not heard of.
-            chosen = iter(self._own_sounds([each for each in proposals if each.report_ids])[1].tolist())
+        # The arbiter passes over the withdrawal of a track that it has not heard of.
+        if sounds := [each for each in proposals if each.report_ids]:
+            firsts = np.array(self._labels.expect([each.report_ids for each in sounds]))
+            chosen = iter(self._are_own(sounds, firsts).tolist())
             proposals = [each for each in proposals if not each.report_ids or next(chosen)]
         if self._inherited or self._disowned:
             self._reconcile(proposals)
@@ -231,9 +232,7 @@ class Leader:
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
-        if not self._ground.is_whole:
-            reports = rows_of(reports, np.flatnonzero(self._ground.owns(reports["array"])))
-        if len(reports):
+        if len(reports) and len(reports := self._ground.own_reports(reports)):
             self.backfill.note(reports, self._epoch, read_s)
             self._feed_writer.doubts.storms.hear(reports)
 
@@ -328,6 +327,7 @@ class Leader:
         if not (self._invalidations.is_reading or len(self._tracks.waiting)):
             self.backfill.work(heard_s)
         self._unsettled.work()
+        self._unplaced.work()
         # A correction gives up on an event that is revised meanwhile.
         if self._misreadings.settled and not self.backfill.busy:
             self.narrowing.work(heard_s, self._epoch)
@@ -358,13 +358,9 @@ class Leader:
     def _own_arrays(self) -> Ints:
         return np.flatnonzero(self._owns(np.arange(len(self._roster.arrays))))
 
-    def _own_sounds(self, proposals: list[Proposal]) -> tuple[Ints, Mask]:
-        """Return the array of each one's first report, and which are its own and have been heard whole."""
-        if not proposals:
-            return np.zeros(0, np.int64), np.zeros(0, np.bool_)
-        arrays = self._labels.reports([each.report_ids[0] for each in proposals])["array"]
-        is_whole = self._tracks.whole_from_s(arrays) <= [each.time_s for each in proposals]
-        return arrays, self._owns(arrays) & is_whole
+    def _are_own(self, proposals: list[Proposal], firsts: Ints) -> Mask:
+        """Return which are its own and have been heard whole, given the array of each one's first report."""
+        return self._owns(firsts) & (self._tracks.whole_from_s(firsts) <= [each.time_s for each in proposals])
 
     def _take_over(self, arrays: Ints, checkpoint: Checkpoint, epoch_in_force: int, stop_id: int) -> None:
         self.backfill.inherit(checkpoint)
@@ -475,11 +471,12 @@ class Leader:
         return (found, self._epoch) if found else None
 
     def _screen(self, proposal: Proposal, solved: Epoch) -> tuple[Proposal, Epoch]:
-        if self._ground.num_unread and proposal.report_ids:
-            reports = self._labels.reports(proposal.report_ids)
-            if not (is_read := self._ground.reads(reports["array"])).all():
+        if (read := self._ground.still_read) is not None:
+            arrays = self._labels.local_arrays(proposal.report_ids)
+            if not read.issuperset(arrays):
                 # The core no longer learns of the events that hold the other reports.
-                if again := self._refit(reports["id"][is_read].tolist(), proposal.sort):
+                kept = list(compress(proposal.report_ids, map(read.__contains__, arrays)))
+                if again := self._refit(kept, proposal.sort):
                     proposal, solved = in_place_of(proposal, again)
                 else:
                     proposal = msgspec.structs.replace(proposal, report_ids=[], fix=None)

@@ -7,7 +7,7 @@ arrays by the site's numbers. A core has no sockets, disks or clocks: a node and
 
 import bisect
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from operator import attrgetter
 
@@ -52,6 +52,7 @@ _REPORTS_A_STEP = (
 )
 _FIRST_STEP_PARTS = 4  # A term's first step is so much shorter, since it ends a stall.
 _CHORES_S = 1.0
+_LOOK_S = 5.0  # between a warm standby's looks at history, each of which unpacks the whole site's state
 _FOLLOW_S = 0.25  # between a standby's readings of the feed: a takeover begins with what has come since
 _NO_EPOCH = Epoch(0, Calibration())
 _NO_REPORTS = np.zeros(0, REPORT)
@@ -97,7 +98,9 @@ class Site:
         self._heard_s = -math.inf
         """The locator's clock: the newest receipt, plus the time since it was handed over."""
         self._lag_s, self._received_s, self._handed_s = 0.0, -math.inf, -math.inf
-        self._chores_s = self._followed_s = -math.inf
+        self._chores_s = self._followed_s = self._looked_s = -math.inf
+        self._chores: Iterator[bool] | None = None
+        """What is left of the round that began at `_chores_s`."""
         self.ground = Ground(assignment, len(roster.arrays))
         self._history, self._tracks = LocalHistory(history, self.ground), Tracks()
         self._prepared = Prepared(
@@ -107,6 +110,8 @@ class Site:
         self._own_regions = OwnRegions(self.ground.part)
         self._read_ties: Callable[[], Sequence[Tie]] = tuple
         self._checkpoint: bytes | None = None
+        self._stored_regions: dict[int, list[RegionState]] = {}
+        """Both are as of a standby's last look at history."""
         self._leader: Leader | None = None
         self._deafness: Deafness | None = None
         self._crowding: Crowding | None = None
@@ -148,6 +153,11 @@ class Site:
         return self._leader is not None and self._leader.settled and self._has_caught_up()
 
     @property
+    def is_heavy(self) -> bool:
+        """Whether its part has a heavy load."""
+        return self._duty.is_heavy
+
+    @property
     def is_cold(self) -> bool:
         """Whether it would have to read the last seconds again before it could lead."""
         return self._tracks.is_cold
@@ -155,9 +165,12 @@ class Site:
     @property
     def is_ready(self) -> bool:
         """Whether it has followed its own arrays' open sounds from their start, or nearly all of them."""
-        whole_from_s = self._tracks.whole_from_s(self._own_arrays())
-        has_heard = not len(whole_from_s) or np.median(whole_from_s) + OPEN_S - CUT_SHORT_S <= self._heard_s
-        return bool(has_heard) and self._tracks.is_prompt(self._heard_s)
+        since_s = self._heard_s - OPEN_S + CUT_SHORT_S
+        if self._tracks.all_whole_from_s > since_s:
+            whole_from_s = self._tracks.whole_from_s(self._own_arrays())
+            if len(whole_from_s) and np.median(whole_from_s) > since_s:
+                return False
+        return self._tracks.is_prompt(self._heard_s)
 
     @property
     def needs_epoch(self) -> bool:
@@ -281,7 +294,7 @@ class Site:
 
     def stand_by(self) -> None:
         """Stop making batches. Those not yet committed may be thrown away."""
-        self._leader = self._deafness = self._crowding = self._checkpoint = None
+        self._leader = self._deafness = self._crowding = self._checkpoint = self._chores = None
         self._published.abandon_draft()
 
     def locate(self, now_s: float) -> None:
@@ -335,12 +348,11 @@ class Site:
         if leader:
             leader.publish(self._proposals)
             self._proposals = []
-        if abs(now_s - self._chores_s) >= _CHORES_S:
-            self._do_chores(now_s)
+        self._do_chores(now_s)
         return leader.finish(now_s, self._tracks.reached_s(self._heard_s)) if leader else None
 
     def _has_caught_up(self) -> bool:
-        return self._chores_s >= self._received_s and not len(self._tracks.waiting)
+        return self._chores_s >= self._received_s and not (self._chores or len(self._tracks.waiting))
 
     def _renumber(self, ground: Ground, tracks: Tracks) -> None:
         self.stand_by()
@@ -463,24 +475,40 @@ class Site:
         return proposals
 
     def _do_chores(self, now_s: float) -> None:
-        self._chores_s, epoch, reached_s = now_s, self._epoch, self._tracks.reached_s(self._heard_s)
-        if not self._leader:
+        """A heavy part's live sounds wait for only one of them at a time."""
+        if self._chores_s == -math.inf or (not self._chores and abs(now_s - self._chores_s) >= _CHORES_S):
+            self._chores_s, self._chores = now_s, self._round_of_chores(now_s)
+        while self._chores and next(self._chores, False):
+            if self._leader and self._duty.is_heavy and not self._instant:
+                return
+        self._chores = None
+
+    def _round_of_chores(self, now_s: float) -> Iterator[bool]:
+        """It is begun again with each epoch, ground and term."""
+        epoch = self._epoch
+        if not self._leader and abs(now_s - self._looked_s) >= _LOOK_S * self._duty.is_heavy:
+            self._looked_s, self._stored_regions = now_s, self._history.head().regions
             self._follow_checkpoint()
         self._labels.trim(self._heard_s)
         self._tracks.forget(self._heard_s)
-        self._bursts.advance(reached_s, len(self._roster.arrays), epoch)
+        self._bursts.advance(self._tracks.reached_s(self._heard_s), len(self._roster.arrays), epoch)
+        yield True
         reachable = self._reachability.judge(self._heard_s, len(self._roster.arrays), epoch)
+        judged_id = self.next_report_id
         present = ~widened(self.ground.mask(self._absent)[: len(reachable)], len(reachable))
         present &= self.ground.reads(np.arange(len(reachable)))
         overdue = widened(self._reachability.overdue, len(reachable))
         states = self._prepared.regions.states(reachable, overdue, now_s, present)
+        yield True
         if self._deafness:
             states = self._deafness.mark(states, self._heard_s, epoch)
         if self._crowding:
             states = self._crowding.mark(states, self._heard_s, epoch.calibration.noise)
+        yield True
+        if self._leader and not self._is_catching_up:
+            self._leader.tell_unplaced(self._bursts, self._places, now_s)
+            yield True
         if self._leader:
-            if not self._is_catching_up:
-                self._leader.tell_unplaced(self._bursts, self._places, now_s)
             states = self._leader.lost_sounds.mark(states, self._heard_s, self._places, epoch)
         if self._lateness.has_skipped(now_s):
             states = overloaded(states)
@@ -490,7 +518,11 @@ class Site:
             reachable & present, np.array([name in cut_off for name in epoch.region_names], bool)
         )
         if self._leader:
-            verdicts = self._reachability.verdicts(self.next_report_id)
+            yield True
+            reached_s, verdicts = (
+                self._tracks.reached_s(self._heard_s),
+                self._reachability.verdicts(judged_id),
+            )
             self._leader.do_chores(reached_s, own, states, verdicts, self.next_report_id)
         else:
             self._published.age(self._heard_s)
@@ -501,7 +533,8 @@ class Site:
         """Return the states that this part would publish, and those in force on its ground."""
         if self.ground.is_whole:
             return judged, judged
-        keepers, published = self._prepared.keepers, self._history.head().regions
+        keepers = self._prepared.keepers
+        published = self._history.head().regions if self._leader else self._stored_regions
         own = self.ground.owns(self.ground.local(np.array(list(keepers.values()), np.int64)))
         kept = {name for name, is_own in zip(keepers, own.tolist(), strict=True) if is_own}
         num_present = len(self._site_roster.arrays) - int(np.count_nonzero(self._absent))

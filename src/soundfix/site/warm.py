@@ -1,5 +1,7 @@
 """Compiles, or loads from the cache, the kernels that the core runs, so that no ranger waits for it."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from soundfix.calibrate.signs import Signs
@@ -9,6 +11,7 @@ from soundfix.locate.proposal import Proposal, Sort
 from soundfix.locate.sustained import again, sweep
 from soundfix.model.calibration import CLOCK, PLACEMENT, REGION, Calibration, ClockIndex, Frame
 from soundfix.model.location import Location
+from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.report import HEARTBEAT_KIND, OTHER_KIND, REPORT, Names, Roster
 from soundfix.site.dating import time_bounds
 from soundfix.site.dating.live_spans import LiveSpans
@@ -17,6 +20,7 @@ from soundfix.site.feed import grouping
 from soundfix.site.feed.packed import packing, rendering
 from soundfix.site.feed.packed.lines import warm_up_reading
 from soundfix.site.health.reachability import Reachability
+from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.storage.labels import Labels
 from soundfix.site.storage.memory import MemoryHistory
 
@@ -60,7 +64,9 @@ def warm_up() -> None:
     spans, proposal = LiveSpans(Roster(Names([""]))), Proposal(0, 0.0, [0], OTHER_KIND, 0.0, 0, None)
     time_bounds.Dated([(proposal, None)], reports, Epoch(0, Calibration()), spans).onsets(0).bounds(spans)
     spans.observe(reports)
-    Labels(Roster(), MemoryHistory(reports)).reports([])
+    labels = Labels(Roster(), MemoryHistory(reports))
+    labels.extend(Ground(replace(WHOLE, owns_from=UNNUMBERED)).select(reports))
+    labels.reports([])
     reachability = Reachability()
     reachability.hear(reports)
     reachability.judge(0.0, 1, Epoch(0, Calibration()))

@@ -81,8 +81,8 @@ _IN_FLIGHT = 3
 # After this many crashes in a row the cause is taken to be a stored report, and after so many, the backfill.
 _CRASHES_TO_MASK, _CRASHES_TO_HOLD = 3, 6
 # Nobody waits for a standby, and waking it costs more than a few reports do.
-# A cold core gets its reports only with each status.
-_STANDBY_GAP_S = 0.125
+# A cold core gets its reports only with each status, of which one of several parts' gets no more than this.
+_STANDBY_GAP_S = 0.2
 # The longest wait for another sender's copy of a withdrawn report. A later copy is left to the backfill.
 _COPY_WAIT_S = 1.0
 
@@ -140,7 +140,7 @@ class Core:
         self._worker = worker
         self._is_closed = False
         self._begun_s = time.monotonic()
-        self._pulsed_s = self._sent_s = self._yielded_s = self._behind_s = -math.inf
+        self._pulsed_s = self._sent_s = self._told_s = self._yielded_s = self._behind_s = -math.inf
         self._asked_s = math.inf
         """When it was sent the first status since it last spoke, other than at rest."""
         self._slowest_s = 0.0
@@ -290,8 +290,10 @@ class Core:
         """Send what the log has brought, unless that can wait."""
         waits_for_status = self.pulse.is_cold or self._replica.rest.is_resting
         is_due = time.monotonic() - self._sent_s >= _STANDBY_GAP_S and not waits_for_status
-        if self._term is not None or is_due:
+        if self._term is not None or (is_due and self.reads_all):
             self._send_news()
+        elif is_due:
+            self.send_status()
 
     def send_plan(self) -> None:
         """Send the parts' plan if it is new, and route by it from now on."""
@@ -317,9 +319,13 @@ class Core:
             self._exclude = exclude
 
     def send_status(self) -> None:
-        """Send where the node stands."""
+        """Send where the node stands, unless that can wait."""
+        may_wait = self._term is None and not (self.reads_all or self._replica.rest.is_resting)
+        if may_wait and time.monotonic() - self._told_s < _STANDBY_GAP_S:
+            return
         self._send_news()
         self._worker.send(status := self._status())
+        self._told_s = -math.inf if status.resting else time.monotonic()
         if not status.resting:
             self._asked_s = min(self._asked_s, time.monotonic())
         if self._term is not None and self.lag_s > _LATE_S:

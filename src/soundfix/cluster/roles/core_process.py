@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.cluster.roles.history import ArchiveHistory, BackfillProcess, Held
+from soundfix.cluster.roles.huge_pages import use_huge_pages
 from soundfix.cluster.roles.messages import (
     Begin,
     Decided,
@@ -49,6 +50,7 @@ _QUIET_TICK_S = 0.1
 _STANDBY_TICK_S = 0.3
 _PULSE_S = 0.1
 _COLLECT_AFTER_S = 90.0  # A part's term mostly ends when the machines have no second to spare.
+_HUGE_PAGES_S = 20.0  # A core's memory grows for its first minute, and little after that.
 _NEVER = 2**31 - 1
 
 _logger = logging.getLogger(__name__)
@@ -81,6 +83,7 @@ class CoreHost:
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
+        self._paged_s = -math.inf
         self.has_failed = False
         self._is_awaited, self._is_ready = begin.is_awaited, False
         self._take(begin.exclude)
@@ -143,6 +146,9 @@ class CoreHost:
             replies.append(
                 Pulse(site.located_id, site.take_ignored(), site.is_cold, self._is_ready, time.process_time())
             )
+        if self._site.is_heavy and started_s - self._paged_s >= _HUGE_PAGES_S:
+            self._paged_s = started_s
+            self._threads.submit(use_huge_pages)
         return replies
 
     def _now_s(self) -> float:

@@ -1,9 +1,9 @@
 """The lines of another locator, which one that follows it is told of: see `associate/following.py`."""
 
+import struct
 from collections.abc import Sequence
-from itertools import chain
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from soundfix.model.arrays import Ints, Table
@@ -21,9 +21,10 @@ TOLD = np.dtype(
         ("variance_m2", "f8"),
     ]
 )
+_pack = struct.Struct("".join(TOLD[name].char for name in TOLD.names or ())).pack
 
 
-class Told(NamedTuple):
+class Told(msgspec.Struct, frozen=True, gc=False):
     """One line of a bang's event."""
 
     after_id: int
@@ -42,9 +43,11 @@ class Told(NamedTuple):
 def tabulate(lines: Sequence[Told], frames: Sequence[str]) -> tuple[Table, Ints]:
     """Return `TOLD` rows, and the ids of their reports. A frame goes by its place in `frames`."""
     places: dict[str | None, int] = {name: place for place, name in enumerate(frames)}
-    rows, stop = [], 0
-    for after_id, number, report_ids, frame, *fix in lines:
-        first, stop = stop, stop + len(report_ids)
-        rows.append((after_id, number, first, stop, places.get(frame, NO_ROW), *fix))
-    ids = chain.from_iterable(line.report_ids for line in lines)
-    return np.array(rows, TOLD), np.fromiter(ids, np.int64, stop)
+    rows, ids = bytearray(), list[int]()
+    for line in lines:
+        first, frame = len(ids), places.get(line.frame, NO_ROW)
+        ids += line.report_ids
+        rows += _pack(
+            line.after_id, line.number, first, len(ids), frame, line.x_m, line.y_m, line.variance_m2
+        )
+    return np.frombuffer(rows, TOLD), np.array(ids, np.int64)

@@ -75,6 +75,6 @@ def _judged_in_noise(past: Past, sound: Proposal, storms: Storms) -> Proposal | 
     if is_vague and np.mean(own["kind"] == sound.kind) < _ONE_LABEL_SHARE:
         return None
     is_named = sound.kind in (GUNSHOT_KIND, CHAINSAW_KIND)
-    if storms.may_be_thunder(sound.time_s, lambda: own["array"], is_named=is_named):
+    if storms.may_be_thunder(sound.time_s, own["array"].tolist(), is_named=is_named):
         return replace(sound, may_be=MayBe.THUNDER)
     return replace(sound, may_be=MayBe.NOISE) if is_vague else sound

@@ -5,7 +5,7 @@ there is none is it dated by the calibration's clock. Times are on the clock of 
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from copy import deepcopy
 
 import numpy as np
@@ -39,6 +39,9 @@ _DATED_SHARE = 0.9  # The rest of a backlog is not waited for.
 _STANDBY_S = (
     2 * _HEARTBEATS_S
 )  # A core that does not lead keeps a backlog for this long, in case it comes to.
+
+AreHeld = Callable[[Table, float], Generator[None, None, Mask]]
+"""Finds, in small steps, which of some `REPORT` rows, made at about a time, belong to events."""
 
 
 class Backlog:
@@ -100,13 +103,8 @@ class Backlog:
         self._forget_before(self._now_s - _STANDBY_S)
         self._now_s = now_s
 
-    def take(
-        self, places_m: Floats, epoch: Epoch, are_held: Callable[[Table, float], Mask]
-    ) -> Iterator[Burst | None]:
-        """Empty it, and return its bursts, with a None after each small step of the search.
-
-        `are_held` says which of some `REPORT` rows, made at about a time, belong to events.
-        """
+    def take(self, places_m: Floats, epoch: Epoch, are_held: AreHeld) -> Iterator[Burst | None]:
+        """Empty it, and return its bursts, with a None after each small step of the search."""
         reports, made_s = self._reports, self._made_s
         self._forget_before(math.inf)
         made_s = np.where(np.isnan(made_s), epoch.clock_index.read(reports)[1], made_s)
@@ -121,7 +119,7 @@ class Backlog:
 
 
 def _find(
-    search: Search, reports: Table, made_s: Floats, places_m: Floats, are_held: Callable[[Table, float], Mask]
+    search: Search, reports: Table, made_s: Floats, places_m: Floats, are_held: AreHeld
 ) -> Iterator[Burst | None]:
     heard = recast(reports, DETECTION)
     heard["made_s"], until_s = made_s, made_s + LOOKS_S[-1] + 1
@@ -133,7 +131,7 @@ def _find(
         start, stop, now_s = int(starts[first]), int(stops[first]), float(until_s[first])
         if stop > num_asked:
             new, num_asked = slice(max(start, num_asked), stop), stop
-            heard["claimed"][new] = are_held(reports[new], float(made_s[first]))
+            heard["claimed"][new] = yield from are_held(reports[new], float(made_s[first]))
             yield None
         if not heard["claimed"][first]:
             yield search.burst_from(heard[start:stop], first - start, places_m, now_s - KEPT_S, now_s)
@@ -142,12 +140,12 @@ def _find(
         start, stop = made_s.searchsorted([now_s - KEPT_S, now_s]).tolist()
         if stop > num_asked:
             new, num_asked = slice(max(start, num_asked), stop), stop
-            heard["claimed"][new] |= are_held(reports[new], now_s - AFTER_S)
+            heard["claimed"][new] |= yield from are_held(reports[new], now_s - AFTER_S)
         yield from shots_in_noise(heard[start:stop], now_s - AFTER_S - SPAN_S, now_s - KEPT_S, places_m)
         yield None
     for from_s in (SPAN_S * np.unique(made_s[is_crowd & is_sparse] // SPAN_S)).tolist():
         now_s = from_s + SPAN_S + ACCOUNTED_S
         window = slice(*made_s.searchsorted([now_s - KEPT_S, now_s]))
-        heard["owned"][window] = are_held(reports[window], from_s)
+        heard["owned"][window] = yield from are_held(reports[window], from_s)
         yield from account_for(heard[window], from_s, now_s - KEPT_S, now_s, places_m, search)
         yield None

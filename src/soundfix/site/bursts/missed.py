@@ -1,14 +1,15 @@
 """Searches stored reports again: those that no leader looked at in time, and those that a line has let go."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
 
-from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.arrays import Floats
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.bursts.background import KEPT_S
+from soundfix.site.bursts.backlog import AreHeld
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.search import LEAST_HEARERS, Burst, Role
 from soundfix.site.epochs.epoch import Epoch
@@ -26,11 +27,11 @@ def missed_bursts(
     until_s: float,
     places_m: Floats,
     epoch: Epoch,
-    are_held: Callable[[Table, float], Mask],
+    are_held: AreHeld,
 ) -> Iterator[Burst | None]:
     """Hear the reports with some ids again, and those just before. Yield a None after each small step.
 
-    `until_s` is the present. `are_held` says which `REPORT` rows, made at about a time, belong to events.
+    `until_s` is the present.
     """
     if not len(reports := history.reports_by_id(max(ids.start - _AROUND, 0), ids.start + 1)):
         return
@@ -65,7 +66,7 @@ def missed_bursts(
         if len(new := reports[start : (stop := int(received_s.searchsorted(now_s, "right")))]):
             bursts.hear(new)
         if len(detected := new[(new["kind"] != HEARTBEAT_KIND) & (new["received_s"] > from_s - KEPT_S)]):
-            held.update(detected["id"][are_held(detected, now_s)].tolist())
+            held.update(detected["id"][(yield from are_held(detected, now_s))].tolist())
             yield None
         bursts.advance(now_s, len(places_m), epoch)
         if now_s > from_s and bursts.is_due:

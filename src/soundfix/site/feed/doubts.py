@@ -115,12 +115,15 @@ class Doubts:
         ]
 
     def lines_lacking(self, later: Later, epoch: Epoch) -> list[Revision]:
-        """Return this part's standing lines that must gain a later doubt."""
+        """Return this part's standing lines that must gain a later doubt.
+
+        Doubts arise only among the arrays that it had at the time, so the past of any others is not read.
+        """
         for time_s in (later.since_s, (later.since_s + later.until_s) / 2, later.until_s):
-            self._published.recall(time_s)
+            self._published.recall(time_s, thoroughly=False)
         return [
             each
-            for each in self._published.between(later.since_s, later.until_s)
+            for each in self._published.between(later.since_s, later.until_s, thoroughly=False)
             if each.location.kind in ALERT_KINDS and each.location.may_be not in (later.may_be, MayBe.THUNDER)
             if (each.location.event == later.event if later.event else self._is_bang_of(each, later))
             if self.may_revise(each, epoch)
@@ -139,7 +142,7 @@ class Doubts:
         """Return the located ones of a span that are not themselves taken for thunder."""
         return [
             Bang(line.time or 0.0, line.frame, line.x or 0.0, line.y or 0.0, line.ellipse.semi_major_m)
-            for each in self._published.between(since_s, until_s)
+            for each in self._published.between(since_s, until_s, thoroughly=False)
             if (line := each.location).ellipse and not line.sort
             if MayBe.THUNDER not in (line.kind, line.may_be)
         ]
@@ -157,7 +160,7 @@ class Doubts:
         kind, time_s = line.location.kind, line.location.time or 0.0
         is_bang = not line.location.sort and kind != MayBe.THUNDER
         return is_bang and self.storms.may_be_thunder(
-            time_s, lambda: self._labels.reports(line.report_ids)["array"], is_named=kind in ALERT_KINDS
+            time_s, self._labels.local_arrays(line.report_ids), is_named=kind in ALERT_KINDS
         )
 
     def _points_to_saw(self, new: Revision) -> bool:

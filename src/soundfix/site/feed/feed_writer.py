@@ -30,7 +30,7 @@ from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
 from soundfix.site.health.lost_sounds import LostSounds
 from soundfix.site.health.regions import UNPLACED, region_boxes
-from soundfix.site.storage.history import LABEL_BYTES, Deals, Head, Revision
+from soundfix.site.storage.history import Deals, Head, Revision
 from soundfix.site.storage.labels import Labels
 
 PROMISE_S = 2.0
@@ -80,8 +80,8 @@ class FeedWriter:
         self.outages = Outages(Epoch(0, Calibration()), [])
         self._wide: dict[int, tuple[Revision, Onsets]] = {}
         self._undated: list[tuple[Proposal, Revision, Epoch]] = []
-        """The newest lines, which lack their bounds on time and their labels. Those are quicker to find for
-        many lines at once, and the arbiter needs neither."""
+        """The newest lines, which lack their bounds on time. Those are quicker to find for many lines at
+        once, and the arbiter does not need them."""
 
     @property
     def wide(self) -> dict[int, tuple[Revision, Onsets]]:
@@ -178,7 +178,7 @@ class FeedWriter:
             heard_by=len(proposal.report_ids),
             cursor=str(cursor),
         )
-        revision = Revision(location, ids)
+        revision = Revision(location, ids, self.labels.labelled(ids))
         force_setattr(location, "may_be", self.doubts.of_located(proposal, revision, old, solved))
         if fix is not None:
             owners = self._published.owning(proposal.kin_ids) if proposal.kin_ids else []
@@ -307,7 +307,7 @@ class FeedWriter:
             return
         self._undated, sounds = [], [(proposal, line.location.ellipse) for proposal, line, _ in undated]
         reports = self.labels.reports([each for proposal, _ in sounds for each in proposal.report_ids])
-        dated, labels = Dated(sounds, reports, undated[0][2], self._spans), self.labels.numbered(reports)
+        dated = Dated(sounds, reports, undated[0][2], self._spans)
         for row, ((_, line, _), bounds) in enumerate(zip(undated, dated.bounds, strict=True)):
             force_setattr(line.location, "time_earliest", bounds.earliest_s)
             force_setattr(line.location, "time_latest", bounds.latest_s)
@@ -317,8 +317,6 @@ class FeedWriter:
                 confidence = min(confidence, MOST_CONFIDENCE.get(may_be, 1.0))
             force_setattr(line.location, "confidence", confidence)
             force_setattr(line.location, "source_db", source_db)
-            first, stop = dated.edges[row], dated.edges[row + 1]
-            force_setattr(line, "labels", labels[first * LABEL_BYTES : stop * LABEL_BYTES])
             if _is_wide(line.location, bounds):
                 self._note_wide(line, dated.onsets(row))
 

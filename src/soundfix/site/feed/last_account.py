@@ -1,12 +1,12 @@
 """Decides whether a burst that was found among other sounds is one of them, or needs a line of its own."""
 
-from itertools import chain, compress, filterfalse
+from itertools import accumulate, chain, compress, filterfalse, pairwise
 
 import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.site.bursts.dissent import may_hear, point_alike, with_redated
-from soundfix.site.bursts.further_shots import Proof, further_shot, overlaps, well_timed
+from soundfix.site.bursts.further_shots import Proof, Shots, further_shot, overlaps, well_timed
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.bursts.search import LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
@@ -20,7 +20,8 @@ from soundfix.site.feed.published import Published
 from soundfix.site.storage.history import Revision
 
 _SAW_LINES_S = 60.0  # A saw that goes on with no position gets a line this often.
-_MOST_SHOTS = 40  # Among more events at once, one more is not worth the search.
+# Among more events at once, some would explain any burst by chance. A busy part may have thousands.
+_MOST_SHOTS, _MOST_ENGINES = 40, 200
 
 
 class LastAccount:
@@ -49,13 +50,15 @@ class LastAccount:
             holders = (event for event, _ in self._published.owning(burst.earlier_ids))
             events = list({each.location.event: each for each in chain(holders, events)}.values())
         events = [each for each in events if not each.location.sort and each.location.kind != SAW]
-        shots = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in events]
+        if len(events) > _MOST_SHOTS:
+            return
+        shots = self._with_reports(events)
         if len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
             return
         shots = with_redated(shots, epoch)
         incident = next((line.incident for line, _ in shots if line.kind == self._kinds[burst.kind]), None)
         if burst.role == Role.BESIDE:
-            if incident and len(events) <= _MOST_SHOTS and (proof := further_shot(shots, free, epoch)):
+            if incident and (proof := further_shot(shots, free, epoch)):
                 free = free[free["kind"] == burst.kind]
                 self._announcer.write(
                     burst, free, time_s, places, epoch, incident, may_repeat=proof != Proof.SURE
@@ -83,13 +86,14 @@ class LastAccount:
         events = self._published.between(time_s - _SAW_LINES_S, time_s + 2 * SAW_GAP_S)
         engines = [each for each in events if each.location.kind == SAW or each.location.sort]
         engines = self._heard_near(engines, burst, places)
+        if len(engines) > _MOST_ENGINES:
+            return
         if burst.is_crowded and (
             engines or origin_of(free, burst.hearers, epoch, has_onset=False) != Origin.NEAR
         ):
             return
-        for event in engines:
-            own = self._feed_writer.labels.reports(event.report_ids)
-            free = free[~point_alike(free, own) & ~may_hear(event.location, free, epoch)]
+        for line, own in self._with_reports(engines):
+            free = free[~point_alike(free, own) & ~may_hear(line, free, epoch)]
         if len(hearers := burst.hearers[np.isin(burst.hearers, free["array"])]) >= LEAST_ARRAYS:
             incident = self._announcer.resting_saw(time_s, free)
             self._announcer.write(burst._replace(hearers=hearers), free, time_s, places, epoch, incident)
@@ -102,8 +106,16 @@ class LastAccount:
         events = list({each.location.event: each for each in chain.from_iterable(found)}.values())
         return self._heard_near(events, burst, places)
 
+    def _with_reports(self, events: list[Revision]) -> Shots:
+        """Each reading of history takes milliseconds, however few the reports."""
+        reports = self._feed_writer.labels.reports([each for event in events for each in event.report_ids])
+        edges = accumulate((len(each.report_ids) for each in events), initial=0)
+        return [
+            (each.location, reports[slice(*span)]) for each, span in zip(events, pairwise(edges), strict=True)
+        ]
+
     def _heard_near(self, events: list[Revision], burst: Burst, places: Places) -> list[Revision]:
-        arrays = self._feed_writer.labels.reports([each.report_ids[0] for each in events])["array"]
+        arrays = self._feed_writer.labels.first_arrays(events)
         # Leftovers may be of several shots, each near to only some of their hearers.
         hearers = np.unique(burst.hearers) if burst.role in (Role.REST, Role.BESIDE) else burst.hearers[:1]
         near = np.append(np.any([are_near(places.xyz_m, at_m) for at_m in places.xyz_m[hearers]], 0), True)

@@ -10,7 +10,7 @@ Invariants:
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -23,7 +23,7 @@ from soundfix.site.feed.first_lines import FirstLines
 from soundfix.site.feed.followed import Followed
 from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.past_incidents import INCIDENT_AGES, PastIncidents
-from soundfix.site.storage.history import Batch, Following, History, Revision, Verdict
+from soundfix.site.storage.history import CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
 
 # Live reports wait while a bucket is loaded or dropped. At the largest part's peak this is 400 events.
 _BUCKET_S = 0.5
@@ -38,6 +38,8 @@ _EVENTS_A_STEP = 200
 _DROPS_AN_AGE = 2500  # The cache shrinks by about so many events at most, which take 10 ms to drop.
 # History sifts the whole feed for a part's lines. It gets through so many, and decodes the part's, in 20 ms.
 _SIFTED_LINES_A_STEP = 2000
+# A busy past is as dear to read once the site has fallen silent. So each `age` keeps this share of the pace.
+_KEPT_PACE = 0.998
 _NEW_GROUND_SHARE = 0.02  # Fewer new arrays only fringe the margin, whose incidents are known.
 _LONGEST_STEP_S = 1e6  # This stands for no limit.
 
@@ -75,7 +77,9 @@ class Published:
         self._age = self._stored_cursor = self._aged_cursor = self._num_kept = 0
         self._has_read_incidents = False
         """Whether it has done so since it last followed the feed."""
-        self._past_incidents = PastIncidents(history.head().published_s)
+        self._newest_s = history.head().published_s
+        """No line that concerns it was published later."""
+        self._past_incidents = PastIncidents(self._newest_s)
         self.step_s = _LONGEST_STEP_S
         """So many seconds of the past can be read without holding up live sounds, by the feed's pace."""
         self.draft: list[Revision] = []
@@ -100,7 +104,7 @@ class Published:
             for number in range(centre - _REACH_BUCKETS, centre + _REACH_BUCKETS + 1):
                 self._load(number, thoroughly)
             self._buckets[centre].recalled_age = self._age
-            self._recall_incidents(time_s)
+            deque(self._recall_incidents(time_s), 0)
 
     def prepare(self, time_s: float) -> Iterator[None]:
         """Load what `recall` will need, pausing now and then."""
@@ -111,17 +115,18 @@ class Published:
                 if len(self.events) >= num_events + _EVENTS_A_STEP or read_s >= self.step_s:
                     yield
                     num_events, read_s = len(self.events), 0.0
+            yield from self._recall_incidents(time_s)
 
     def owning(self, report_ids: Iterable[int]) -> list[tuple[Revision, int]]:
         """Return the events that own any of these reports, and how many, most first."""
         counts = Counter(filter(None, map(self.owners.get, report_ids)))
         return [(self.events[event], shared) for event, shared in counts.most_common()]
 
-    def between(self, since_s: float, until_s: float) -> list[Revision]:
+    def between(self, since_s: float, until_s: float, *, thoroughly: bool = True) -> list[Revision]:
         """Return the live events of this span of sound time, and of up to a second either side."""
         numbers = range(math.floor(since_s / _BUCKET_S) - 1, math.floor(until_s / _BUCKET_S) + 2)
         for number in numbers:
-            self._load(number)
+            self._load(number, thoroughly)
         return [
             each for number in numbers for each in self._buckets[number].events.values() if each.report_ids
         ]
@@ -139,12 +144,7 @@ class Published:
 
     def record(self, revision: Revision) -> None:
         """Add a line to the draft. Its reports must be free, or already its event's."""
-        event, new_ids = revision.location.event, revision.report_ids
-        if (old := self.events.get(event)) and new_ids[: len(old.report_ids)] == old.report_ids:
-            new_ids = new_ids[len(old.report_ids) :]
-            del self._bucket_of(old).events[event]
-        elif old:
-            self._drop(old)
+        new_ids = self._make_way(old := self.events.get(revision.location.event), revision)
         assert self.owners.keys().isdisjoint(new_ids), "a report is in two live events"
         self.draft.append(revision)
         self.replaced.append(old)
@@ -168,6 +168,7 @@ class Published:
         for change in news.changes:
             self._follow_anew(change)
             lines += self._take(change.lines, ended)
+        self._newest_s = max(self._newest_s, lines[-1].location.published if lines else -math.inf)
         return Taken(lines, news.verdict, ended)
 
     def abandon_draft(self) -> None:
@@ -188,14 +189,12 @@ class Published:
                 self._partial.discard(number)
         self._num_kept = len(self.events)
         num_sifted = 0 if self.followed.arrays is None else self.cursor - self._aged_cursor
-        self.step_s, self._aged_cursor = (
-            _SIFTED_LINES_A_STEP / num_sifted if num_sifted > 0 else _LONGEST_STEP_S,
-            self.cursor,
-        )
+        pace = max(num_sifted, _KEPT_PACE * _SIFTED_LINES_A_STEP / self.step_s)
+        self.step_s, self._aged_cursor = min(_SIFTED_LINES_A_STEP / pace, _LONGEST_STEP_S), self.cursor
         if self.step_s < _REACH_BUCKETS * _BUCKET_S:
             # A quiet part of a busy site would otherwise have all this to read at its next sound.
             self.recall(now_s, thoroughly=False)
-        self._past_incidents.age(max(now_s, self._history.head().published_s))
+        self._past_incidents.age(max(now_s, self._newest_s))
         if self._age % INCIDENT_AGES == 0:
             self.incidents.sweep()
 
@@ -249,25 +248,36 @@ class Published:
         return taken
 
     def _follow_anew(self, change: Following) -> None:
-        gained_share, has_lost = self.followed.change(change, self._history.head().next_report_id)
+        head = self._history.head()
+        self._newest_s = max(self._newest_s, head.published_s)
+        gained_share, has_lost = self.followed.change(change, head.next_report_id)
         for line in self.followed.narrowed(list(self.events.values())) if has_lost else ():
             if line is not self.events[line.location.event]:
                 self._replace(line)
         if gained_share:
+            # The future's buckets are mostly empty, and cost far less to read now than once they are full.
+            ahead = (self._newest_s + CLOCK_SLACK_S) / _BUCKET_S
+            for number, bucket in self._buckets.items():
+                bucket.is_loaded &= number < ahead or bool(bucket.events)
+                bucket.recalled_age = -1
             self._partial = {number for number, bucket in self._buckets.items() if bucket.is_loaded}
         if gained_share > _NEW_GROUND_SHARE:
             self._past_incidents.forget()
 
-    def _recall_incidents(self, time_s: float) -> None:
-        """Learn of the incidents that a sound at this time may join, whoever published them."""
+    def _recall_incidents(self, time_s: float) -> Iterator[None]:
+        """Learn in small steps of the incidents that a sound at this time may join, whoever wrote them."""
         if self._has_read_incidents and self.step_s < _REACH_BUCKETS * _BUCKET_S:
             return
+        num_read = 0
         for span_s in self._past_incidents.near(time_s, self.step_s):
             self._has_read_incidents = True
-            for revision in self._read(*span_s):
+            for revision in (lines := self._read(*span_s)):
                 if revision.location.event not in self.events:
                     self.incidents.learn(revision.location)
                     self._past_incidents.num_events += 1
+            if (num_read := num_read + len(lines)) >= _EVENTS_A_STEP:
+                num_read = 0
+                yield
 
     def _read(self, since_s: float, until_s: float) -> list[Revision]:
         return self._history.events_between(since_s, until_s, self.cursor, self.followed.mask)
@@ -289,9 +299,17 @@ class Published:
         return True
 
     def _replace(self, revision: Revision) -> None:
-        if old := self.events.get(revision.location.event):
-            self._drop(old)
-        self._keep(revision)
+        self._keep(revision, self._make_way(self.events.get(revision.location.event), revision))
+
+    def _make_way(self, old: Revision | None, new: Revision) -> list[int]:
+        """Take out an event's line for its next. Return the reports that must still be given to it."""
+        if old is None:
+            return new.report_ids
+        if new.report_ids[: (count := len(old.report_ids))] == old.report_ids:
+            del self._bucket_of(old).events[old.location.event]
+            return new.report_ids[count:]
+        self._drop(old)
+        return new.report_ids
 
     def _bucket_of(self, revision: Revision) -> _Bucket:
         return self._buckets[math.floor((revision.location.time or 0.0) / _BUCKET_S)]

@@ -54,8 +54,6 @@ class Repeats:
         """The first lines that shared no array with the sound before them, oldest first."""
         self._recent = LRUCache[str | None, deque[list[str]]](_RECENT_INCIDENTS)
         """By incident: its newest sounds, each as the events that may be of it."""
-        self._unlabelled: tuple[Revision | None, set[int]] = None, set()
-        """The last line whose arrays had to be looked up, and those. A new one is asked about many times."""
 
     @property
     def pending(self) -> bool:
@@ -139,11 +137,7 @@ class Repeats:
         return len(gaps_s) >= _FEWEST_GAPS and np.median(np.abs(gaps_s - np.median(gaps_s))) > _ROUGH_GAP_S
 
     def _arrays(self, line: Revision) -> set[int]:
-        if line.labels:
-            return line.arrays
-        if line is not self._unlabelled[0]:
-            self._unlabelled = line, set(self._labels.arrays(line.report_ids).tolist())
-        return self._unlabelled[1]
+        return line.arrays or set(self._labels.arrays(line.report_ids).tolist())
 
 
 def _may_be_one(new: Revision, other: Revision) -> bool:

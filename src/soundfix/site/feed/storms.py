@@ -130,14 +130,14 @@ class Storms:
         self._since_step = max(self._since_step, step - 2 * _FLANK_STEPS - 1)
         return found
 
-    def may_be_thunder(self, time_s: float, arrays: Callable[[], Ints], *, is_named: bool) -> bool:
+    def may_be_thunder(self, time_s: float, arrays: Iterable[int], *, is_named: bool) -> bool:
         """Return whether these arrays heard a bang in a storm. One that `is_named` is a shot or a saw."""
         first = bisect.bisect(self._peals, (time_s - _STORM_S,))
         span = first, bisect.bisect(self._peals, (time_s + RUMBLE_S,)), is_named
         if span not in self._stormy:
             near = (peal for peal in self._peals[first : span[1]] if is_named or peal.is_from_sky)
             self._stormy[span] = {array for peal in near for array in self._arrays[peal].tolist()}
-        return bool(self._stormy[span]) and not self._stormy[span].isdisjoint(arrays().tolist())
+        return not self._stormy[span].isdisjoint(arrays)
 
     def arrays_of(self, peals: Iterable[Peal]) -> Ints:
         """Return the arrays in the cells of some peals."""

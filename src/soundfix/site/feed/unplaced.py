@@ -7,7 +7,7 @@ One that the map shows to be from far outside the site gets no line.
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from functools import partial
 
 import numpy as np
@@ -66,7 +66,9 @@ class Unplaced:
         """A busy site retracts too many events to search after each."""
         self._announcer = Announcer(self._kinds, feed_writer, published, self.owe)
         self._last_account = LastAccount(self._kinds, feed_writer, published, self._announcer)
-        self._late: Iterator[Burst | None] | None = None
+        self._late: Iterator[bool] | None = None
+        self._is_reading = False
+        """Whether that search has paused while it reads the feed, which `work` goes on with."""
         self.idle_until_s = math.inf
         """A time before which it will write nothing, unless more reports come."""
 
@@ -117,16 +119,16 @@ class Unplaced:
                 deal(partial(self._judge, burst, places, epoch))
         if bursts.missed_ids:
             self.owe(bursts.missed_ids)
+        are_held = partial(self._find_held, epoch)
         if is_swept and self._missed and not self._late:
             places.update(epoch)
-            self._in_hand, are_held = self._missed.pop(0), partial(self._are_held, epoch)
-            self._late = missed_bursts(
-                self._history, self._in_hand, self._feed_writer.now_s, places.xyz_m, epoch, are_held
-            )
+            self._in_hand, now_s = self._missed.pop(0), self._feed_writer.now_s
+            found = missed_bursts(self._history, self._in_hand, now_s, places.xyz_m, epoch, are_held)
+            self._late = self._judge_each(found, places, epoch)
         if is_swept and bursts.backlog.is_due and not self._late:
             places.update(epoch)
             self._in_hand = bursts.backlog.ids
-            self._late = bursts.backlog.take(places.xyz_m, epoch, partial(self._are_held, epoch))
+            self._late = self._judge_each(bursts.backlog.take(places.xyz_m, epoch, are_held), places, epoch)
         self._in_backlog = bursts.backlog.ids
         for _ in range(_BACKLOG_STEPS):
             turn_s = self._announcer.turn_s
@@ -134,13 +136,15 @@ class Unplaced:
             if (
                 not (self._late and is_swept and self._feed_writer.dealer.is_open)
                 or self._feed_writer.now_s < turn_s
+                or self._is_reading
             ):
                 break
-            try:
-                if late := next(self._late):
-                    deal(partial(self._judge_late, late, places, epoch))
-            except StopIteration:
-                self._late, self._in_hand = None, range(0)
+            self._step()
+
+    def work(self) -> None:
+        """Take one small step of reading the feed, if a search waits for that."""
+        if self._is_reading:
+            self._step()
 
     def note(self, lines: list[Revision]) -> None:
         """Take newly committed lines, whoever wrote them."""
@@ -149,6 +153,22 @@ class Unplaced:
             if line.location.status == "located" and line.report_ids:
                 arrays = labels.reports(line.report_ids)["array"]
                 lost_sounds.prove(line.report_ids[-1], set(arrays.tolist()))
+
+    def _step(self) -> None:
+        if self._late and not next(self._late, False):
+            self._late, self._in_hand = None, range(0)
+
+    def _judge_each(self, bursts: Iterator[Burst | None], places: Places, epoch: Epoch) -> Iterator[bool]:
+        for burst in bursts:
+            if burst:
+                yield from (
+                    True
+                    for _ in self._find_held(
+                        epoch, self._feed_writer.labels.reports(burst.report_ids), burst.heard_s
+                    )
+                )
+                self._feed_writer.dealer.deal(partial(self._judge_late, burst, places, epoch))
+            yield True
 
     def _judge(self, burst: Burst, places: Places, epoch: Epoch) -> None:
         time_s = burst.heard_s - FLIGHT_S
@@ -236,10 +256,22 @@ class Unplaced:
         lines = [(each.location, self._feed_writer.labels.reports(each.report_ids)) for each in near]
         return is_another_sound(lines, free, burst.heard_s, epoch, self._feed_writer.now_s)
 
-    def _are_held(self, epoch: Epoch, reports: Table, made_s: float) -> Mask:
-        """Return which of some reports, made at about this time, belong to events."""
-        anchors_s = np.append(reports["received_s"], epoch.clock_index.read(reports)[1])
-        for time_s in times_to_recall_s(anchors_s, made_s - FLIGHT_S):
+    def _find_held(self, epoch: Epoch, reports: Table, made_s: float) -> Generator[None, None, Mask]:
+        """Implements `AreHeld`. A busy site's backlog may lead to minutes of its feed."""
+        are_held = np.zeros(len(reports), np.bool_)
+        for time_s in _times_to_recall_s(epoch, reports, made_s):
+            for _ in self._published.prepare(time_s):
+                self._is_reading = True
+                yield
+            are_held |= self._are_held(reports, [time_s])
+        if self._is_reading:
+            self._is_reading = False
+            yield
+        return are_held
+
+    def _are_held(self, reports: Table, times_s: list[float]) -> Mask:
+        """Return which of some reports belong to events of about these times."""
+        for time_s in times_s:
             self._published.recall(time_s)
         return np.array([each in self._published.owners for each in reports["id"].tolist()], np.bool_)
 
@@ -253,7 +285,12 @@ class Unplaced:
             and self._withdrawals.kept(ids) == ids
         )
         reports = labels.reports(ids if counts else [])
-        return reports.compress(~self._are_held(epoch, reports, burst.heard_s))
+        return reports.compress(~self._are_held(reports, _times_to_recall_s(epoch, reports, burst.heard_s)))
+
+
+def _times_to_recall_s(epoch: Epoch, reports: Table, made_s: float) -> list[float]:
+    anchors_s = np.append(reports["received_s"], epoch.clock_index.read(reports)[1])
+    return times_to_recall_s(anchors_s, made_s - FLIGHT_S)
 
 
 def _is_bang(event: Revision) -> bool:

@@ -5,6 +5,7 @@ that none of them grows with the site. An array keeps its *local* number when th
 """
 
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -14,8 +15,9 @@ from soundfix.districts.excerpts import excerpt
 from soundfix.districts.plan import WHOLE_SITE
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
+from soundfix.model.jit import brief
 from soundfix.model.numbering import UNNUMBERED, Numbering, unknown_arrays
-from soundfix.model.tables import joined, rows_of
+from soundfix.model.tables import joined
 from soundfix.site.epochs.epoch import Epoch
 
 WHOLE = share_of(WHOLE_SITE, 0, 0)
@@ -68,6 +70,11 @@ class Ground:
         """How many arrays have a local number, and are no longer read."""
         return 0 if self.read_arrays is None else len(self._numbering.arrays) - len(self.read_arrays)
 
+    @cached_property
+    def still_read(self) -> frozenset[int] | None:
+        """The local numbers that it `reads`; None if none has become unread."""
+        return frozenset(np.flatnonzero(self._read).tolist()) if self.num_unread else None
+
     @property
     def is_wasteful(self) -> bool:
         """Whether most of its local numbers are unused, so that the core should begin again with new ones."""
@@ -109,6 +116,8 @@ class Ground:
         """Return the site's numbers for some that `local` gave."""
         if (numbers := self.site_numbers) is None:
             return arrays
+        if len(arrays) and arrays.max() < len(numbers):
+            return numbers.take(arrays)
         others = arrays - UNNUMBERED
         return np.where(others < 0, numbers.take(arrays, mode="clip"), others) if len(numbers) else others
 
@@ -127,10 +136,21 @@ class Ground:
         """Return those of the site's `REPORT` rows that it reads, in local numbers."""
         if self.is_whole:
             return reports
-        numbers = self._numbering.of(reports["array"])
-        reports = rows_of(reports, rows := np.flatnonzero(self.reads(numbers)))
-        reports["array"] = numbers[rows]
-        return reports
+        return _renumbered(reports, self._read_numbers)
+
+    def own_reports(self, reports: Table) -> Table:
+        """Return those of some `REPORT` rows in local numbers that are of its own arrays."""
+        return reports if self.is_whole else _renumbered(reports, self._own_numbers)
+
+    @cached_property
+    def _read_numbers(self) -> Ints:
+        """By the site's number: the local one, or UNNUMBERED if it is not read."""
+        numbers = self._numbering.of(np.arange(self._numbering.arrays.max(initial=-1) + 2))
+        return np.where(self.reads(numbers), numbers, UNNUMBERED)
+
+    @cached_property
+    def _own_numbers(self) -> Ints:
+        return np.where(self._own, np.arange(len(self._own)), UNNUMBERED)
 
     def narrow(self, calibration: Calibration) -> Calibration:
         """Return the calibration of the arrays that it reads and can use, in local numbers."""
@@ -158,3 +178,15 @@ class Ground:
             return placed[rows]
         _, nearest = KDTree(epoch.placed_ground_m).query(epoch.placed_ground_m[rows], _NEIGHBOURS)
         return np.asarray(placed[rows[~is_read[nearest].all(axis=1)]])
+
+
+@brief
+def _renumbered(reports: Table, numbers: Ints) -> Table:
+    """Return the reports whose arrays have a number, with that. The last stands for all further arrays."""
+    kept, count = np.empty_like(reports), 0
+    for row in range(len(reports)):
+        number = numbers[min(int(reports[row]["array"]), len(numbers) - 1)]
+        kept[count] = reports[row]
+        kept[count]["array"] = number
+        count += number != UNNUMBERED
+    return kept[:count]

@@ -8,8 +8,8 @@ lines instead. It keeps back the reports that the holder has not been seen to pa
 import bisect
 import math
 from collections import Counter, OrderedDict
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from scipy.spatial import KDTree
 
@@ -36,7 +36,7 @@ _FOLLOWED_MEMORY_S = 4.0  # A track that the feed has had for this long will not
 _PROMPT_S = 0.5  # A locator that is no further behind than this catches up within a few steps.
 
 
-class Track(NamedTuple):
+class Track(msgspec.Struct, frozen=True, gc=False):
     """A recent track as it stands."""
 
     proposal: Proposal
@@ -82,6 +82,11 @@ class Tracks:
     def whole_from_s(self, arrays: Ints) -> Floats:
         """Return, for each of some arrays, since when the locator has heard the whole of its sounds."""
         return self._whole_from_s.take(arrays, mode="clip")
+
+    @property
+    def all_whole_from_s(self) -> float:
+        """The latest of those times."""
+        return float(self._whole_from_s.max())
 
     def begin_at(self, time_s: float, arrays: Ints | None = None) -> None:
         """Say that the locator lacks what some arrays, or by default all, reported before this time."""
@@ -189,7 +194,7 @@ class Tracks:
             if new.report_ids:
                 recent[new.track] = Track(new, self._epoch, False, new.decided_s)
             elif earlier:
-                recent[new.track] = earlier._replace(withdrawn=True, decided_s=new.decided_s)
+                recent[new.track] = Track(earlier.proposal, earlier.solved, True, new.decided_s)
         return proposals
 
     def _renew(self, *, is_cold: bool) -> None:

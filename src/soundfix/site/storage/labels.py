@@ -4,6 +4,7 @@ Rows have the core's local numbers for arrays. Labels have the site's, since oth
 """
 
 from collections import deque
+from itertools import chain
 
 import numpy as np
 
@@ -12,7 +13,7 @@ from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import rows_of
 from soundfix.site.parts.ground import Ground
-from soundfix.site.storage.history import History, Revision
+from soundfix.site.storage.history import LABEL_BYTES, History, Revision
 
 Label = tuple[str, int, int]
 
@@ -38,6 +39,8 @@ class Labels:
         """The reports are counted as they come, and the ring has those from the first up to the next."""
         self._marks: deque[tuple[float, int]] = deque()
         self._recalled = deque[tuple[Table, Ints]](maxlen=_KEPT_RECALLS)
+        self._expected: dict[int, tuple[list[int], bytes, list[int]]] = {}
+        """By the `id` of a list of report ids: that list, its `labelled` and its `local_arrays`."""
 
     def extend(self, reports: Table) -> None:
         """Take the next reports, whose ids rise."""
@@ -46,17 +49,12 @@ class Labels:
             self._ring, self._next = np.zeros(size + size // 4, REPORT), self._first
             self._ids = np.zeros(2 * len(self._ring), np.int64)
             self.extend(kept)
-        # NumPy copies records field by field, and bytes all at once.
-        room, new = self._ring.view(np.uint8).data, reports.tobytes()
-        start = self._next % len(self._ring) * REPORT.itemsize
-        count = min(len(new), len(room) - start)
-        room[start : start + count], room[: len(new) - count] = new[:count], new[count:]
-        places = np.arange(self._next, self._next + len(reports)) % len(self._ring)
-        self._ids.reshape(2, -1)[:, places] = reports["id"]
+        _put(self._ring, self._ids, self._next, reports)
         self._next += len(reports)
 
     def trim(self, now_s: float) -> None:
         """Forget old reports. Call it about once a second."""
+        self._expected.clear()
         self._marks.append((now_s, self._next))
         while self._marks[0][0] < now_s - _KEEP_S:
             self._first = self._marks.popleft()[1]
@@ -82,14 +80,43 @@ class Labels:
             reports[lacking] = rows_of(self._history.reports_with_ids(wanted), rows)
         return reports
 
+    def expect(self, sounds: list[list[int]]) -> list[int]:
+        """Look up at once the reports of sounds that may soon have lines. Return each one's first array."""
+        reports = self.reports(list(chain.from_iterable(sounds)))
+        labels, arrays, firsts, stop = self.numbered(reports), reports["array"].tolist(), [], 0
+        for ids in sounds:
+            start, stop = stop, stop + len(ids)
+            self._expected[id(ids)] = (
+                ids,
+                labels[start * LABEL_BYTES : stop * LABEL_BYTES],
+                arrays[start:stop],
+            )
+            firsts.append(arrays[start])
+        return firsts
+
+    def labelled(self, report_ids: list[int]) -> bytes:
+        """Return the `Revision.labels` of these reports."""
+        known = self._expected.get(id(report_ids))
+        return known[1] if known else self.numbered(self.reports(report_ids))
+
+    def local_arrays(self, report_ids: list[int]) -> list[int]:
+        """Return the local number for the array of each of these reports."""
+        known = self._expected.get(id(report_ids))
+        return known[2] if known else self.reports(report_ids)["array"].tolist()
+
     def arrays(self, report_ids: list[int]) -> Ints:
         """Return the site's number for the array of each of these reports."""
         return self.ground.in_site(self.reports(report_ids)["array"])
 
     def is_home(self, line: Revision) -> bool:
         """Return whether this part is home to the first report of a live line."""
-        first = np.frombuffer(line.labels, np.int64, 1) if line.labels else self.arrays(line.report_ids[:1])
-        return bool(self.ground.owns(self.ground.local(first))[0])
+        return bool(self.ground.owns(self.first_arrays([line]))[0])
+
+    def first_arrays(self, lines: list[Revision]) -> Ints:
+        """Return the local number for the array of each of some live lines' first reports."""
+        if all(line.labels for line in lines):
+            return self.ground.local(np.frombuffer(b"".join([line.labels[:8] for line in lines]), np.int64))
+        return np.asarray(self.reports([line.report_ids[0] for line in lines])["array"])
 
     def of(self, reports: Table) -> list[Label]:
         """Return the labels of some `REPORT` rows, with their arrays' names."""
@@ -100,6 +127,14 @@ class Labels:
         """Return the labels of some `REPORT` rows as `Revision.labels` has them."""
         columns = self.ground.in_site(reports["array"]), reports["boot"], reports["seq"]
         return np.array(columns, np.int64).T.tobytes()
+
+
+@brief
+def _put(ring: Table, ids: Ints, first: int, reports: Table) -> None:
+    for row in range(len(reports)):
+        place = (first + row) % len(ring)
+        ring[place] = reports[row]
+        ids[place] = ids[place + len(ring)] = reports[row]["id"]
 
 
 @brief
