@@ -220,3 +220,14 @@ def test_a_part_leaves_a_machine_of_many_slow_processors_only_if_one_is_too_litt
     site.scale(lambda: 2.0)
     site.settle()
     assert "n0" not in site.holders("part").values()
+
+
+@pytest.mark.parametrize(("speed", "num_moved"), [(1.0, 0), (0.78, 1)])
+def test_a_late_part_goes_to_its_standby_only_if_that_is_much_quicker(speed, num_moved):
+    site = Site([3.0] * 6, 12, 0)
+    before = site.placing
+    site.machines["n0"] = replace(site.machines["n0"], speed=speed, has_late_part=True)
+    for _ in range(2):
+        site.look(may_move=False)
+    moved = [seat for seat in before if site.placing[seat] != before[seat]]
+    assert len(moved) == num_moved and all(site.placing[seat] == before[seat][::-1] for seat in moved)

@@ -40,6 +40,8 @@ _HEARD_WITHIN_S = 1.0  # A term may begin just after a stall, before the other n
 _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a core restarts, keeps its seats.
 # A node whose core is not ready for a part in this long gives way to another, and is passed over for as long.
 _READY_WITHIN_S = 60.0
+# A holder's core is late once it has been so far behind for so long, which no single step explains.
+_LATE_S, _LATE_FOR_S = 0.4, 0.7
 # A district that is making its first map takes all the time that it can get, and soon needs far less. So its
 # measured time counts only up to this many times what is expected.
 _MOST_SURPRISE = 1.5
@@ -54,6 +56,8 @@ class Placer:
         self._demands: dict[SeatName, Demand] = {}
         self._able_s: dict[tuple[str, SeatName], float] = {}
         """By node and kind of seat: when it was last able."""
+        self._late_since_s: dict[str, float] = {}
+        """By node that holds a part whose core is behind."""
         self._unready_since_s: dict[tuple[str, SeatName], float] = {}
         """By node and part's seat, where that node is listed but neither holds it nor is ready to."""
 
@@ -94,7 +98,15 @@ class Placer:
         now_s = time.monotonic()
         beats = self._presence.peers.beats(now_s)
         self._able_s |= {(beat.node, kind): now_s for beat in beats for kind in beat.able}
-        return list(self._state.seats), [(b.node, b.able, b.holds, b.ready, b.lags) for b in beats]
+        self._late_since_s = {
+            beat.node: self._late_since_s.get(beat.node, now_s) for beat in beats if beat.core_lag_s > _LATE_S
+        }
+        nodes = [(beat.node, beat.able, beat.holds, beat.ready, beat.lags) for beat in beats]
+        return list(self._state.seats), nodes, self._with_late_parts()
+
+    def _with_late_parts(self) -> set[str]:
+        since_s = time.monotonic() - _LATE_FOR_S
+        return {node for node, each_s in self._late_since_s.items() if each_s < since_s}
 
     async def _reckon_demands(self) -> None:
         archiver, planner = self._replica.archiver, self._planner
@@ -111,7 +123,7 @@ class Placer:
         usages = {beat.node: self._usages.of(beat.node) for beat in beats}
         # Demands are estimates, so a district waits for memory only while the site has lost most of it.
         may_overfill = not self._presence.lacks_most_nodes()
-        lagging = {beat.node for beat in beats if beat.lags}
+        lagging, late = {beat.node for beat in beats if beat.lags}, self._with_late_parts()
         machines = {
             node: Machine(
                 cores=each.cores * each.speed,
@@ -119,6 +131,7 @@ class Placer:
                 may_overfill=may_overfill,
                 speed=each.speed * (1 - each.stolen_share),
                 lags=node in lagging,
+                has_late_part=node in late,
             )
             for node, each in usages.items()
         }

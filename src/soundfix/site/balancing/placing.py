@@ -49,6 +49,8 @@ class Machine:
     speed: float = 1.0
     """What one of its processors gets done."""
     lags: bool = False
+    has_late_part: bool = False
+    """Whether a core that holds a part there is falling behind the log."""
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -73,8 +75,8 @@ def placed(
     before: Placing, jobs: Mapping[str, Job], machines: Mapping[str, Machine], may_move: bool
 ) -> Placing:
     """Return the placing that follows one. Unless work `may_move`, it only does what cannot wait."""
-    # The site's duties are no reason to keep a part on a node that lags.
-    lagging = {node for node, machine in machines.items() if machine.lags}
+    # The site's duties are no reason to keep a part on a node where it is late.
+    lagging = {node for node, machine in machines.items() if machine.lags or machine.has_late_part}
     jobs = {
         seat: replace(job, stays=False) if job.is_part and job.holder in lagging else job
         for seat, job in jobs.items()
@@ -95,6 +97,7 @@ def placed(
         placer.find_standby(seat)
     for seat in parts:
         placer.relieve(seat)
+    placer.hasten(parts)
     if may_move:
         placer.even_out(parts)
         placer.shed(parts)
@@ -170,6 +173,24 @@ class _Placer:
             if has_room and self._suits(node, job, more_cores):
                 self.put(seat, [node, *(each for each in nodes[1:] if each != node), nodes[0]])
                 return
+
+    def hasten(self, parts: list[str]) -> None:
+        """Give one part of each node that has a late one to a standby that would be much quicker with it."""
+        for node in (node for node, machine in self._machines.items() if machine.has_late_part):
+            own = [seat for seat in parts if self._jobs[seat].holder == node]
+            if any(self.placing[seat][:1] != [node] for seat in own):
+                continue  # One is leaving already.
+            for seat in own:
+                job, nodes = self._jobs[seat], self.placing[seat]
+                if len(nodes) == 2 and nodes[1] in job.ready and not job.stays:
+                    then = self._pace(nodes[1], job, job.cores - _cores(job, 1))
+                    if then > _WORTH_A_MOVE * self._pace(node, job) and not self._machines[nodes[1]].lags:
+                        self.put(seat, nodes[::-1])
+                        break
+
+    def _pace(self, node: str, job: Job, more_cores: float = 0.0) -> float:
+        """Return what a part would get done on a node, where it has one processor at most."""
+        return self._machines[node].speed / max(self._strain(node, job, more_cores) / _STRAINED, 1.0)
 
     def even_out(self, seats: list[str]) -> None:
         """Move work off the most strained nodes, one role of a seat at a time."""
