@@ -29,9 +29,10 @@ from bench import thin_log
 from bench.replicas import replicas
 from bench.thin_log import ARRAYS_PER_GATEWAY, LINES_HZ, REPORTS_HZ, SPACING_M
 from bench.way_in import Link
-from soundfix.cluster import connections
+from soundfix.cluster import children, connections
 from soundfix.cluster.files.keys import identity_of, tls_context
 from soundfix.cluster.files.tls import server_context
+from soundfix.cluster.front.lender import MODULE, Lender
 from soundfix.cluster.ports import listen
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Pulse, frame
@@ -244,7 +245,11 @@ async def serve(options, settings, folder, pipe):
             stack.enter_context(listen("127.0.0.1", options.port)),
             server_context(own.certificate, own.key),
         )
-        port = connections.Port(listener, (lambda: tls) if options.tls else None)
+        lender = Lender(*[own.certificate, own.key] * options.tls) if options.front else None
+        if lender:
+            lender.wanted.set()
+            await stack.enter_async_context(running(lender.run()))
+        port = connections.Port(listener, (lambda: tls) if options.tls else None, lender)
         await stack.enter_async_context(port.serving(create_app(service, radios)))
         while not (service.ready and service._archiver.stored.stored_epoch):
             await asyncio.sleep(0.1)
@@ -261,7 +266,7 @@ async def serve(options, settings, folder, pipe):
 
 async def measure(options, service):
     def look():
-        cpu_s = time.thread_time(), time.process_time(), helpers_cpu_s()
+        cpu_s = time.thread_time(), time.process_time(), helpers_cpu_s(), children.cpu_s(MODULE)
         return np.array([time.time(), *cpu_s, service._state.next_report_id])
 
     if options.profile:
@@ -274,11 +279,11 @@ async def measure(options, service):
         await asyncio.sleep(0.05)
         late_s.append(time.time() - slept_s - 0.05)
     span_s, *used = look() - began
-    loop, process, helpers, rate_hz = np.array(used) / span_s * options.slow
+    loop, process, helpers, front, rate_hz = np.array(used) / span_s * options.slow
     print(
         f"{rate_hz:,.0f} reports a second. "
-        f"Cores: loop {loop:.2f}, process {process:.2f}, helpers {helpers:.2f}. "
-        f"All nodes: {1e6 * options.nodes * (process + helpers) / rate_hz:.0f} µs a report. "
+        f"Cores: loop {loop:.3f}, process {process:.3f}, helpers {helpers:.3f}, front {front:.3f}. "
+        f"All nodes: {1e6 * options.nodes * (process + helpers + front) / rate_hz:.0f} µs a report. "
         f"The loop was late by {1e3 * np.percentile(late_s, 99):.0f} ms at p99. "
         f"Memory: {psutil.Process().memory_info().rss >> 20} MB",
         flush=True,
@@ -297,6 +302,7 @@ def parse_arguments():
     parser.add_argument(
         "--helpers", choices=("auto", "always", "never"), default="auto", help="the archive's"
     )
+    parser.add_argument("--front", action=argparse.BooleanOptionalAction, default=True, help="a process")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--slow", type=float, default=1.0)
     parser.add_argument("--warm-up", type=float, default=15.0)

@@ -37,7 +37,16 @@ from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import backing
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.cores import CoreRole
-from soundfix.cluster.serving import archive_work, bundler, congestion, intake, lanes, presence, seats
+from soundfix.cluster.serving import (
+    archive_work,
+    bundler,
+    congestion,
+    intake,
+    lanes,
+    plain_uploads,
+    presence,
+    seats,
+)
 from soundfix.cluster.serving.manners import MANNERS
 from soundfix.cluster.serving.relay import Relay
 from soundfix.store.records import LEADER, Feed
@@ -85,7 +94,7 @@ def choose(variant):
         case ["early"]:
             congestion._MOST_SLACK = 0.0
         case ["singly"]:
-            intake._FEW_BYTES = -1
+            plain_uploads.FEW_BYTES = -1
         case ["spare"]:
             stand_by_for_nothing()
         case ["away"]:

@@ -564,7 +564,7 @@ def test_no_node_starts_without_the_broker_that_its_machine_got_from_a_backup(
 
     started = []
     monkeypatch.setattr(node_command, "run_node", run_node)
-    for name in ("run_until_signalled", "log_to_stderr", "WebFront", "os", "resource"):
+    for name in ("run_until_signalled", "log_to_stderr", "WebApps", "os", "resource"):
         monkeypatch.setattr(node_command, name, mock.MagicMock(**{"getrlimit.return_value": (0, 0)}))
     make_site(new := tmp_path / "new", ports)
     machine = shutil.copytree(new / "machines/n1", tmp_path / "machine")

@@ -73,7 +73,7 @@ def test_an_unusual_request_goes_to_aiohttp_also_behind_a_usual_one(shared_node,
 
 
 def test_requests_are_answered_in_order_however_their_bytes_are_cut(node, answered, monkeypatch):
-    monkeypatch.setattr(lean, "_PATIENCE_S", DEADLINE_S)
+    monkeypatch.setattr(lean, "PATIENCE_S", DEADLINE_S)
     data = b"".join(request(b"\n".join(map(line, range(count)))) for count in (1, 12, 3))
     with Link(node) as link:
         for size in (1, 7, 150, len(data)):
@@ -86,7 +86,7 @@ def test_requests_are_answered_in_order_however_their_bytes_are_cut(node, answer
 
 def test_a_request_that_stalls_is_finished_by_aiohttp(node, answered, monkeypatch):
     handed, hand_over = [], lean._Connection._hand_over
-    monkeypatch.setattr(lean, "_PATIENCE_S", 0.01)
+    monkeypatch.setattr(lean, "PATIENCE_S", 0.01)
     monkeypatch.setattr(lean._Connection, "_hand_over", lambda own: hand_over(own) or handed.append(own))
     with Link(node) as link:
         link.socket.sendall((data := request(line(1)))[:-5])

@@ -27,7 +27,7 @@ def together(node, *requests):
     intake._live.num_sent += 10**6
     for link, data in zip(links, requests, strict=True):
         link.socket.sendall(data)
-    wait_for(lambda: len(intake._plain._waiting) == len(requests))
+    wait_for(lambda: len(intake.plain._waiting) == len(requests))
     intake._live.num_sent -= 10**6
     answers = []
     for link in links:

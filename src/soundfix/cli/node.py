@@ -17,7 +17,7 @@ from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.node import run_node
 from soundfix.cluster.tasks import run_until_signalled
 from soundfix.web.filters import warm_up_filters
-from soundfix.web.front import WebFront
+from soundfix.web.node_apps import WebApps
 
 
 @click.command()
@@ -61,6 +61,6 @@ def node(
     # Each feed client holds a socket, and the usual soft limit is 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    front = WebFront(settings, own, urls)
+    apps = WebApps(settings, own, urls)
     inherited = None if port_fd is None else socket.socket(fileno=port_fd)
-    run_until_signalled(run_node(settings, replace(own, port=port or own.port), front, inherited))
+    run_until_signalled(run_node(settings, replace(own, port=port or own.port), apps, inherited))

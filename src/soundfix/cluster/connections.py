@@ -17,6 +17,9 @@ from collections.abc import AsyncIterator, Callable
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from soundfix.cluster.front.lender import Lender
+from soundfix.cluster.front.wire import open_connection
+
 FIRST_REQUEST_S = 30.0
 """Long enough for a TLS handshake and a request's head on the worst link."""
 MAX_IDLE = 8192
@@ -28,10 +31,6 @@ _SHUTDOWN_S = 0.5
 # A busy node's turns of the loop are long, so it accepts this many in each.
 _ACCEPTS_PER_TURN = 32
 _LOOK_EVERY_S = 1.0
-# TLS drops whatever is unsent this long after a close. Meanwhile the connection counts as idle.
-_CLOSING_S = 1800.0
-# A writer waits once this much is unsent. TLS's own limit, 512 KiB, is too much for 5,000 slow clients.
-_UNSENT_BYTES = 16 << 10
 
 FIRST_PROTOCOL = web.AppKey[Callable[[web.Server, Callable[[bool], None]], asyncio.Protocol]](
     "first_protocol"
@@ -40,6 +39,8 @@ FIRST_PROTOCOL = web.AppKey[Callable[[web.Server, Callable[[bool], None]], async
 
 It is given the maker of aiohttp's protocol, and a function to tell whether it has a request in hand.
 """
+LENDER = web.AppKey("lender", Lender)
+"""The port gives an application its own, if it has one."""
 _ProtocolFor = Callable[[socket.socket], asyncio.Protocol]
 
 
@@ -52,9 +53,11 @@ def max_connections() -> int:
 class Port:
     """A listening socket that outlives the applications on it, so that no client is refused in between."""
 
-    def __init__(self, listener: socket.socket, tls: Callable[[], ssl.SSLContext] | None) -> None:
-        """`tls` gives the context for each new connection."""
-        self._listener, self._tls = listener, tls
+    def __init__(
+        self, listener: socket.socket, tls: Callable[[], ssl.SSLContext] | None, lender: Lender | None = None
+    ) -> None:
+        """`tls` gives the context for each new connection that the `lender` does not take."""
+        self._listener, self._tls, self._lender = listener, tls, lender
         self._max_open = max_connections()
         self._open: dict[int, socket.socket] = {}
         """By file descriptor, as are the next two. One that has closed stays until the next sweep."""
@@ -67,6 +70,8 @@ class Port:
     async def serving(self, app: web.Application) -> AsyncIterator[None]:
         """Give new connections to this application until the block ends."""
         app.middlewares.insert(0, self._note_request)
+        if self._lender:
+            app[LENDER] = self._lender
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_S, handler_cancellation=True)
         await runner.setup()
         server, first = runner.server, app.get(FIRST_PROTOCOL)
@@ -116,15 +121,9 @@ class Port:
             task.add_done_callback(tasks.discard)
 
     async def _connect(self, link: socket.socket, protocol_for: _ProtocolFor) -> None:
-        with contextlib.suppress(OSError):  # The client has gone, or does not speak TLS.
-            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: protocol_for(link),
-                link,
-                ssl=self._tls() if self._tls else None,
-                ssl_shutdown_timeout=_CLOSING_S if self._tls else None,
-            )
-            if not transport.is_closing():
-                transport.set_write_buffer_limits(_UNSENT_BYTES)
+        protocol = protocol_for(link)
+        if not (self._lender and self._lender.lend(link, protocol)):
+            await open_connection(link, lambda: protocol, self._tls)
 
     @web.middleware
     async def _note_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -156,7 +155,7 @@ class Port:
             self._hang_up(number)
 
     def _hang_up(self, number: int) -> None:
-        """The event loop owns the socket, and closes it on seeing its end, also during a TLS handshake."""
+        """Whichever loop has the socket closes it on seeing its end, also during a TLS handshake."""
         with contextlib.suppress(OSError):
             self._open[number].shutdown(socket.SHUT_RDWR)
         self._forget(number)

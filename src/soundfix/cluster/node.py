@@ -11,7 +11,6 @@ import functools
 import logging
 import socket
 import sqlite3
-import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Protocol
@@ -27,9 +26,10 @@ from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
 from soundfix.cluster.files.origin import finish_adoption
-from soundfix.cluster.files.settings import HttpSettings, NodeSettings, Settings
-from soundfix.cluster.files.tls import Renewable, server_context
+from soundfix.cluster.files.settings import NodeSettings, Settings
+from soundfix.cluster.files.tls import clients_context
 from soundfix.cluster.files.void_records import VoidRecords
+from soundfix.cluster.front.lender import Lender
 from soundfix.cluster.giving_back import give_back_last_requests
 from soundfix.cluster.late_histories import heed_set_aside
 from soundfix.cluster.ports import listen
@@ -70,7 +70,7 @@ class _Replaceable(ArchiveDamaged):
     """The service was working, and was ended only to take a copy."""
 
 
-class Front(Protocol):
+class Apps(Protocol):
     """What clients and radio servers meet. It outlives the node's services."""
 
     def running(self) -> contextlib.AbstractAsyncContextManager[None]:
@@ -87,14 +87,14 @@ class Front(Protocol):
 
 
 async def run_node(
-    settings: Settings, node: NodeSettings, front: Front, inherited: socket.socket | None = None
+    settings: Settings, node: NodeSettings, apps: Apps, inherited: socket.socket | None = None
 ) -> None:
     """Runs until cancelled. Raises InputError for what only an operator can mend.
 
     `inherited` is the node's port, if its launcher has opened it.
     """
     try:
-        await _run_in_folder(settings, node, front, inherited)
+        await _run_in_folder(settings, node, apps, inherited)
     except LeftOut:
         with locked(node.dir):
             await hand_in(settings, node)
@@ -102,14 +102,15 @@ async def run_node(
 
 
 async def _run_in_folder(
-    settings: Settings, node: NodeSettings, front: Front, inherited: socket.socket | None
+    settings: Settings, node: NodeSettings, apps: Apps, inherited: socket.socket | None
 ) -> None:
     first_tokens = load_first_tokens(settings.keys)
     with locked(node.dir), inherited or listen(settings.http.listen, node.port) as listener:
         check_trial(settings, node)
-        port = Port(listener, _client_tls(settings.http))
+        files = settings.http.certificate, settings.http.key
+        port = Port(listener, clients_context(*files), lender := Lender(*files))
         lag = Lag()
-        async with running(SpareCpus().run(lag)), front.running(), head_start() as start_worker:
+        async with running(lender.run(), SpareCpus().run(lag)), apps.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
@@ -124,7 +125,7 @@ async def _run_in_folder(
             )
             while True:
                 try:
-                    await _run_on_log(settings, node, options, port, front)
+                    await _run_on_log(settings, node, options, port, apps)
                 except LogReplaced as reason:
                     _logger.warning("starting afresh: %s", reason)
                     await (
@@ -143,7 +144,7 @@ async def _begin_log(node: NodeSettings, order: BeginLog) -> None:
 
 
 async def _run_on_log(
-    settings: Settings, node: NodeSettings, options: ServiceOptions, port: Port, front: Front
+    settings: Settings, node: NodeSettings, options: ServiceOptions, port: Port, apps: Apps
 ) -> None:
     folder = NodeFolder(node.dir, has_peers=not settings.embedded)
     folder.check_log(node.name, alone=settings.embedded)
@@ -165,9 +166,9 @@ async def _run_on_log(
             ask_clocks=backing.ask_clocks,
             find_unready=backing.find_unready,
         )
-        chores = [front.exchange_uplinks(backing.holders)] if backing.holders else []
+        chores = [apps.exchange_uplinks(backing.holders)] if backing.holders else []
         async with running(*chores):
-            await _Node(node.name, options, folder, backing, port, front, settings.embedded).run()
+            await _Node(node.name, options, folder, backing, port, apps, settings.embedded).run()
 
 
 @dataclass
@@ -177,7 +178,7 @@ class _Node:
     folder: NodeFolder
     backing: Backing
     port: Port
-    front: Front
+    apps: Apps
     is_alone: bool
     trouble: str | None = None
     """What keeps the archive from being opened."""
@@ -199,7 +200,7 @@ class _Node:
         failure: Exception | None = None
         while True:
             async with contextlib.AsyncExitStack() as not_ready:
-                waiting = self.front.waiting_app(self.options.first_tokens, self._answer_not_ready)
+                waiting = self.apps.waiting_app(self.options.first_tokens, self._answer_not_ready)
                 await not_ready.enter_async_context(self.port.serving(waiting))
                 await self._recover(failure)
                 try:
@@ -217,7 +218,7 @@ class _Node:
         self.trouble = None
         service = Service(self.name, await self.backing.log(), self.folder.archive, self.options)
         # Made first, because it may add tasks that the service must have before it leads.
-        app = self.front.app(service)
+        app = self.apps.app(service)
         self.backing.seats = lambda: service.seats if service.ready else None
         self.backing.take_reports = functools.partial(take_reports, service, self.folder.archive)
         with self.folder.archiving(lambda: service.synced_position):
@@ -294,9 +295,3 @@ class _Node:
             _logger.warning("waiting: %s", trouble)
         self.trouble = trouble
         await asyncio.sleep(_RESTART_S)
-
-
-def _client_tls(http: HttpSettings) -> Renewable[ssl.SSLContext] | None:
-    if (certificate := http.certificate) is None:
-        return None
-    return Renewable([certificate, http.key], lambda: server_context(certificate, http.key))

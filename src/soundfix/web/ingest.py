@@ -70,11 +70,12 @@ def add_queues(app: web.Application) -> None:
     app[BODIES] = Bodies(app[SERVICE].registry)
     intake = app[SERVICE].intake
     admission = Admission(intake, _Reader(app).steps)
-    app[_TAKER] = intake.taker(admission.take, _whole_receipt)
+    intake.plain.refer, intake.plain.receipt, app[_TAKER] = admission.take, plain_receipt, intake.plain.offer
 
 
 @functools.cache
-def _whole_receipt(count: int) -> msgspec.Raw:
+def plain_receipt(count: int) -> msgspec.Raw:
+    """Return the answer to a plain body. No other answer is `Raw`."""
     return msgspec.Raw(msgspec.json.encode(Receipt(count, [])))
 
 

@@ -23,8 +23,10 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from soundfix.cluster.connections import FIRST_PROTOCOL
+from soundfix.cluster.connections import FIRST_PROTOCOL, LENDER
 from soundfix.cluster.errors import Revoked
+from soundfix.cluster.front.lent import LentTransport
+from soundfix.cluster.front.wire import PATIENCE_S, find_body
 from soundfix.cluster.serving.lanes import Upload
 from soundfix.store.senders import Sender
 from soundfix.store.settings import hash_token
@@ -40,6 +42,8 @@ from soundfix.web.calls import (
     secret_in,
 )
 from soundfix.web.devices import FAULTS, note_refusal
+from soundfix.web.diverting import Diverter
+from soundfix.web.ingest import plain_receipt
 
 MAX_BODY_BYTES = 64 << 10
 _MAX_HEAD_BYTES = 2048
@@ -47,10 +51,10 @@ _MAX_HEADERS = 32
 _OTHER_HEADERS = frozenset([b"transfer-encoding", b"content-encoding", b"expect", b"upgrade", b"origin"])
 _START = b"POST /v1/"
 _LENGTH = re.compile(rb"\r\ncontent-length: ([0-9]{1,6})\r\n", re.IGNORECASE)
-# A request that has not all come after this long goes to aiohttp, which has the limits for slow ones.
-_PATIENCE_S = 1.0
 # aiohttp cannot give a connection back, so it closes one after so many requests that belong here.
 _REQUESTS_UNTIL_CLOSED = 50
+# Nor can TLS be passed to a front process, so a connection that it could serve is closed after so many.
+_REQUESTS_UNTIL_MOVED = 20
 _SHUTDOWN_S = 0.5
 
 _encode = msgspec.json.Encoder().encode
@@ -104,7 +108,23 @@ class LeanPath:
         """By the task of each of aiohttp's connections: its requests that could have come this way."""
         app[FIRST_PROTOCOL] = self._connect
         app.middlewares.append(self._closing_now_and_then)
+        app.on_startup.append(self._start)
         app.on_shutdown.append(self._close)
+        self.diverter: Diverter | None = None
+
+    async def _start(self, app: web.Application) -> None:
+        if lender := app.get(LENDER):
+            self.diverter = Diverter(lender, self.service, self._plain_answer)
+
+    def _plain_answer(self, count: int) -> bytes:
+        return self.response(200, b"", bytes(plain_receipt(count)))
+
+    def response(self, status: int, extra: bytes, body: bytes) -> bytes:
+        """Return all the bytes of an answer, given the lines of any further headers."""
+        if self.service.lag.lags:
+            extra += _header_lines(LAGGING_HEADERS)
+        start = _start_of_answer(status, int(time.time()))
+        return b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body)
 
     def _connect(self, server: web.Server, tell_busy: Callable[[bool], None], /) -> asyncio.Protocol:
         return _Connection(self, server, tell_busy)
@@ -146,6 +166,8 @@ class LeanPath:
             await asyncio.wait(closed, timeout=_SHUTDOWN_S)
         for connection in list(self.connections):
             connection.transport.abort()
+        if self.diverter:
+            self.diverter.close()
 
 
 def _targets_of(call: Call) -> re.Pattern[bytes]:
@@ -171,7 +193,7 @@ class _Connection(asyncio.Protocol):
         self._checked: int | None = None
         """How many changes of tokens there had been when the head's was last found in force."""
         self._sender = Sender()
-        self._body_bytes = 0
+        self._body_bytes = self._num_missed = 0
         self._is_busy = self._is_blocked = self._is_last = False
         self._timer: asyncio.TimerHandle | None = None
         self._ended = self._loop.create_future()
@@ -184,6 +206,8 @@ class _Connection(asyncio.Protocol):
         self._stop_timer()
         self._unread = b""
         self._path.connections.discard(self)
+        if self._path.diverter and isinstance(self.transport, LentTransport):
+            self._path.diverter.remove(self.transport.label)
         with contextlib.suppress(asyncio.InvalidStateError):
             self._ended.set_result(None)
 
@@ -241,19 +265,10 @@ class _Connection(asyncio.Protocol):
 
     def _find_body(self) -> tuple[int, int] | None:
         """Return where the body begins and ends, if it is short, and the head is like the last."""
-        data, head = self._unread, self._head
-        if head is None or not data.startswith(head.before_length):
-            return None
-        first = len(head.before_length)
-        stop = data.find(b"\r", first, first + 7)
-        if (
-            stop < 0
-            or not (digits := data[first:stop]).isdigit()
-            or not data.startswith(head.after_length, stop)
-        ):
-            return None
-        start, length = stop + len(head.after_length), int(digits)
-        return (start, start + length) if length <= MAX_BODY_BYTES else None
+        span = (
+            find_body(self._unread, head.before_length, head.after_length) if (head := self._head) else None
+        )
+        return span if span and span[1] - span[0] <= MAX_BODY_BYTES else None
 
     def _serve(self, head: _Head, start: int, stop: int) -> None:
         if self._timer is not None:
@@ -269,8 +284,7 @@ class _Connection(asyncio.Protocol):
     def _respond(self, value: object, status: int) -> None:
         if not isinstance(value, Exception):
             if self._has_token():
-                self._answer(status, b"", _encode(value))
-                return
+                return self._accept(value, status)
             value = Revoked()  # The token was revoked while the request was on its way.
         status, headers, failure = self._refusal(value)
         answer = status, _header_lines(headers), _encode(failure)
@@ -278,15 +292,28 @@ class _Connection(asyncio.Protocol):
             self._loop.call_later(delay_s, self._answer, *answer)
         else:
             self._answer(*answer)
+        return None
+
+    def _accept(self, value: object, status: int) -> None:
+        diverter, transport = self._path.diverter if isinstance(value, msgspec.Raw) else None, self.transport
+        if diverter and not isinstance(transport, LentTransport) and diverter.count_request():
+            self._num_missed += 1
+            self._is_last |= self._num_missed >= _REQUESTS_UNTIL_MOVED
+        self._answer(status, b"", _encode(value))
+        is_free = not (self._unread or transport.is_closing())
+        if diverter and isinstance(transport, LentTransport) and is_free and (head := self._head):
+            diverter.add(transport.label, self._sender.name, self._note_use)
+            transport.divert(head.before_length, head.after_length)
+
+    def _note_use(self) -> None:
+        self._tell_busy(True)
+        self._tell_busy(self._is_busy)
 
     def _answer(self, status: int, extra: bytes, body: bytes) -> None:
-        if self._service.lag.lags:
-            extra += _header_lines(LAGGING_HEADERS)
         if self._is_last:
             extra += b"Connection: close\r\n"
         if not self.transport.is_closing():
-            start = _start_of_answer(status, int(time.time()))
-            self.transport.write(b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body))
+            self.transport.write(self._path.response(status, extra, body))
         self._is_busy = False
         self._tell_busy(False)
         if self._is_last:
@@ -304,7 +331,7 @@ class _Connection(asyncio.Protocol):
 
     def _wait(self) -> None:
         if self._timer is None:
-            self._timer = self._loop.call_later(_PATIENCE_S, self._hand_over)
+            self._timer = self._loop.call_later(PATIENCE_S, self._hand_over)
 
     def _stop_timer(self) -> None:
         if self._timer is not None:

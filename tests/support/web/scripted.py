@@ -105,6 +105,9 @@ class _Child:
 class Node(Author):
     """Use it with `with`, or `async with node.serving()` on a loop of the caller's."""
 
+    lender = None
+    """Set it before the node starts, to let it have a front process."""
+
     def __init__(
         self, folder, basemap_path=None, log_base=0, brokers=(), name="n1", place=None, tls=None, **connectors
     ):
@@ -115,6 +118,9 @@ class Node(Author):
 
     def _leads(self):
         return self._core.term
+
+    def _has_front_if_wanted(self):
+        return self.lender is None or self.lender.is_up or not self.lender.wanted.is_set()
 
     def children(self):
         return _Child(lambda: Pulse(1 << 60, {})), _Child(lambda: Calibrated(None, False, 0.0))
@@ -139,12 +145,12 @@ class Node(Author):
             self.app = create_app(self.service, self.radios, self._basemap_path, **self._connectors)
             await stack.enter_async_context(running(self.service.run()))
             listener = stack.enter_context(listen("127.0.0.1", 0))
-            await stack.enter_async_context(
-                Port(listener, self._tls and (lambda: self._tls)).serving(self.app)
-            )
+            port = Port(listener, self._tls and (lambda: self._tls), self.lender)
+            await stack.enter_async_context(running(*[self.lender.run()] if self.lender else []))
+            await stack.enter_async_context(port.serving(self.app))
             self.port = listener.getsockname()[1]
             self.url = f"{'https' if self._tls else 'http'}://127.0.0.1:{self.port}"
-            while not (self.service.ready and self._leads()):
+            while not (self.service.ready and self._leads() and self._has_front_if_wanted()):
                 await asyncio.sleep(0.01)
             self.cursor = self.service.cursor
             yield

@@ -86,6 +86,13 @@ def server_context(certificate: Path, key: Path | None) -> ssl.SSLContext:
     return context
 
 
+def clients_context(certificate: Path | None, key: Path | None) -> Renewable[ssl.SSLContext] | None:
+    """Return what gives the `server_context` of these files as they stand, if there is a certificate."""
+    if certificate is None:
+        return None
+    return Renewable([certificate, key], lambda: server_context(certificate, key))
+
+
 def lifetime_s(certificate: Path, is_bundle: bool) -> tuple[float, float]:
     """Return when a PEM file's certificate begins and ends. Raises `OSError` or `ValueError`.
 

@@ -17,10 +17,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from soundfix.cluster.errors import Overloaded, Unavailable
+from soundfix.cluster.front.wire import FEW_REPORTS
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.congestion import Congestion
 from soundfix.cluster.serving.flood_gate import LIVE_S, Flooding
-from soundfix.cluster.serving.lanes import RECORD_REPORTS, Lane, Pace, Piece, Request, Upload, without
+from soundfix.cluster.serving.lanes import RECORD_REPORTS, Lane, Pace, Piece, Request, without
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.plain_uploads import Group, PlainUploads
 from soundfix.cluster.serving.presence import Presence
@@ -33,8 +34,6 @@ from soundfix.model.report import Report
 from soundfix.store.senders import NOT_ITS_ARRAY, Sender
 
 MAX_REQUEST_REPORTS = 10_000
-_FEW_REPORTS = 100
-_FEW_BYTES = 400 * _FEW_REPORTS  # A report with every hint takes 400 bytes.
 _LOOK_UP_MINUTES = 4  # Looking up reports of so few different minutes reads little of the archive.
 # After an entry, the gateways that it has answered get this long to bring what they have gathered meanwhile.
 _LINGER_S = 0.002
@@ -94,7 +93,9 @@ class Intake:
         self._live, self._backlog = Lane("live", LIVE_PACE), Lane("backlog", _BACKLOG_PACE)
         self._look_up = Lane("look_up", _LOOK_UP_PACE)
         self._lanes = (self._live, self._look_up, self._backlog)
-        self._plain = PlainUploads(self._live, self._recorder, self.throttle, metrics, self._plain_room)
+        self.plain = PlainUploads(
+            self._live, self._recorder, self.throttle, presence, metrics, self._plain_room
+        )
         for lane in self._lanes:
             self._add_gauge(lane)
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -116,21 +117,6 @@ class Intake:
             for lane in self._lanes:
                 tasks.create_task(self._serve(lane, tasks))
 
-    def taker(
-        self, refer: Callable[[Upload], None], receipt: Callable[[int], object]
-    ) -> Callable[[Upload], None]:
-        """Return what takes uploads of reports. It answers plain ones itself, and refers all others."""
-        self._plain.refer, self._plain.receipt = refer, receipt
-        offer, presence = self._plain.offer, self._presence
-
-        def take(upload: Upload) -> None:
-            is_small = len(body := upload.body) <= _FEW_BYTES and not upload.is_backlog and presence.ready
-            num_lines = body.count(b"\n", 0, -1) + 1 if is_small else math.inf
-            if num_lines > _FEW_REPORTS or not offer(upload, int(num_lines)):
-                refer(upload)
-
-        return take
-
     def _plain_room(self) -> int:
         self._measure_lag(time.monotonic())
         room = min(_READ_AHEAD - self._live.num_waiting, self.throttle.room(Size.SMALL))
@@ -139,7 +125,7 @@ class Intake:
     def has_room(self, size: Size) -> bool:
         """Return whether a request of this size should be read now. If not, it had better wait unread."""
         lane = self._backlog if size is Size.LARGE else self._live
-        most_reports = _FEW_REPORTS if size is Size.SMALL else RECORD_REPORTS
+        most_reports = FEW_REPORTS if size is Size.SMALL else RECORD_REPORTS
         # A node that is not ready refuses at once, so that the sender tries another.
         return not self._presence.ready or (
             lane.num_waiting < _READ_AHEAD and self.throttle.has_room(most_reports, size)
@@ -170,7 +156,7 @@ class Intake:
     def is_live(self, reports: Sequence[Report]) -> bool:
         """Return whether a request's reports go by the live lane."""
         # A few old reports cost the live lane nothing, and may well be new ones from a clock at 1970.
-        return len(reports) <= _FEW_REPORTS or (len(reports) <= RECORD_REPORTS and self.has_recent(reports))
+        return len(reports) <= FEW_REPORTS or (len(reports) <= RECORD_REPORTS and self.has_recent(reports))
 
     def has_recent(self, reports: Sequence[Report]) -> bool:
         """Return whether any is from the last minute."""
@@ -274,7 +260,7 @@ class Intake:
             while True:
                 await slots.acquire()
                 room = await lane.until_room(window)
-                plain = self._plain.take(room) if lane is self._live else None
+                plain = self.plain.take(room) if lane is self._live else None
                 group = lane.take(room - len(plain.batch.rows) if plain else room)
                 if plain:
                     sending = tasks.create_task(self._send_plain(plain))
@@ -290,7 +276,7 @@ class Intake:
         finally:
             _fail([piece.request for piece in lane.take_now(lane.num_waiting)], _STOPPING)
             if lane is self._live:
-                self._plain.fail(None, Unavailable(_STOPPING))
+                self.plain.fail(None, Unavailable(_STOPPING))
 
     def _backlog_window(self) -> int:
         """While beats are late, one record at a time is on its way."""
@@ -312,7 +298,7 @@ class Intake:
 
     def _end_plain(self, group: Group, sending: asyncio.Task[None]) -> None:
         if sending.cancelled() or sending.exception():
-            self._plain.fail(group, Unavailable(_STOPPING))
+            self.plain.fail(group, Unavailable(_STOPPING))
 
     async def _until_next_entry(self) -> None:
         lane, sent_s = self._live, time.monotonic()
@@ -346,10 +332,10 @@ class Intake:
 
     async def _send_plain(self, group: Group) -> None:
         storing = self._recorder.store_plain(group.batch)
-        if error := await self._commit(self._live, len(group.batch.rows), group.uploads[0][2], storing):
-            self._plain.fail(group, error)
+        if error := await self._commit(self._live, len(group.batch.rows), group.came_s, storing):
+            self.plain.fail(group, error)
         else:
-            self._plain.answer(group)
+            self.plain.answer(group)
 
     async def _send(self, lane: Lane, group: list[Piece]) -> None:
         storing = self._recorder.store(
@@ -373,7 +359,7 @@ class Intake:
 
 
 def _live_size(num_lines: int) -> Size:
-    return Size.SMALL if num_lines <= _FEW_REPORTS else Size.MIDDLING
+    return Size.SMALL if num_lines <= FEW_REPORTS else Size.MIDDLING
 
 
 def _fail(requests: Sequence[Request], message: str) -> None:

@@ -41,10 +41,10 @@ class Waits(Collector):
         self._name, self._meaning = name, meaning
         self._counts, self._sum_s = [0] * (len(_BUCKETS_S) + 1), 0.0
 
-    def observe(self, wait_s: float) -> None:
-        """Count one wait."""
-        self._counts[bisect.bisect_left(_BUCKETS_S, wait_s)] += 1
-        self._sum_s += wait_s
+    def observe(self, wait_s: float, count: int = 1) -> None:
+        """Count one wait, or several as long."""
+        self._counts[bisect.bisect_left(_BUCKETS_S, wait_s)] += count
+        self._sum_s += count * wait_s
 
     def collect(self) -> Iterator[HistogramMetricFamily]:
         buckets = zip([*map(str, _BUCKETS_S), "+Inf"], itertools.accumulate(self._counts), strict=True)

@@ -135,7 +135,7 @@ class Recorder:
         self._counts = metrics.reports
         self._counts.update(stored=0, repeated_or_refused=0)
 
-    def read(self, bodies: Sequence[bytes], senders: Sequence[str]) -> PlainBatch:
+    def read(self, bodies: Sequence[bytes], senders: Sequence[str | None]) -> PlainBatch:
         """Return the draft of the plain bodies, but for any that a quota or a token's limit may bear on."""
         roster = self._ledger.roster
         (rows, counts), num_known = self._reader.read(bodies, senders), len(roster.arrays)

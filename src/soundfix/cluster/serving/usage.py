@@ -84,7 +84,7 @@ class ThisMachine:
         zlib.compress(_PROBE)
         self._probes_s.append(time.thread_time() - began_s or _PROBE_S)
         cores = min(len(os.sched_getaffinity(0)), self._most_cores)
-        own_s = time.process_time() + offloading.helpers_cpu_s()
+        own_s = time.process_time() + offloading.helpers_cpu_s() + children.cpu_s("front_process")
         cpu_s = {
             "node": own_s,
             "etcd": children.cpu_s("etcd"),

@@ -5,8 +5,10 @@ the roster has, and whose hints are no news. Any other is left alone, for `parse
 of a plain body are exactly those that a `Draft` of its reports would have.
 """
 
+import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -59,7 +61,7 @@ class PlainReader:
         self._meanings: Ints = np.zeros(0, np.int64)
         """By kind: the one that its name is stored as now."""
 
-    def read(self, bodies: Sequence[bytes], senders: Sequence[str]) -> tuple[Table, Ints]:
+    def read(self, bodies: Sequence[bytes], senders: Sequence[str | None]) -> tuple[Table, Ints]:
         """Return the plain bodies' `REPORT` rows, and how many each body has: 0 if it is not plain."""
         roster = self._roster
         self._arrays.catch_up()
@@ -68,9 +70,10 @@ class PlainReader:
             self._meanings = np.array(
                 [roster.kinds.index.get(kind_of(k), ABSENT) for k in roster.kinds.names]
             )
-        text, index = np.frombuffer(bytearray(1).join([*bodies, b""]), np.uint8), roster.senders.index
+        text = np.frombuffer(bytearray(1).join([*bodies, b""]), np.uint8)
+        index: Mapping[Any, int] = roster.senders.index
         sizes = np.array(list(map(len, bodies)), np.int64)
-        numbers = np.array([index.get(sender, ABSENT) for sender in senders], np.int64)
+        numbers = np.array(list(map(index.get, senders, itertools.repeat(ABSENT))), np.int64)
         rows, counts = np.empty(len(text) // _SHORTEST_LINE + 1, REPORT), np.zeros(len(bodies), np.int64)
         names = self._arrays.text, self._arrays.slots, self._kinds.text, self._kinds.slots
         known = self._meanings, self._heard.rows, self._fields.text, self._fields.slots, *names

@@ -29,8 +29,8 @@ from soundfix.web.app import bare_app, create_app
 from soundfix.web.calls import TOKEN, Call, bearer
 
 
-class WebFront:
-    """A node's `Front`. Raises `InputError` if a broker's files are wrong."""
+class WebApps:
+    """A node's `Apps`. Raises `InputError` if a broker's files are wrong."""
 
     def __init__(self, settings: Settings, node: NodeSettings, urls: Sequence[str] = ()) -> None:
         """`urls` are those of all the nodes, if they are not as the settings give them."""
