@@ -56,10 +56,10 @@ def stored(node):
     return [(each["array"], each["seq"]) for each in reports]
 
 
-def diverted(link, served, **options):
+def diverted(link, served, array="oak", **options):
     """Send a report until its request no longer reaches the node's loop, and return that answer."""
     for _ in range(50):
-        before, answer = len(served), link.ask(request(line(0), **options))
+        before, answer = len(served), link.ask(request(line(0, array), **options))
         if len(served) == before:
             return answer
     pytest.fail("no request was diverted")
@@ -88,7 +88,7 @@ def test_a_diverted_request_gets_the_answer_that_the_node_gives(node, served):
         (request(line(1) + b"\n\0" + line(2)), 200, 1),
         (request(b""), 200, 0),
         (request(b"\n".join(map(line, range(101)))), 200, 101),
-        (request(line(1).ljust(4000) * 20), 200, 0),
+        (request(line(1).ljust(4000) * 20), 200, 20),
         (request(line(1), token="viewer"), 403, None),
         (b"GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n", 200, None),
     ],
@@ -117,14 +117,28 @@ def test_a_body_may_come_in_pieces_or_stall(node, served):
 
 
 def test_a_revoked_token_brings_nothing_more(node, served):
-    issued = node.ask("POST", "/v1/tokens", json.dumps({"role": "device"})).json
+    issued = node.ask(
+        "POST", "/v1/tokens", json.dumps({"role": "device", "label": "gateway", "arrays": None})
+    ).json
     with Link(node) as link, Link(node) as other:
         diverted(link, served, token=issued["token"])
-        diverted(other, served)
+        diverted(other, served, "elm")
         node.ask("DELETE", f"/v1/tokens/{issued['id']}")
         assert link.ask(request(line(1), token=issued["token"]))[0] == 401
-        assert other.ask(request(line(2)))[0] == 200 and diverted(other, served)
-    assert stored(node) == [("oak", 0), ("oak", 2)]
+        assert other.ask(request(line(2, "elm")))[0] == 200 and diverted(other, served, "elm")
+    assert stored(node) == [("oak", 0), ("elm", 0), ("elm", 2)]
+
+
+@pytest.mark.parametrize("has_front", [False, True])
+def test_a_token_expires_also_on_a_connection_that_is_kept(tmp_path, served, monkeypatch, has_front):
+    limits = json.dumps({"role": "device", "label": "gateway", "arrays": None, "expires": "12h"})
+    with fronted(tmp_path, is_wanted=has_front) as node, Link(node) as link:
+        secret, now_s = node.ask("POST", "/v1/tokens", limits).json["token"], node.service._presence.now_s
+        answer = (
+            diverted(link, served, token=secret) if has_front else link.ask(request(line(0), token=secret))
+        )
+        monkeypatch.setattr(node.service._presence, "now_s", lambda: now_s() + 86_400)
+        assert (answer[0], link.ask(request(line(1), token=secret))[0]) == (200, 401)
 
 
 def test_no_diverted_request_is_acknowledged_whose_record_did_not_land(node, served, monkeypatch):
@@ -139,13 +153,13 @@ def test_no_diverted_request_is_acknowledged_whose_record_did_not_land(node, ser
     wait_for(lambda: not any(intake.throttle.in_hand.values()) and not intake._live.num_waiting)
 
 
-def test_a_node_with_no_room_refuses_a_diverted_request_as_any_other(node, served):
+def test_a_node_with_no_room_refuses_a_diverted_request_as_any_other(node, served, monkeypatch):
+    intake = node.service.intake
     with Link(node) as link:
         diverted(link, served)
-        node.service.intake._live.num_waiting += 10**6
-        node.service.intake.plain._room = 0
+        monkeypatch.setattr(intake._presence, "core_lag", lambda: 10**9)
+        intake._lag_s = intake.plain._room_until_s = 0.0
         assert link.ask(request(line(1)))[0] == 429
-        node.service.intake._live.num_waiting -= 10**6
 
 
 @pytest.mark.parametrize("sign", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])

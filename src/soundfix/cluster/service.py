@@ -63,6 +63,7 @@ from soundfix.store.ledger import Ledger
 from soundfix.store.log import Log
 from soundfix.store.records import CALIBRATOR, LEADER, SeatName
 from soundfix.store.senders import Sender
+from soundfix.store.settings import Token
 from soundfix.store.tail import Tail
 
 _LOOK_EVERY_S = 0.025
@@ -79,6 +80,7 @@ class Service(SendersDesk, HistoryDesk):
     ) -> None:
         self.name = name
         self._options = options = options or ServiceOptions()
+        self._num_expiries, self._next_expiry_s = 0, math.inf
         self.rest, self.lag = options.rest, options.lag
         self.late_fault: Callable[[], str | None] = lambda: None
         """What an admin did in a history that this node has set aside, and the site has not done."""
@@ -230,8 +232,16 @@ class Service(SendersDesk, HistoryDesk):
 
     @property
     def num_token_changes(self) -> int:
-        """Rises as a token is issued or revoked, before listeners hear of any later line."""
-        return self._feed.num_token_changes
+        """Rises as a token is issued, revoked or expires, before listeners hear of any later line."""
+        if self._next_expiry_s < math.inf and self._presence.now_s() >= self._next_expiry_s:
+            self._num_expiries, self._next_expiry_s = self._num_expiries + 1, math.inf
+        return self._feed.num_token_changes + self._num_expiries
+
+    def token_with(self, digest: str) -> Token | None:
+        """Its caller may go by the answer for as long as `num_token_changes` stands."""
+        if (token := super().token_with(digest)) and token.expires:
+            self._next_expiry_s = min(self._next_expiry_s, token.expires)
+        return token
 
     def now_s(self) -> float:
         """Return the time on the service's clock."""
