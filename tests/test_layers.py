@@ -16,7 +16,18 @@ LAYERS = [
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these. Folders on one line are level.
 INNER_LAYERS = {
-    "cluster": ["roles", "quorum", "serving", "files", "children", "helpers", "vitals", "tasks", "errors"],
+    "cluster": [
+        "roles",
+        "quorum",
+        "serving",
+        "front",
+        "files",
+        "children",
+        "helpers",
+        "vitals",
+        "tasks",
+        "errors",
+    ],
     "calibrate": [
         "epochs",
         "georeference",

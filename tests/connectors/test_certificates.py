@@ -14,9 +14,7 @@ from msgspec.structs import replace
 
 from soundfix.cli.main import main
 from soundfix.cluster.connections import Port
-from soundfix.cluster.files.settings import HttpSettings
-from soundfix.cluster.files.tls import client_context, server_context
-from soundfix.cluster.node import _client_tls
+from soundfix.cluster.files.tls import client_context, clients_context, server_context
 from tests.support.connectors.alerts import count, site, until_placed  # noqa: F401
 from tests.support.connectors.certificates import issue
 from tests.support.connectors.tools import Receiver, Tak
@@ -74,7 +72,7 @@ def https_port(certificate, key):
         async with Port(listener, tls).serving(app):
             await asyncio.to_thread(ended.wait)
 
-    tls, ended = _client_tls(HttpSettings(certificate=certificate, key=key)), threading.Event()
+    tls, ended = clients_context(certificate, key), threading.Event()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         (thread := threading.Thread(target=asyncio.run, args=(serve(),))).start()
         try:

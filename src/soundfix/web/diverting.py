@@ -14,7 +14,7 @@ from soundfix.cluster.serving.plain_uploads import Bundle
 
 # The front is started once a loop has been so busy for so many looks in a row, with so many plain requests.
 # Below that it would gain the loop little, and it costs 40 MB.
-_BUSY_SHARE, _BUSY_LOOKS, _BUSY_HZ = 0.3, 3, 1000.0
+_BUSY_SHARE, _BUSY_LOOKS, _BUSY_HZ = 0.35, 3, 700.0
 _REQUESTS_A_LOOK = 2000
 _TOLD_EVERY_S = 0.25  # So often the port hears which connections are in use.
 
