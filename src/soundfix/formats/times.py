@@ -46,7 +46,7 @@ def parse_future(text: str, now_s: float) -> float:
         time_s = parse_time(text)
     if time_s > MAX_TIME_S:
         raise InputError(f"{text[:40]!r} is too far off")
-    if time_s <= now_s:
+    if time_s <= round(now_s, 3):
         raise InputError(f"{format_time(time_s)} has passed. Give a later time, or a span such as 90d or 12h")
     return time_s
 
