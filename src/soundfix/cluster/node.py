@@ -44,7 +44,6 @@ from soundfix.cluster.roles.worker import head_start
 from soundfix.cluster.scrubbing import keep_scrubbing
 from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
-from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import keep_running, running
@@ -109,8 +108,8 @@ async def _run_in_folder(
         check_trial(settings, node)
         files = settings.http.certificate, settings.http.key
         port = Port(listener, clients_context(*files), lender := Lender(*files))
-        lag = Lag()
-        async with running(lender.run(), SpareCpus().run(lag)), apps.running(), head_start() as start_worker:
+        spare_cpus = SpareCpus()
+        async with running(lender.run(), spare_cpus.run()), apps.running(), head_start() as start_worker:
             options = ServiceOptions(
                 first_tokens=first_tokens,
                 num_replicas=len(settings.replicas),
@@ -119,7 +118,7 @@ async def _run_in_folder(
                 calibrator_processes=settings.calibration.processes,
                 districts=settings.calibration.districts(),
                 start_worker=start_worker,
-                lag=lag,
+                spare_cpus=spare_cpus,
                 parts=settings.parts.options(),
                 hardware=ThisMachine(runs_etcd=node.replica and not settings.embedded),
             )

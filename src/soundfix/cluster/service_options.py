@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.cluster.roles.spare_cpus import SpareCpus
 from soundfix.cluster.roles.worker import StartWorker, start_process
 from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.presence import AskClocks
@@ -36,6 +37,7 @@ class ServiceOptions:
     hardware: Hardware | None = None
     rest: Rest = field(default_factory=Rest)
     lag: Lag = field(default_factory=Lag)
+    spare_cpus: SpareCpus | None = None
     relay: Relay | None = None
     searches: SearchPort | None = None
     wall_clock: Callable[[], float] = time.time

@@ -13,11 +13,11 @@ import math
 import os
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 from soundfix.cluster import children
-from soundfix.cluster.serving.lag import Lag
 
 _VARIABLE = "SOUNDFIX_SPARE_CPUS_FILE"  # It names the node's file, of one byte: how many to leave alone.
 _PAUSE = 255
@@ -27,6 +27,7 @@ _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 # before it pauses, and if it is to get one back after some time.
 _CROWDED, _STARVED, _CALM = 0.25, 0.6, 0.12
 _CALM_S = 15.0
+_MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps keep half of the processors.
 # A core that sleeps for over this share of its time, as in a cold start, is delayed only by milliseconds.
 _PRESSED_SHARE = 0.5
 # Live work is never left more processors than the cores use, with this margin and these for the node.
@@ -41,7 +42,14 @@ class Allowance:
         self.num_cpus = self._all = num_cpus
         self._calm_s = 0.0
 
-    def look(self, span_s: float, ran_s: float, waited_s: float, is_node_late: bool = False) -> None:
+    def look(
+        self,
+        span_s: float,
+        ran_s: float,
+        waited_s: float,
+        is_node_late: bool = False,
+        is_mapping: bool = False,
+    ) -> None:
         """Take the time for which the cores, all together, have run and have waited for a processor."""
         # On a large machine, other programs are the cause of any wait.
         free = self._all - math.ceil(_MARGIN * ran_s / span_s + _SERVING_CPUS)
@@ -53,6 +61,9 @@ class Allowance:
         elif waiting > _CROWDED:
             self.num_cpus = max(self.num_cpus - 1, free, 1)
         self.num_cpus = max(self.num_cpus, free if free > 1 else 0)
+        # Ground with no map has no live sounds at all, so it comes before the others' milliseconds.
+        if is_mapping and not is_node_late and waiting <= _MAPPING_STARVED:
+            self.num_cpus = max(self.num_cpus, self._all // 2)
         if self._calm_s >= _CALM_S:
             self.num_cpus, self._calm_s = min(self.num_cpus + 1, self._all), 0.0
 
@@ -61,11 +72,14 @@ class SpareCpus:
     """The node's side. Make it before any child process."""
 
     def __init__(self) -> None:
+        self.is_node_late: Callable[[float], bool] = lambda _: False
+        self.is_mapping: Callable[[float], bool] = lambda _: False
+        """Says whether districts lack their first maps. Both are given the monotonic time."""
         self._file = os.memfd_create("spare-cpus")
         os.pwrite(self._file, b"\0", 0)
         os.environ[_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._file}"
 
-    async def run(self, lag: Lag) -> NoReturn:
+    async def run(self) -> NoReturn:
         """Watch the cores and the node until cancelled."""
         num_cpus = len(os.sched_getaffinity(0))
         allowance, looked_s, before, wait_s = Allowance(num_cpus), time.monotonic(), _core_times_s(), _LOOK_S
@@ -75,7 +89,7 @@ class SpareCpus:
             both = times_s.keys() & before.keys()
             each_s = [(times_s[pid][0] - before[pid][0], times_s[pid][1] - before[pid][1]) for pid in both]
             ran_s, waited_s = sum(ran for ran, _ in each_s), harmful_wait_s(span_s, each_s)
-            allowance.look(span_s, ran_s, waited_s, lag.is_strained(time.monotonic()))
+            allowance.look(span_s, ran_s, waited_s, self.is_node_late(looked_s), self.is_mapping(looked_s))
             left = min(num_cpus - allowance.num_cpus, _PAUSE - 1) if allowance.num_cpus else _PAUSE
             os.pwrite(self._file, bytes([left]), 0)
             looked_s, before = looked_s + span_s, times_s
