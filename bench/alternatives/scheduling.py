@@ -26,7 +26,7 @@ from bench.park.usage import processes_of
 
 WARM_UP_S, SETTLING_S, TURN_S = 12.0, 1.0, 5.0
 STAGES = ("ack", "queue", "locate", "commit", "delivery")
-ROLES = ("node", "etcd", "core", "districts")
+ROLES = ("node", "front", "etcd", "core", "districts")
 _SCHED_SETATTR = 314  # on x86-64
 _HOOK = """
 import sys
@@ -94,7 +94,7 @@ def install(folder):
         now[0], bundler._BUSY_SPACING_S = way, way.spacing_s
         bundler._APPENDS_PER_GAP = 2.3 if way.spacing_s >= 0.018 else 0.0
         for role, process in processes_of(psutil.Process(), "node"):
-            for thread in process.threads() if role in ("node", "etcd") else ():
+            for thread in process.threads() if role in ROLES[:3] else ():
                 schedule(thread.id, way.policy, 0, way.slice_ns)
         own = sorted(roles[-1].cores.values(), key=lambda each: each._term is None)
         for number, each in enumerate(own):
@@ -130,7 +130,7 @@ def install(folder):
 
     core.Core.take_message, spare_cpus.Allowance.look = timed, look_in_turn
     cores.CoreRole.__init__ = lambda self, *arguments: begin(self, *arguments) or roles.append(self)
-    metrics.Waits.observe = lambda self, s: times_s[self._name.split("_")[1]].append(s)
+    metrics.Waits.observe = lambda self, s, count=1: times_s[self._name.split("_")[1]].append(s)
     threading.Thread(target=take_turns, daemon=True).start()
 
 
