@@ -13,6 +13,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from scipy import fft
 from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
@@ -21,7 +22,7 @@ from soundfix.calibrate.link.frame import LINKED
 from soundfix.calibrate.link.streams import Picks, make_streams
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, are_mirrored, has_heading
-from soundfix.model.jit import compiled
+from soundfix.model.jit import compiled_unchecked
 from soundfix.model.tables import find_rows, recast
 
 NEIGHBOURS = 12
@@ -31,6 +32,7 @@ MOST_PICKS = 40
 
 _NUM_BEARINGS = 72
 _STEPS_RAD = np.arange(_NUM_BEARINGS) * math.tau / _NUM_BEARINGS
+_WAYS = np.exp(1j * _STEPS_RAD)
 # The spots' ranges, and the range within which arrays hear a sound, as shares of the farthest neighbour's.
 _RANGES = np.array([0.15, 0.3, 0.48, 0.7, 1.0, 1.6])
 _EARSHOT = 1.2
@@ -43,6 +45,8 @@ _TEMPER = 0.7  # All of a spot's predictions share the array's own errors, so th
 _STRAY_ODDS = 2.0  # A report is taken for a stray unless some bearing's odds are well above these.
 _STRAY_SHARE = 0.15  # of the mean odds, for a report whose bearing is wrong
 _BEARING_SIGMA_RAD = math.radians(5.0)
+_HARMONICS = np.arange(_NUM_BEARINGS // 2 + 1, dtype=np.float32)
+_SPREAD = np.exp(-((_HARMONICS * _BEARING_SIGMA_RAD) ** 2) / 2)
 _KNOWN_ODDS = 20.0  # on a heading that a compass or an earlier map has given
 _RIVAL_RAD = math.radians(30.0)
 _LEAST_LEAD_NATS = 1.5  # One heading in a hundred is then wrong, and the map's first pass drops those.
@@ -189,10 +193,11 @@ def _votes(
         time_s, kind, pointing, starts, voting, run, places_s, neighbours, reach_s, peaks, blur_s
     )
     # A report's own bearing has an error, so each heading takes the odds of the bearings round its own.
-    spread = np.exp((np.cos(_STEPS_RAD - rows["bearing_rad"][voting, None]) - 1) / _BEARING_SIGMA_RAD**2)
-    floors = _STRAY_ODDS + _STRAY_SHARE * odds.mean(axis=1, keepdims=True)
-    spread = np.fft.rfft(spread / spread.sum(axis=1, keepdims=True))
-    gains = np.log1p(np.fft.irfft(np.fft.rfft(odds / floors) * [spread.conj(), spread]).clip(0))
+    # That is a product in the spectrum, where a turn is a change of phase. Single precision is far quicker.
+    odds = (odds / (_STRAY_ODDS + _STRAY_SHARE * odds.mean(axis=1, keepdims=True))).astype(np.float32)
+    spectra, phases_rad = fft.rfft(odds) * _SPREAD, rows["bearing_rad"][voting, None] * _HARMONICS
+    turns = np.cos(phases_rad) + 1j * np.sin(phases_rad)
+    gains = np.log1p(fft.irfft(spectra * np.stack([turns, turns.conj()])).clip(0))
     gains *= (rows["weight"] * rows["lone"])[voting, None]
     votes = np.zeros((2, len(picks), _NUM_BEARINGS))
     if voters.any():
@@ -200,7 +205,7 @@ def _votes(
     return votes[0], votes[1]
 
 
-@compiled
+@compiled_unchecked
 def _bearing_odds(
     time_s: Floats,
     kind: Ints,
@@ -218,21 +223,21 @@ def _bearing_odds(
 
     `peaks` is by stream: the log odds of a pick at just the predicted time, against one by chance.
     `pointing` is by pick: its bearing on the map as a unit complex number, or zero.
+    Its loops over the spots vectorise only without checks. `_votes` makes every index itself.
     """
-    num_spots, missed = len(_RANGES) * _NUM_BEARINGS, math.log(1 - _HEARD_SHARE)
-    per_s2 = 1 / (2 * blur_s**2)
+    num_spots, missed, single = len(_RANGES) * _NUM_BEARINGS, math.log(1 - _HEARD_SHARE), np.float32
+    per_s2, shape = single(1 / (2 * blur_s**2)), (NEIGHBOURS, num_spots)
     odds = np.zeros((len(voting), _NUM_BEARINGS))
-    later_s, floors = np.empty((NEIGHBOURS, num_spots)), np.empty((NEIGHBOURS, num_spots))
-    east, north = np.empty((NEIGHBOURS, num_spots)), np.empty((NEIGHBOURS, num_spots))
-    total, best = np.empty(num_spots), np.empty(num_spots)
+    later_s, floors = np.empty(shape, single), np.empty(shape, single)
+    east, north = np.empty(shape, single), np.empty(shape, single)
+    total, best = np.empty(num_spots, single), np.empty(num_spots, single)
     for row in range(len(voting)):
         pick, own = voting[row], run[row]
         if row == 0 or own != run[row - 1]:
             for spot in range(num_spots):
-                share, bearing = _RANGES[spot // _NUM_BEARINGS], spot * math.tau / _NUM_BEARINGS
+                share, way = _RANGES[spot // _NUM_BEARINGS], _WAYS[spot % _NUM_BEARINGS]
                 range_s, earshot_s = share * reach_s[own], _EARSHOT * max(share, 1.0) * reach_s[own]
-                x_s = places_s[own, 0] + range_s * math.cos(bearing)
-                y_s = places_s[own, 1] + range_s * math.sin(bearing)
+                x_s, y_s = places_s[own, 0] + range_s * way.real, places_s[own, 1] + range_s * way.imag
                 for k in range(NEIGHBOURS):
                     other = neighbours[own, k]
                     east_s, north_s = x_s - places_s[other, 0], y_s - places_s[other, 1]
@@ -244,19 +249,21 @@ def _bearing_odds(
         for k in range(NEIGHBOURS):
             other, within_s = neighbours[own, k], reach_s[own] + 3 * blur_s
             first, stop = starts[other], starts[other + 1]
-            best[:] = floors[k]
+            for spot in range(num_spots):
+                best[spot] = floors[k, spot]
             for each in range(first + np.searchsorted(time_s[first:stop], time_s[pick] - within_s), stop):
-                gap_s = time_s[each] - time_s[pick]
+                gap_s = single(time_s[each] - time_s[pick])
                 if gap_s > within_s:
                     break
                 if kind[each] == kind[pick]:
-                    x, y = pointing[each].real * _AIM, pointing[each].imag * _AIM
-                    peak = peaks[other] + (_AIMED_NATS - _AIM if x or y else 0.0)
+                    x, y = single(pointing[each].real * _AIM), single(pointing[each].imag * _AIM)
+                    peak = single(peaks[other] + (_AIMED_NATS - _AIM if x or y else 0.0))
                     for spot in range(num_spots):
-                        fit = peak + x * east[k, spot] + y * north[k, spot]
-                        fit -= (gap_s - later_s[k, spot]) ** 2 * per_s2
-                        best[spot] = max(best[spot], fit)
-            total += best
+                        late_s = gap_s - later_s[k, spot]
+                        fit = peak + x * east[k, spot] + y * north[k, spot] - late_s * late_s * per_s2
+                        best[spot] = fit if fit > best[spot] else best[spot]
+            for spot in range(num_spots):
+                total[spot] += best[spot]
         for spot in range(num_spots):
             if total[spot] > 0:
                 odds[row, spot % _NUM_BEARINGS] += math.exp(_TEMPER * total[spot])
