@@ -64,6 +64,13 @@ def test_gateways_give_compact_districts_however_the_searches_are_shared(park, m
     assert are_alike(plan, last_plan(park, 110, run_searches=elsewhere))
 
 
+def test_a_starting_sites_first_margins_cover_most_borders_and_do_not_grow(park):
+    _, *plans = (plan for plan in plans_of(park, 290).values() if plan.margins)
+    first, last = judged(plans[0], park.xy_m), judged(plans[-1], park.xy_m)
+    assert first["border_covered"] > 0.65
+    assert last["read_over_own"] < 1.1 * first["read_over_own"]
+
+
 def test_compiling_ahead_covers_the_kernels_of_a_screen():
     script = "from soundfix.districts.cutting import graph, partners, warm; warm.warm_up_planner()"
     script += "; assert graph._grow_clusters.signatures and partners._keep_best.signatures"

@@ -1,9 +1,12 @@
 """The parts' plan follows the load. `Ground` checks at each plan that no part gains what it has not read."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from soundfix.cluster.roles.parts_planner import _COUNT_EVERY_S, _READ_AHEAD_S
+from soundfix.districts.cutting.places import around
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.report import REPORT
 from soundfix.site.balancing.blocks import Block, Blocks
@@ -207,3 +210,16 @@ def test_a_quiet_province_with_machines_for_its_peak_is_cut_for_that_at_once(see
 def test_a_site_with_one_machine_or_few_cores_is_not_cut_for_a_peak():
     assert peak_arrays(20_000, [32.0]) == np.inf
     assert peak_arrays(65_000, [2.0] * 3) > PartOptions().arrays
+
+
+def test_parts_read_each_others_near_arrays_though_their_districts_have_no_margins_yet():
+    ground = Ground(30_000)
+    ground.is_placed = ground.draw.random(ground.count) < 0.8
+    margins = {district: margin[:0] for district, margin in ground.districts.margins.items()}
+    ground.districts = replace(ground.districts, margins=margins)
+    ground.settle()
+    placed = np.flatnonzero(ground.is_placed)
+    assert len(ground.plan.districts) > 1
+    for part, read in zip(ground.plan.districts, ground.reads(), strict=True):
+        own = np.intersect1d(ground.plan.own(part, ground.count), placed)
+        assert np.isin(around(ground.points_m, own, placed, 700.0)[0], read).all()

@@ -113,6 +113,16 @@ def test_districts_stay_where_they_are_while_their_machines_have_room():
     assert site.holders("district") == before
 
 
+def test_districts_leave_strained_machines_only_once_the_cold_start_is_over():
+    site = Site([2.0] * 3, 2, 30)
+    site.machines["new"], before = Machine(2.0, 14 * GB), site.holders("district")
+    site.machines.update({node: replace(each, memory_bytes=99 * GB) for node, each in site.machines.items()})
+    for is_starting in (True, False):
+        site.jobs = {seat: replace(job, is_starting=is_starting) for seat, job in site.jobs.items()}
+        site.settle()
+        assert (site.holders("district") == before) == is_starting
+
+
 def test_a_machine_with_many_cores_gets_no_more_than_its_memory_holds():
     site = Site([30.0, 3.0, 3.0, 3.0], 4, 32)
     num_processes = sum("n0" in nodes[: 1 + site.jobs[seat].is_part] for seat, nodes in site.placing.items())

@@ -3,7 +3,7 @@
 import pytest
 
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.backfill import invalidations
+from soundfix.site.backfill import backfill, invalidations
 from tests.support.site.parted import Parted, begun, count_twins, events_by_sound, tiles
 
 WIDENED_S, END_S = 40, 130
@@ -50,3 +50,17 @@ def test_ground_that_changes_parts_with_full_margins_owes_no_seam(world, monkeyp
     run.follow(coming)
     run.until(35)
     assert 0 < num_before < len(seams) and not any(map(len, seams))
+
+
+def test_the_twins_are_merged_even_while_old_debts_are_held(world, whole, monkeypatch):
+    monkeypatch.setattr(backfill, "_RECENT_REPORTS", 300)
+    run = Parted(world)
+    run.adopt(run.calibration)
+    run.follow(homes := tiles(run.calibration, 2, 1), half_ranges=0.1)
+    run.until(WIDENED_S)
+    num_twins = count_twins(run)
+    for site in run.leaders.values():
+        site.holds_old_debts = True
+    run.follow(homes)
+    run.until(END_S)
+    assert count_twins(run) - count_twins(whole) <= num_twins // 10

@@ -144,7 +144,7 @@ class Service(SendersDesk, HistoryDesk):
         presence.faults, presence.core_lag = self.faults, self._core.site_lag
         presence.core_lag_s = self._core.held_lag_s
         planner = PartsPlanner(replica, presence, census, usages, options.parts)
-        self._balancing = [planner.work, Placer(replica, presence, usages, planner).work]
+        self._balancing = [planner.work, Placer(replica, presence, census, usages, planner).work]
         self._leader_work += self._balancing
         presence.usage, self._usages = usages.if_due, usages
         self._leader_tasks: list[Callable[[], Awaitable[None]]] = [self.retention.keep_deleting]

@@ -8,6 +8,7 @@ plans and epochs. Those two are processes of their own, so no epoch waits for th
 import asyncio
 import contextlib
 import functools
+import math
 import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ from soundfix.cluster.roles.worker import CALIBRATOR, DISTRICTS, StartWorker, Wo
 from soundfix.cluster.serving.search_port import Searcher, SearchPort
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
+from soundfix.store.fix_sets import TIES, Settings
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
 from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_kind, seat_number
@@ -56,6 +58,8 @@ class CalibratorRole:
         self._supervisors = {SEAT: [self._calibrator, self._planner, self._stitcher]}
         self._district_seats: dict[SeatName, DistrictSeat] = {}
         self._districts = self._state.districts
+        self._outgrown, self._news = asyncio.Event(), asyncio.Event()
+        """The first is set once the site needs the planner, by its ties or by the arrays that report."""
         node.replica.observers.append(self._observe)
 
     async def run(self) -> NoReturn:
@@ -63,7 +67,8 @@ class CalibratorRole:
         if self._port:
             self._port.searcher = self._search
         try:
-            await self._processes.run()
+            async with running(self._load_ahead()):
+                await self._processes.run()
         finally:
             if self._port:
                 self._port.searcher = None
@@ -110,12 +115,28 @@ class CalibratorRole:
         """Work for one term."""
         if tenure.seat != SEAT:
             await self._district_seat(tenure.seat).work(tenure)
-        proposal, outgrown = _Proposal(), asyncio.Event()
-        async with running(self._plan(proposal, outgrown)):
+        proposal = _Proposal()
+        async with running(self._plan(proposal)):
             while True:
                 if not self._state.districts.plan:
-                    await self._calibrate_until(proposal.made, tenure, outgrown)
+                    await self._calibrate_until(proposal.made, tenure)
                 await self._stitcher.until_done(lambda: self._stitch(tenure, proposal))
+
+    async def _load_ahead(self) -> None:
+        """A site with many ties could locate within seconds of its first reports, so no code loads then."""
+        node, options, seen = self._node, self._node.prepare.districts, None
+        async with contextlib.AsyncExitStack() as stack:
+            while not any(self._state.districts.numbers):
+                self._news.clear()
+                if (ties := node.replica.ledger.setting(TIES_KEY).value) != seen:
+                    seen, settings = ties, node.replica.ledger.settings
+                    count = await asyncio.to_thread(_count_tied, settings, ties)
+                    await stack.aclose()
+                    if count > options.most_uncut:
+                        self._outgrown.set()
+                        num_here = math.ceil(count / options.own_arrays / max(len(node.presence.nodes), 1))
+                        await stack.enter_async_context(self._processes.loaded(num_here))
+                await self._news.wait()
 
     def _is_own(self, seat: SeatName) -> bool:
         """A node whose writes are late is not ready, but its calibrators work on."""
@@ -128,13 +149,13 @@ class CalibratorRole:
             self._supervisors[seat] = [new.supervisor]
         return self._district_seats[seat]
 
-    async def _calibrate_until(self, end: asyncio.Event, tenure: Tenure, outgrown: asyncio.Event) -> None:
+    async def _calibrate_until(self, end: asyncio.Event, tenure: Tenure) -> None:
         """Calibrate the uncut site. It never stops between two pieces of an epoch."""
         committing = asyncio.Lock()
 
         async def take(result: Calibrated) -> None:
             if result.outgrown:
-                outgrown.set()
+                self._outgrown.set()
             async with committing:
                 await tenure.commit_pieces(
                     result.block or b"",
@@ -147,7 +168,7 @@ class CalibratorRole:
             await end.wait()
             await committing.acquire()
 
-    async def _plan(self, proposal: _Proposal, outgrown: asyncio.Event) -> NoReturn:
+    async def _plan(self, proposal: _Proposal) -> NoReturn:
         async def take(result: Calibrated) -> None:
             if result.block:
                 proposal.block = result.block
@@ -157,7 +178,7 @@ class CalibratorRole:
                 await proposal.answered.wait()
 
         if not self._state.districts.plan:
-            await outgrown.wait()
+            await self._outgrown.wait()
         await self._planner.run_rounds(self._start_planner, take)
 
     @contextlib.asynccontextmanager
@@ -214,6 +235,11 @@ class CalibratorRole:
             self._stitcher.news.set()
         are_fixes = isinstance(record, Put) and record.key in (TIES_KEY, TEST_SOUNDS_KEY)
         if are_fixes or self._districts.plan != before.plan:
+            self._news.set()
             for supervisors in self._supervisors.values():
                 for each in supervisors:
                     each.news.set()
+
+
+def _count_tied(settings: Settings, ties: bytes | None) -> int:
+    return len({tie.array for tie in TIES.rows(settings, TIES.pieces(ties))})

@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.parts_planner import PartsPlanner
+from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import FULL_SHARE, Tenure
@@ -30,6 +31,7 @@ from soundfix.store.records import (
     district_seat,
     part_seat,
     seat_kind,
+    seat_number,
 )
 from soundfix.store.state import NOBODY
 
@@ -45,14 +47,21 @@ _LATE_S, _LATE_FOR_S = 0.4, 0.7
 # A district that is making its first map takes all the time that it can get, and soon needs far less. So its
 # measured time counts only up to this many times what is expected.
 _MOST_SURPRISE = 1.5
+# Until the first epoch, districts are placed by what a first map takes, which is the same at any traffic.
+_FIRST_MAP_CORES = 1.0
+# A cold start ends with this share of the arrays placed, or after so long.
+_STARTED_SHARE, _LONGEST_START_S = 0.9, 600.0
 
 
 class Placer:
     """One for each node. It does nothing unless the node leads."""
 
-    def __init__(self, replica: Replica, presence: Presence, usages: Usages, planner: PartsPlanner) -> None:
+    def __init__(
+        self, replica: Replica, presence: Presence, census: Census, usages: Usages, planner: PartsPlanner
+    ) -> None:
         self._replica, self._state = replica, replica.ledger.state
         self._presence, self._usages, self._planner = presence, usages, planner
+        self._census, self._unmapped_s = census, math.inf
         self._demands: dict[SeatName, Demand] = {}
         self._able_s: dict[tuple[str, SeatName], float] = {}
         """By node and kind of seat: when it was last able."""
@@ -159,10 +168,17 @@ class Placer:
         }
         return [key for key, first_s in self._unready_since_s.items() if now_s > first_s + _READY_WITHIN_S]
 
+    def _is_starting(self) -> bool:
+        is_mapped = self._census.placed_share() > _STARTED_SHARE
+        self._unmapped_s = math.inf if is_mapped else min(self._unmapped_s, time.monotonic())
+        return not is_mapped and time.monotonic() < self._unmapped_s + _LONGEST_START_S
+
     def _job(self, name: SeatName, able: set[str], beats: list[Beat]) -> Job:
         seat, is_part = self._state.seats[name], seat_kind(name) == LEADER
         demand, usage = self._demands.get(name, CUTTING), self._usages.of(seat.node)
         busy_cores = usage.speed * usage.busy_cores.get(name, 0.0)
+        if seat_number(name) and not is_part and not self._state.stored_epoch:
+            demand = demand._replace(cores=_FIRST_MAP_CORES)
         return Job(
             is_part=is_part,
             cores=max(
@@ -173,6 +189,7 @@ class Placer:
             holder=None if seat.origin == NOBODY else seat.node,
             ready=[beat.node for beat in beats if name in beat.ready] if is_part else (),
             is_heavy=is_part and demand.cores > HEAVY_CORES,
+            is_starting=self._is_starting(),
             stays=name in (LEADER, CALIBRATOR),
         )
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import numpy as np
 from scipy import sparse
+from scipy.sparse.csgraph import dijkstra
 from scipy.sparse.linalg import splu
 
 from soundfix.model.arrays import Floats, Ints
@@ -15,6 +16,9 @@ _BORDER_SHARE = 0.1  # of the points on each side of a cut, whose depth measures
 _MODES = 4  # The smoothest modes of a graph, in whose planes a cut is sought.
 _ITERATIONS = 30  # of inverse iteration, after which the smooth modes are all that is left
 _GROUNDING = 1e-6  # This makes a Laplacian invertible, and is far below a connected site's least eigenvalue.
+_PIVOTS = 32  # The ways from so many groups, far apart, lay all the others out.
+# A border that is in no triangle may be false, and would fold the layout. It counts as so many steps.
+_LONE_BORDER_STEPS = 6.0
 
 Ordering = Callable[[Ints, float], Ints]
 """Given arrays and a share, returns indices that sort them so that the first such share is one side."""
@@ -38,6 +42,31 @@ def across_shortest_cut(points_m: Floats, share: float) -> Ints:
     along_m = _DIRECTIONS @ (centred_m @ plane).T
     before_m, after_m = np.quantile(along_m, [share - _BORDER_SHARE, share + _BORDER_SHARE], axis=1)
     return np.argsort(along_m[np.argmax(after_m - before_m)], kind="stable")
+
+
+def across_laid_out(borders: sparse.csr_array, sizes: Ints, share: float) -> Ints:
+    """Return each group's rank across a straight cut of a plane in which the ways between them are kept.
+
+    A cut of the fewest borders would wind along quiet ground, and leave long pieces whose maps bend.
+    """
+    touching = (borders - sparse.diags_array(borders.diagonal())).sign()
+    near = touching @ touching
+    lengths = _LONE_BORDER_STEPS * touching - (_LONE_BORDER_STEPS - 1) * near.multiply(touching).sign()
+    ways = dijkstra(lengths, indices=[int(sizes.argmax())])
+    for _ in range(min(_PIVOTS, len(sizes)) - 1):
+        ways = np.vstack([ways, dijkstra(lengths, indices=int(ways.min(axis=0).argmax()))])
+    # This is multidimensional scaling by pivots (Brandes and Pich).
+    squares = ways.clip(max=ways[ways < np.inf].max() + 1) ** 2
+    squares -= squares.mean(axis=0)
+    _, strengths, modes = np.linalg.svd(squares - squares.mean(axis=1, keepdims=True), full_matrices=False)
+    plane, near = np.resize(np.sqrt(strengths[:2, None]) * modes[:2], (2, len(sizes))), near + touching
+
+    def arrays_beside(order: Ints) -> float:
+        is_first = np.zeros(len(sizes), bool)
+        is_first[order] = np.cumsum(sizes[order]) <= share * sizes.sum()
+        return float(sizes @ np.where(is_first, near @ ~is_first > 0, near @ is_first > 0))
+
+    return np.argsort(min(map(np.argsort, _DIRECTIONS @ plane), key=arrays_beside))
 
 
 def across_fewest_borders(borders: sparse.csr_array, sizes: Ints | Floats, share: float) -> Ints:

@@ -6,7 +6,7 @@ import numpy as np
 from scipy import sparse
 from scipy.spatial import KDTree
 
-from soundfix.districts.cutting.bisection import across_fewest_borders, across_shortest_cut, bisected
+from soundfix.districts.cutting.bisection import across_laid_out, across_shortest_cut, bisected
 from soundfix.districts.cutting.graph import NO_LABEL, Graph
 from soundfix.districts.cutting.places import around, in_commonest_space, spaces
 from soundfix.districts.plan import NO_DISTRICT
@@ -19,7 +19,8 @@ _ABROAD_RATIO = 2  # An array with no place goes where it has over this many tim
 _LONGEST_EDGE_MARGINS = 1.2  # No two arrays this far apart share most of their sounds.
 _SPREAD_STEPS = 12  # Arrays more edges than this from any district are left to found their own.
 _SMOOTHING_STEPS = 3  # Gateways' arrays mingle along a border, and so many votes straighten it.
-_MARGIN_EDGES = 3  # A margin reaches so many edges out, where distances are unknown.
+# A margin reaches so many edges out, where distances are unknown. With no hints the graph has fewer edges.
+_MARGIN_EDGES, _UNHINTED_MARGIN_EDGES = 2, 3
 _MARGIN_MEMBERS = 2  # With so many of a group it takes the rest too, since a quiet border has few edges.
 # A margin stays as it is while its width is right to the first share, but for the second share of its arrays.
 _WIDTH_SLACK = 0.15
@@ -108,9 +109,7 @@ class Layout:
     def _by_edges(self, arrays: Ints, share: float) -> Ints:
         group, borders = self._groups
         groups, member_of, sizes = np.unique(group[arrays], return_inverse=True, return_counts=True)
-        return np.argsort(
-            across_fewest_borders(borders[groups][:, groups], sizes, share)[member_of], kind="stable"
-        )
+        return np.argsort(across_laid_out(borders[groups][:, groups], sizes, share)[member_of], kind="stable")
 
     @functools.cached_property
     def _groups(self) -> tuple[Ints, sparse.csr_array]:
@@ -122,7 +121,7 @@ class Layout:
         old, placed = np.setdiff1d(old, own), own[self._placed[own]]
         reach_m = (1 + _WIDTH_SLACK) * self._margin_m
         others, away_m = around(self._points_m, placed, np.flatnonzero(self._placed), reach_m)
-        linked = self._linked(own)
+        linked = self.linked(own)
         # An array whose distance is unknown stays, since it may be what joins two frames.
         own_space = self._space[placed[in_commonest_space(self._space[placed])][:1]]
         kept = old[~np.isin(self._space[old], own_space) | np.isin(old, others)]
@@ -132,10 +131,10 @@ class Layout:
             return old
         return np.setdiff1d(np.concatenate([kept, linked, others[away_m <= self._margin_m]]), own)
 
-    def _linked(self, own: Ints) -> Ints:
+    def linked(self, own: Ints) -> Ints:
         """Return the arrays within a few edges of these, and those known only to be in their groups."""
         graph, group = self._graph, self._groups[0]
-        for _ in range(_MARGIN_EDGES):
+        for _ in range(_UNHINTED_MARGIN_EDGES if np.median(graph.hints) == NO_LABEL else _MARGIN_EDGES):
             inner, own = own, np.union1d(own, graph.adjacency[own].indices)
         is_near = np.bincount(group[inner], minlength=group.max() + 1) >= _MARGIN_MEMBERS
         return np.union1d(own, self._loosely_known[is_near[group[self._loosely_known]]])

@@ -37,6 +37,9 @@ _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
 _STARTED_SHARE = 0.93
 _LONGEST_START_S = 600.0
 _FIRST_HOUSED_SHARE = 2 / 3  # A first cut of fewer arrays gives ragged districts, so it waits a little.
+# One screen misses a quarter of the borders between gateways, and the next finds half of those. Districts
+# wait longer than that for their quiet ground in any case.
+_FIRST_SCREENS = 2
 _LOOK_UNCUT_EVERY_S = 4.0  # Nothing is calibrated until there is a district, and such a look is cheap.
 _RECUT_EVERY_S = 600.0  # A fresh cut moves many arrays, and is in no hurry.
 _SETTLED_GROWTH = 1.05  # A roster that grows by more between two calls is still filling.
@@ -141,7 +144,8 @@ class SitePlanner:
         is_island = are_known(points_m) | self._pool.is_island
         new = redrawn(plan, layout, is_island, own_arrays, numbers, is_starting)
         is_first = not plan.margins and not are_known(points_m).any() and self._pool.is_young(now_s)
-        if is_first and np.mean(new.home != NO_DISTRICT) < _FIRST_HOUSED_SHARE:
+        is_known = self._pool.num_screens >= _FIRST_SCREENS
+        if is_first and not (is_known and np.mean(new.home != NO_DISTRICT) >= _FIRST_HOUSED_SHARE):
             return plan, work_s
         self._recut_s = now_s if is_starting else min(self._recut_s, now_s)
         if now_s >= self._recut_s + _RECUT_EVERY_S:

@@ -56,6 +56,7 @@ class Pool:
         self._until_mark = self._stop_id = 0
         self._began_s = math.inf
         self._screened_s = -math.inf
+        self.num_screens = 0
 
     @property
     def is_island(self) -> Mask:
@@ -110,6 +111,7 @@ class Pool:
             Graph(self.edges, np.where(was_placed & ~rows["was_in_use"], NO_LABEL, hints)), settled
         )
         rows["screened_at"][due], self._screened_s = counts[due], now_s
+        self.num_screens += 1
         return screen.work_s
 
     def _grow(self, num_arrays: int) -> None:

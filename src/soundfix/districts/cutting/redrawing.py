@@ -21,6 +21,7 @@ _SPARED_UP_TO = 2.5
 _LEAST_FIRST_SIZE = 0.5
 _MERGE_BELOW = 0.4
 _FOUND_FROM = 0.1
+_AMPLE_MARGIN = 0.2  # of its own arrays; so many stitch a district to most of its neighbours
 _SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
 _WORTH_RECUTTING = 0.85  # A fresh cut must bring the arrays that districts read down to this share.
 # Districts touch within the first share of a margin's width, and a thin margin has the second.
@@ -57,6 +58,13 @@ def redrawn(
             home[own] = _numbered(piece, home[own], numbers)
             home[own[(piece == NO_LABEL) & ~layout.known[own]]] = NO_DISTRICT
     margins = _margins(home, plan, layout)
+    for district in spared & margins.keys():
+        # Each screen adds edges, by which a margin would grow until the district read twice its own arrays.
+        own, old = np.flatnonzero(home == district), plan.margins[district]
+        if len(old) >= _AMPLE_MARGIN * len(own) and not layout.is_mapped(own):
+            margins[district] = np.union1d(
+                np.setdiff1d(old, own), np.setdiff1d(layout.linked(own[plan.home_of(own) != district]), own)
+            )
     _merge_small(home, margins, layout, own_arrays, spared)
     return Plan(home, margins)
 

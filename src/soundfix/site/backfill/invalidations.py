@@ -90,7 +90,11 @@ class Invalidations:
         if newly_read.any():
             epoch = self._jobs.epoch
             first_id = first_recent_id(epoch, stop_id, self.share)
-            self._backfill.owe(widened_seams(epoch, own, newly_read), first_id, stop_id)
+            self._backfill.owe(arrays := widened_seams(epoch, own, newly_read), first_id, stop_id)
+            # So long a debt may wait for spare time. Its twins are wrong answers, and cost little to find.
+            if len(arrays):
+                arrays = np.union1d(arrays, np.flatnonzero(newly_read))
+                self._twins.add(arrays, first_id, stop_id, self._now_s, epoch.number)
 
     def inherit(self, arrays: Ints, epoch: int, last_change: int) -> None:
         """Go on for some arrays from their former owner's `progress`."""

@@ -50,22 +50,27 @@ def regions_of(district: Block, calibration: Calibration) -> list[Block]:
     return blocks
 
 
-def trimmed(district: Block, places: Overview) -> Block:
-    """Return a district without the arrays of its margin that the map shows to be too far off to matter.
+class Margins:
+    """Draws districts' margins for locating, by the map.
 
-    A district's margin is for calibrating, which needs every hearer. A part's need not be so wide.
+    A district's own margin is for calibrating. Once it is mapped, that is wider than a part needs. In a cold
+    start it has gaps, at which two parts would each publish the sounds between them.
     """
-    read = np.concatenate(district)
-    frames, num_own = np.full(len(read), NO_ROW), len(district.own)
-    frames[read < len(places.arrays)] = places.arrays["frame"][read[read < len(places.arrays)]]
-    frame = np.bincount(frames[:num_own] - NO_ROW, minlength=1).argmax() + NO_ROW
-    if frame == NO_ROW or np.mean(frames[:num_own] == frame) < _MAPPED_SHARE:
-        return district
-    points_m = np.zeros((len(read), 2))
-    points_m[frames == frame] = places.arrays["position_m"][read[frames == frame], :2]
-    own, others = np.split(rows := np.flatnonzero(frames == frame), [rows.searchsorted(num_own)])
-    near, _ = around(points_m, own, others, _margin_m(points_m[rows], places.noise))
-    return Block(district.own, np.setdiff1d(district.margin, read[np.setdiff1d(others, near)]))
+
+    def __init__(self, places: Overview, num_arrays: int) -> None:
+        rows, self._noise = places.padded(num_arrays), places.noise
+        self._frames, self._points_m = rows["frame"].copy(), np.asfortranarray(rows["position_m"][:, :2])
+
+    def redrawn(self, district: Block) -> Block:
+        """Return a district with all the arrays near it, and without any that are known to be far off."""
+        margin, frames = district.margin, self._frames[district.own]
+        for frame in np.setdiff1d(frames, NO_ROW).tolist():
+            own, placed = district.own[frames == frame], np.flatnonzero(self._frames == frame)
+            if len(own) >= _MAPPED_SHARE * len(frames):
+                margin = margin[self._frames[margin] != frame]
+            near, _ = around(self._points_m, own, placed, _margin_m(self._points_m[own], self._noise))
+            margin = np.union1d(margin, near)
+        return Block(district.own, np.setdiff1d(margin, district.own, assume_unique=True))
 
 
 def _margin_m(points_m: Floats, noise: Noise) -> float:

@@ -67,6 +67,8 @@ class Job:
     """The other nodes that could take it over with no stall."""
     is_heavy: bool = False
     """Whether its standby is warm."""
+    is_starting: bool = False
+    """Whether the site is in its cold start, when a district that moved would have to begin again."""
     stays: bool = False
     """Whether its holder keeps it for as long as it can, because it has duties to the whole site."""
 
@@ -251,7 +253,7 @@ class _Placer:
             (self._all_cores[each] - self._part_cores[each] + more) / self._machines[each].cores
             for each, more in ((node, 0.0), (other, job.cores))
         )
-        return self._strain(node, job) > _STRAINED and own > _WORTH_A_MOVE * theirs
+        return not job.is_starting and self._strain(node, job) > _STRAINED and own > _WORTH_A_MOVE * theirs
 
     def _least_strained(self, seat: str, rank: int) -> str | None:
         """Return the best node to add to a seat. A standby is judged as if the holder's node were lost."""

@@ -19,7 +19,7 @@ from soundfix.districts.overview import Overview
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.arrays import Floats, Ints, Mask
 from soundfix.model.calibration import Calibration
-from soundfix.site.balancing.blocks import Block, Blocks, regions_of, trimmed
+from soundfix.site.balancing.blocks import Block, Blocks, Margins, regions_of
 from soundfix.site.balancing.grouping import NO_PART, OVERFULL, ROOMY, regrouped
 from soundfix.site.balancing.loads import PartOptions
 
@@ -83,15 +83,18 @@ def wanted_plan(survey: Survey, districts: Plan, calibration_of: CalibrationOf) 
     if survey.peak_arrays < options.arrays:
         block_shares = np.column_stack([shares[:, :-1], survey.present / survey.peak_arrays])
     blocks, is_uncut = [], districts.default_home != NO_DISTRICT
+    margins = Margins(survey.places, num_arrays)
     for district, own in members(districts.homes(num_arrays)).items():
         # The districts' plan may be newer than the survey, and know more arrays.
         whole = Block(own, districts.margins[district][districts.margins[district] < num_arrays])
+        drawn = margins.redrawn(whole)
         if _is_divided(whole, homes, block_shares, survey.may_merge):
+            whole = Block(own, np.union1d(whole.margin, drawn.margin))
             regions = regions_of(whole, calibration_of(np.union1d(*whole)))
             if is_uncut or 2 * sum(len(each.own) for each in regions) > len(own):
                 blocks += regions
                 continue
-        blocks.append(trimmed(whole, survey.places))
+        blocks.append(drawn)
     before = np.array([_commonest(homes[block.own]) for block in blocks], np.int64)
     most_parts = max(survey.num_cores, math.ceil(OVERFULL * shares[:, -1].sum()), 1)
     after = regrouped(

@@ -40,6 +40,14 @@ class SharedProcesses:
                 tasks.create_task((await self._unstarted.get()).run(self._start))
 
     @contextlib.asynccontextmanager
+    async def loaded(self, num_districts: int) -> AsyncIterator[None]:
+        """Keep the processes that so many districts will need, for the length of a `with`."""
+        async with contextlib.AsyncExitStack() as threads:
+            for _ in range(min(num_districts, self._usual_count)):
+                await threads.enter_async_context(self.thread(is_district=False))
+            yield
+
+    @contextlib.asynccontextmanager
     async def thread(self, *, is_district: bool) -> AsyncIterator[Worker]:
         """Give a thread in the least busy process, for the length of a `with`."""
         self._processes = [each for each in self._processes if not each.ending.done()]
