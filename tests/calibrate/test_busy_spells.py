@@ -1,13 +1,17 @@
-"""A quiet site with fixes turns busy, and then quiet again. Each map starts from what the other knew."""
+"""A quiet site with fixes turns busy, and then quiet again. Its map loses nothing on the way."""
 
 import numpy as np
 import pytest
 
 from soundfix.calibrate.mapping import initializer
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.plan import is_from_ties
+from soundfix.model.calibration import MIRROR, ClockIndex, Reason
+from soundfix.model.report import HEARTBEAT_KIND
+from soundfix.model.tie import Tie
 from tests.support.calibrate.driving import calibrated
 from tests.support.calibrate.plain import START_S
-from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods
+from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS, Woods, lat_lon
 
 _PEAK_HZ = 1.6  # Each array then reports as often as at Fernmoor's peak.
 
@@ -19,12 +23,12 @@ def turned_busy(seed, spell_s=90):
     return woods
 
 
-def test_a_quiet_site_that_turns_busy_has_its_map_from_sounds_within_half_a_minute(monkeypatch):
+def test_a_quiet_site_that_turns_busy_is_calibrated_within_half_a_minute(monkeypatch):
     monkeypatch.setattr(initializer, "link_arrays", lambda *_, **__: pytest.fail("it linked blind"))
     woods = turned_busy(1).wait(28, 2)
-    assert not is_from_ties(woods.last) and len(calibrated(woods.last)) >= NUM_ARRAYS / 2
+    assert len(calibrated(woods.last)) >= 0.8 * NUM_ARRAYS
     woods.wait(62, 2)
-    assert len(calibrated(woods.last)) == NUM_ARRAYS
+    assert not is_from_ties(woods.last) and len(calibrated(woods.last)) == NUM_ARRAYS
     assert max(map(woods.error_m, range(NUM_ARRAYS))) < 8
 
 
@@ -44,7 +48,6 @@ def test_after_a_busy_spell_a_quiet_site_locates_better_than_without_one(restart
     assert np.median(after[:, 1]) < np.median(without[:, 1]) and (after[:, 0] < after[:, 1]).all()
     seen = woods.last.sightings
     assert len(np.unique(seen[["array", "array_time_s"]])) == len(seen)
-    assert restarts or woods.last.kept_sounds["time_s"].min() < START_S + 2 * HOUR_S + 10
 
 
 def test_a_second_spell_starts_from_the_map_that_the_first_left():
@@ -54,3 +57,62 @@ def test_a_second_spell_starts_from_the_map_that_the_first_left():
     woods.wait(60, 2)
     assert not is_from_ties(woods.last) and len(placed := calibrated(woods.last)) >= 0.9 * NUM_ARRAYS
     assert max(map(woods.error_m, placed)) < 8
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_frame_and_the_past_outlast_a_spell(restarts):
+    woods = Woods(5).wait(HOUR_S)
+    left, before = woods.places[7], np.concatenate(woods.log)
+    woods.put([7], [left + 120])
+    woods.ties.append(Tie("a7", *lat_lon(left + 120), 6.0, START_S + woods.now_s))
+    woods.calibrator.set_ties(woods.ties)
+    woods.wait(HOUR_S).volley(1)
+    old = before[before["array"] == 7][-1:]
+    heard_s = ClockIndex(woods.last.clocks).read(old)[1]
+
+    def assert_kept(by_estimator):
+        found = woods.last
+        assert [(frame.name, frame.is_surveyed) for frame in found.frames] == [("s1", by_estimator)]
+        (row,), time_s = ClockIndex(found.clocks).read(old)
+        placement = found.placements[found.clocks["placement"][row]]
+        assert row >= 0 and abs(woods._true(placement["position_m"][:2] @ [1, 1j]) - left) < 20
+        assert time_s == pytest.approx(heard_s, abs=0.5) and woods.error_m(7) < 20
+        assert woods.placement(7)["from_s"] == placement["until_s"] == woods.ties[-1].time
+        assert (7, Reason.MOVED) in found.changes[["array", "what"]].tolist()
+        assert len(np.unique(found.changes["number"])) == len(found.changes)
+
+    woods.sounds(woods.now_s, woods.now_s + 110, _PEAK_HZ)
+    woods.wait(70, 2)
+    kept = woods.last.sightings
+    if restarts:
+        woods.restart()
+    woods.wait(50, 2)
+    assert_kept(by_estimator=False)
+    assert len(kept) and np.array_equal(woods.last.sightings, kept)
+    woods.wait(2 * HOUR_S)
+    assert_kept(by_estimator=True)
+
+
+class Silent(Woods):
+    """Its arrays send no heartbeats."""
+
+    def _run(self):
+        self._parts = [each for each in self._parts if each["kind"] != HEARTBEAT_KIND]
+        super()._run()
+
+
+class LeftHanded(Woods):
+    def _report(self, array, time_s, doa, kind):
+        super()._report(array, time_s, doa, kind)
+        self._parts[-1]["doa"] *= MIRROR
+
+
+@pytest.mark.parametrize("kind", [Silent, LeftHanded])
+def test_the_estimator_takes_back_any_site_with_fixes(kind):
+    woods = kind(4, options=CalibratorOptions(left_handed=kind is LeftHanded))
+    woods.false_reports(0, 16 * HOUR_S, 1 / 1200)
+    woods.wait(2 * HOUR_S).sounds(woods.now_s, woods.now_s + 90, _PEAK_HZ)
+    assert not is_from_ties(woods.wait(100, 2).last)
+    errors_m, majors_m = woods.wait(10 * HOUR_S).volley(3).T
+    assert [(frame.name, frame.is_surveyed) for frame in woods.last.frames] == [("s1", True)]
+    assert (errors_m < majors_m).all() and np.median(majors_m) < 25

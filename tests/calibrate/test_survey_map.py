@@ -7,6 +7,7 @@ from msgspec.structs import replace as changed
 from soundfix.calibrate.calibrator import Calibrator
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.model.calibration import Calibration, ClockIndex, State
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
@@ -135,7 +136,7 @@ def test_a_survey_that_is_cleared_and_given_again_comes_back_and_no_name_does():
     for ties in ([], SURVEY, [], SURVEY):
         site.run(ties)
         states.append(site.state)
-    assert states[::2] == [(["s1"], 12), (["s2"], 12), (["s3"], 12)]
+    assert states[::2] == [(["f1"], 12), (["s1"], 12), (["s2"], 12)]
     assert states[1][1] == states[3][1] == 6 and len({"f1", *states[1][0], *states[3][0]}) == 3
 
 
@@ -144,7 +145,7 @@ def test_a_survey_comes_back_for_arrays_that_are_switched_on_later():
     assert site.state == (["f1"], 6)
     site.beat(ALL)
     site.run()
-    assert site.state == (["s1"], 12)
+    assert site.state == (["f1"], 12)
 
 
 def test_a_survey_that_comes_back_keeps_the_arrays_that_only_sounds_have_placed():
@@ -156,7 +157,7 @@ def test_a_survey_that_comes_back_keeps_the_arrays_that_only_sounds_have_placed(
     for each in (site, Surveyed(ties, site.last)):
         each.run()
         assert (
-            each.state == (["s1"], 12)
+            each.state == (["f1"], 12)
             and errors_m(each.last, each.last.arrays["placement"], PLACES_M).max() < 1
         )
     moved = [tie(array, PLACES_M[array] + 300) for array in (*ALL[:6], *ALL[9:])]
@@ -170,7 +171,7 @@ def with_loans():
     site = Surveyed(ties, from_sounds(ALL[:9], ties), ALL[:9])
     site.beat(ALL)
     site.run()
-    assert site.state == (["s1"], 12)
+    assert site.state == (["f1"], 12)
     return site, ties
 
 
@@ -200,7 +201,7 @@ def test_a_survey_comes_back_for_a_site_that_it_says_was_moved(boot):
     site.now_s = MOVED_S + 10
     site.beat(ALL, boot)
     found = site.run(SURVEY + [tie(array, there_m[array], MOVED_S) for array in ALL])
-    assert site.state == (["s1"], 12) and errors_m(found, found.arrays["placement"], there_m).max() < 1
+    assert site.state == (["f1"], 12) and errors_m(found, found.arrays["placement"], there_m).max() < 1
 
 
 def test_a_move_that_is_still_to_come_does_not_bring_the_survey_back():
@@ -235,6 +236,7 @@ def test_attending_to_the_survey_brings_no_round_of_the_calibrator_forward(monke
         return 1.5
 
     monkeypatch.setattr(Calibrator, "_schedule", busy)
+    monkeypatch.setattr(Traffic, "is_busy", lambda *_: True)
     for step in range(80):
         site.calibrator.run(site.now_s + 20 + step / 2)
     assert len(set(rounds_s)) > 3 and np.diff(np.unique(rounds_s)).min() >= 8

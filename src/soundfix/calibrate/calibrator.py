@@ -163,6 +163,7 @@ class Calibrator:
 
     def set_known(self, known: Known) -> None:
         """Say what a map may start from. It is used only as far as sounds bear it out."""
+        self._publisher.keep_origin(known.origin)
         if self._is_left_handed:
             places = known.places.copy()
             places["position_m"] *= MIRROR
@@ -203,6 +204,11 @@ class Calibrator:
     def _gives_way(self) -> bool:
         """Whether it only keeps its map right for now, and neither grows nor sharpens it."""
         return self._workers.must_give_way() and bool(self._working_map.placements["shown"].any())
+
+    @property
+    def is_building(self) -> bool:
+        """Whether it has a frame, or may soon get one from a vote on headings."""
+        return self._initializer.tied_start.is_gathering or bool(self._working_map.frames())
 
     def rename_frames(self) -> None:
         """Publish every frame under a new name, since another map has been in force since its last."""

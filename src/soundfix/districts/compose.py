@@ -129,7 +129,7 @@ class _Share:
             put_rows(clocks, timed, moved)
             regions[in_regions] = alignment.time.air(alignment.site_from_district.air(regions[in_regions]))
             regions["frame"][in_regions] = alignment.frame
-            if piece.frame.is_surveyed:
+            if piece is version.pieces[0]:
                 sounds["position_m"] = alignment.site_from_district.apply(sounds["position_m"])
             solutions["position_m"] = alignment.site_from_district.apply(solutions["position_m"])
         whole = replace(found, placements=placements, clocks=clocks, regions=regions, kept_sounds=sounds)

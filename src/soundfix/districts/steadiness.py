@@ -80,7 +80,8 @@ def _errors_m(alignment: Alignment, frame: Frame) -> Floats:
 
 
 def _axes(frame: Frame) -> Sequence[object]:
-    return frame.name, frame.origin_lat_lon, frame.unconfirmed, frame.z_unsure, frame.ties_unchecked
+    doubts = frame.unconfirmed, frame.z_unsure, frame.ties_unchecked
+    return frame.name, frame.origin_lat_lon, frame.is_surveyed, *doubts
 
 
 def _sizes_m(covariances_m2: Table | Floats) -> Floats:

@@ -315,6 +315,12 @@ class Frame:
     provisional_sigma_m: float = 50.0
     """What a provisional placement adds to its own ellipse. A fix does not inherit it, since the reports of
     an array that is far out misfit, and count for little."""
+    from_ties: bool | None = None
+    """Whether the estimator keeps it now. None if the letter of its name says so, as it did at first."""
+
+    def named(self, name: str) -> "Frame":
+        """Return the frame under a name that it inherits, whichever way that one's map was kept."""
+        return replace(self, name=name, from_ties=self.is_surveyed)
 
     def in_region(self, number: int) -> "Frame":
         """Return the frame as it holds in one of its regions."""
@@ -325,7 +331,8 @@ class Frame:
     @property
     def is_surveyed(self) -> bool:
         """Whether a survey gave its placements, or some of them, and not sounds."""
-        return self.name.startswith(SURVEY_LETTER) or bool(self.surveyed_regions)
+        from_ties = self.name.startswith(SURVEY_LETTER) if self.from_ties is None else self.from_ties
+        return from_ties or bool(self.surveyed_regions)
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -114,6 +114,10 @@ class Publisher:
         self._tying.set_ties(ties)
         self._ties, self._checked_s = tuple(ties), -np.inf
 
+    def keep_origin(self, origin: tuple[float, float] | None) -> None:
+        """Have frames tied about this point."""
+        self._tying.origin = origin
+
     def publish_draft(self, draft: WorkingMap, now_s: float) -> Calibration | None:
         """Return the calibration of a draft, which is in force until the working map shows something."""
         if self._draft_until_s is not None:
@@ -121,6 +125,7 @@ class Publisher:
         blank = Calibration(last_numbers=last_numbers(self._last))
         drafter = Publisher(draft, self._intake, self._roster, blank, self._options)
         drafter.set_ties(self._ties)
+        drafter.keep_origin(self._tying.origin)
         if not (calibration := drafter.publish(now_s, np.zeros(len(draft.placements), bool))):
             return None
         self._tying.last_number = calibration.last_numbers[FRAME_LETTER]

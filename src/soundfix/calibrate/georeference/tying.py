@@ -102,6 +102,8 @@ class Tying:
         """By frame, then by the choice of its ties that was last fitted."""
         self._shapes: dict[int, _Shape] = {}
         self.last_number = last_number
+        self.origin: tuple[float, float] | None = None
+        """The site's, which a frame takes when it is first tied."""
         self._motions = {index: tying_of(frame) for index, frame in enumerate(previous)}
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
@@ -185,11 +187,8 @@ class Tying:
         )
         swapped, indices, rows = indices[wrong], indices[~wrong], rows[~wrong]
         ties, patches = [self._ties[index] for index in indices], self._shapes[frame].patches
-        origin = (
-            origin_for(ties, frame_state.published.origin_lat_lon if frame_state.published else None)
-            if ties
-            else None
-        )
+        origin = frame_state.published.origin_lat_lon if frame_state.published else None
+        origin = origin_for(ties, origin or self.origin) if ties else None
         earlier = self._fitters.pop(frame, {})
         fitters = self._fitters.setdefault(frame, {})
 
@@ -274,7 +273,7 @@ class Tying:
             self.last_number += 1
             stated = replace(stated, name=f"{FRAME_LETTER}{self.last_number}")
         else:
-            stated = replace(stated, name=old.name) if frames_differ(old, stated) else old
+            stated = stated.named(old.name) if frames_differ(old, stated) else old
         return self._working_map.note_published(frame, stated)
 
 
@@ -311,7 +310,7 @@ def frames_differ(old: Frame, new: Frame) -> bool:
         scale > max(_RESTATED * old.scale_sigma, _RESTATED_SCALE)
         or abs(new.stretch_sigma - old.stretch_sigma) > _RESTATED * old.stretch_sigma
         or (old.mirrored, old.unconfirmed, old.z_unsure) != (new.mirrored, new.unconfirmed, new.z_unsure)
-        or old.ties_unchecked != new.ties_unchecked
+        or (old.ties_unchecked, old.is_surveyed) != (new.ties_unchecked, new.is_surveyed)
         or old.provisional_sigma_m != new.provisional_sigma_m
         or math.dist(old.tie_tilt, new.tie_tilt) > _RESTATED_TILT
         or math.dist(old.middle_m, new.middle_m) > _RESTATED_M

@@ -11,6 +11,7 @@ from soundfix.model.tables import find_rows, ranks
 
 _PROMPT_SHARE = 0.6  # A radio's delay has a long tail, so only this share of an array's quickest are used.
 _SIGMAS_PER_SPREAD = 2.0  # The mean of those is this much less sure than their own spread would suggest.
+_TAUGHT_S = 0.04  # A clock that is surer than this has been set by sounds.
 _BACKLOG_S = 1.5  # A stream whose usual delay is this far from the others' keeps the origin that it has.
 
 
@@ -30,7 +31,9 @@ def guess_clocks(streams: Table, reports: Table, clocks: Table) -> tuple[list[Fl
     later_s[known] = np.median(site_s) - site_s
     later_s[np.abs(later_s) > _BACKLOG_S] = 0.0
     # A known clock has older receipts behind it, and may also have learned its radio's steady lag.
-    return [origins_s + later_s / 2, origins_s + later_s], sigma_s
+    shares = np.full(len(streams), 0.5)
+    shares[known[clocks["offset_sigma_s"] < _TAUGHT_S]] = 1.0
+    return [origins_s + shares * later_s, origins_s + later_s], sigma_s
 
 
 def _by_receipts(streams: Table, reports: Table) -> tuple[Floats, float]:

@@ -41,6 +41,7 @@ class Known(NamedTuple):
     places: Table = np.zeros(0, PLACED)
     """Each with its tie, if it has one."""
     clocks: Table = np.zeros(0, CLOCK)
+    origin: tuple[float, float] | None = None
 
 
 class TiedStart:
@@ -94,9 +95,8 @@ class TiedStart:
         sure = are_sure(earlier := self._drafted)
         voting = np.delete(np.bincount(reports["array"], minlength=len(arrays)), earlier["array"][sure])
         effort.spend(Task.HEADING_REPORT, voting.clip(max=MOST_PICKS).sum())
-        rows = orient_arrays(
-            reports, *self.known, speed_mps, intake.leads.leads_s(intake.leads.live), earlier[sure]
-        )
+        leads_s = intake.leads.leads_s(intake.leads.live)
+        rows = orient_arrays(reports, self.known.places, self.known.clocks, speed_mps, leads_s, earlier[sure])
         is_new = np.isin(rows["array"], wanting)
         self._drafted = rows if may_draft and is_new.sum() > NEIGHBOURS else rows[:0]
         if is_new.sum() <= NEIGHBOURS:

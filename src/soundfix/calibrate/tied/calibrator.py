@@ -1,25 +1,22 @@
-"""A site's calibrator, which publishes either the map from ties or the map from sounds alone.
+"""A site's calibrator, which keeps its one map by the estimator or by the two steps.
 
-Ties for half of the arrays give a map before any sound does, and a quiet site keeps that map. Once sounds are
-frequent, the map from sounds starts from it, and takes over if it has nearly all the tied arrays, and is tied
-or refutes the ties. With true clocks it does so however quiet the site is. When the site is quiet again, the
-map from ties carries on from the map from sounds: see `handover`.
+Ties for half of the arrays give the estimator a map before any sound, and it keeps that while sounds are
+rare. Once they are frequent, the two steps start from its result, and take over when they have nearly all its
+arrays. When the site is quiet again, or they lack many tied arrays, the estimator carries on from theirs. The
+frame stays, unless sounds refute the survey. See `handover` and `legacy` for what passes between them.
 
-The map from ties also comes back whenever it has many arrays that sounds have never placed, or not since the
-ties say that they were moved. Arrays that report no directions never are. It then borrows the places of those
-with no ties. Each change of map begins a new frame.
-Its clocks are true or come from receipts, so a recording that has neither gets only the map from sounds.
+The estimator's clocks are true or come from receipts, so a recording with neither gets only the two steps.
 """
 
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.clocks.receipts.torn_times import TornTimes, without_tears
+from soundfix.calibrate.estimator.crowds import with_busy_rates
 from soundfix.calibrate.estimator.estimated_map import EstimatedMap
 from soundfix.calibrate.mapping.tied_start import Known
 from soundfix.calibrate.options import CalibratorOptions
@@ -27,16 +24,15 @@ from soundfix.calibrate.state.changes import moves_found_s
 from soundfix.calibrate.state.effort import Effort, Task
 from soundfix.calibrate.tied.coincidence import share_hearing_together
 from soundfix.calibrate.tied.contest import Contest
-from soundfix.calibrate.tied.handover import Places, handed_back
+from soundfix.calibrate.tied.handover import Places, handed_back, with_surveyed_starts
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS, Stay, read_survey
-from soundfix.calibrate.tied.plan import is_from_ties, survey_frame
+from soundfix.calibrate.tied.legacy import Legacy, frames_of, main_frame
+from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.tied.receipts import MEMORY_S
-from soundfix.calibrate.tied.rush import Rush
 from soundfix.calibrate.tied.traffic import Traffic
 from soundfix.calibrate.workers import Workers
-from soundfix.model import earth
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import MAP_FAULTS, NO_ROW, SURVEY_LETTER, Calibration, Refusal, last_numbers
+from soundfix.model.calibration import MAP_FAULTS, NO_ROW, Calibration, Refusal, last_numbers
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
@@ -46,10 +42,17 @@ _TAKEOVER_SHARE = 0.9
 _TRUE_PAUSE_S = 1.0  # With true clocks, an array's first report waits this long for an epoch that has it.
 _PAUSE_S = 5.0
 _SPELL_GAP_S = 900.0  # A busy spell has ended once the site has been quiet for this long.
-_QUIET_S = 1200.0  # Most arrays send a heartbeat within this time.
 _TIED_SHARE = 0.75  # of a map's arrays must have ties that it bears out, for it to be handed back
-# In a rush, a map from sounds with this share of the arrays locates more than the one from ties.
-_RUSH_TAKEOVER_SHARE = 0.4
+_FIRST_RECEIPTS_S = 8.0  # By then most arrays of a busy site have delivered a few times.
+# Within each of these times of being noticed, even an uneven rush of sounds shows on so much ground.
+_WIDENING = ((6.0, 0.5), (14.0, 0.8))
+_RUSH_S = 120.0  # A rush that has given no map in this time is of sounds that give none.
+# The estimator keeps up with a rush on so many arrays. On more, the two steps take over with this share.
+_MOST_KEEPING_UP, _RUSH_TAKEOVER_SHARE = 200, 0.4
+# A young map with under the first share of the survey has stalled unless it gains the second in this time.
+_STALLED_SHARE, _GROWTH_SHARE, _GROWTH_S = 0.75, 0.05, 25.0
+# To locate more arrays at peak on times alone would take most of a core, so those wait longer for sounds.
+_MOST_STARTING, _LARGE_START_S = 1000, 600.0
 
 
 class SiteCalibrator:
@@ -68,35 +71,37 @@ class SiteCalibrator:
         workers: Workers | None = None,
         afresh: bool = False,
     ) -> None:
-        """A map from ties begins `afresh` if what it has stored keeps crashing its calibrator."""
+        """The estimator begins `afresh` if what it has stored keeps crashing it."""
         self._torn_times, previous = TornTimes(previous), without_tears(previous)
         self._roster, self._published, self._options = roster, previous, options
-        self._from_sounds = (
-            Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
-        )
-        self._calibrator = Calibrator(roster, self._from_sounds, options, workers)
-        self._tied_map = (
+        self._found = Calibration(last_numbers=last_numbers(previous)) if is_from_ties(previous) else previous
+        """The newest calibration of the two steps."""
+        self._calibrator = Calibrator(roster, self._found, options, workers)
+        self._estimator = (
             EstimatedMap(roster, previous, options, (), afresh) if is_from_ties(previous) else None
         )
-        """None unless it is the one that is published."""
+        """None unless it keeps the map."""
         self._traffic, self._contest = Traffic(previous), Contest()
         self._test_sounds: Sequence[KnownSound] = ()
         self._ties: Sequence[Tie] = ()
         self._stays: Sequence[Stay] = ()
-        self._places, self._last_tied = Places((), roster), Calibration()
+        self._places, self._legacy = Places((), roster), Legacy(previous, -math.inf, has_past=False)
         self._known = set[int]()
-        """The arrays that the map from sounds has placed or judged, since it took over."""
+        """The arrays that the two steps have placed or judged, since they took over."""
         self._due_s = -math.inf
-        """When the map from sounds asked to be run again. The map from ties is attended to more often."""
-        self._rush = Rush()
-        self._now_s = self._busy_s = -math.inf
-        """The time of the last round, and of the last at which the site was busy."""
+        """When the two steps asked to be run again. The estimator is attended to more often."""
+        self._busy_s = -math.inf
+        """The last round at which the site was busy."""
+        self._rush_s = -math.inf, -math.inf
+        """The first and the last round of the newest rush."""
+        self._grown_s, self._grown_share = math.inf, 0.0
+        """When the two steps last gained many of the tied arrays, and what share they then had."""
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
         self._traffic.observe(reports := self._calibrator.observe(self._torn_times.mended(reports)))
-        if self._tied_map:
-            self._tied_map.observe(reports)
+        if self._estimator:
+            self._estimator.observe(reports)
             self._contest.observe(reports)
 
     def set_ties(self, ties: Sequence[Tie]) -> None:
@@ -104,14 +109,14 @@ class SiteCalibrator:
         self._calibrator.set_ties(ties)
         self._ties, self._stays, self._due_s = ties, read_survey(ties)[0], -math.inf
         self._places = Places(self._stays, self._roster)
-        if self._tied_map:
-            self._tied_map.set_ties(ties)
+        if self._estimator:
+            self._estimator.set_ties(ties)
 
     def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
-        """Replace the test sounds. A map from sounds alone has no use for them."""
+        """Replace the test sounds. The two steps have no use for them."""
         self._test_sounds = sounds
-        if self._tied_map:
-            self._tied_map.set_test_sounds(sounds)
+        if self._estimator:
+            self._estimator.set_test_sounds(sounds)
 
     def note_uptime(self, now_s: float, uptime_s: float) -> None:
         """Take the service's time, and the same moment by a clock that nothing sets or slews."""
@@ -121,26 +126,34 @@ class SiteCalibrator:
         """Do whatever work is due at this time on the service's clock."""
         pause_s = _TRUE_PAUSE_S if self._options.true_clocks else _PAUSE_S
         done, effort = Round(None, 0.0, pause_s), Effort()
-        self._traffic.set_tied(self._tied_arrays())
+        index = self._roster.arrays.index
+        tied = list(self._traffic.heard.intersection(index.get(stay.tie.array) for stay in self._stays))
+        self._traffic.set_tied(tied)
         self._follow_spells(now_s)
-        self._now_s = now_s
-        attending = self._tied_map is not None or self._options.true_clocks
-        if not attending or (now_s >= self._due_s and self._may_take_over(now_s)):
+        attending = self._estimator is not None or self._options.true_clocks
+        if not attending or (now_s >= self._due_s and self._needs_two_steps(now_s)):
             self._calibrator.set_known(self._known_now(now_s))
             done = self._calibrator.run(now_s)
             self._due_s = now_s + done.delay_s + done.pause_s
-            self._from_sounds = done.calibration or self._from_sounds
+            self._found = done.calibration or self._found
         calibration = done.calibration
-        if self._tied_map and self._from_sounds.frames and self._is_outdone(now_s, effort):
-            self._tied_map, calibration, self._last_tied = None, self._from_sounds, self._published
-        elif not self._tied_map and self._is_quiet_again(now_s):
-            self._hand_back(effort)
-        elif not self._tied_map and self._wants_ties(now_s):
-            self._start_from_ties(self._published, self._traffic.recent, self._refuted())
-        if self._tied_map:
-            calibration = None if self._is_waiting(now_s) else self._tied_map.update(now_s, effort)
-        elif calibration and self._options.true_clocks:
-            calibration = _with_surveyed_starts(calibration, self._stays, self._roster)
+        is_swamped = self._is_swamped(now_s)
+        if self._estimator and self._found.frames and self._is_outdone(tied, is_swamped, now_s, effort):
+            self._estimator, calibration = None, self._found
+            self._legacy = Legacy(self._published, now_s, is_from_ties(self._published))
+        elif not self._estimator and ((is_quiet := self._is_quiet_again(now_s)) or self._lacks(tied, now_s)):
+            self._hand_back(is_quiet, now_s, effort)
+        if self._estimator and is_swamped:
+            hurried = with_busy_rates(self._published)
+            calibration = (
+                hurried if hurried.noise.sounds_hz_per_km2 > self._published.noise.sounds_hz_per_km2 else None
+            )
+        elif self._estimator:
+            calibration = self._estimator.update(now_s, effort)
+        elif calibration:
+            calibration = self._legacy.added_to(calibration)
+            if self._options.true_clocks:
+                calibration = with_surveyed_starts(calibration, self._stays, self._roster)
         if calibration:
             before, now = last_numbers(self._published), last_numbers(calibration)
             numbers = {letter: max(number, before.get(letter, 0)) for letter, number in now.items()}
@@ -155,176 +168,160 @@ class SiteCalibrator:
             unfit=(*done.unfit, *torn),
             delay_s=done.delay_s + effort.spent_s,
             pause_s=min(done.pause_s, pause_s) if attending else done.pause_s,
-            steps=() if self._tied_map else done.steps,
+            steps=() if self._estimator else done.steps,
         )
 
-    def _follow_spells(self, now_s: float) -> None:
-        """When a quiet site turns busy, have the map from sounds begin with the spell's first report.
+    @property
+    def _is_surveyed(self) -> bool:
+        return len(self._stays) >= _LEAST_COVER * self._traffic.num_arrays
 
-        What it had made of the quiet hours is worse than the map from ties, and they would slow its linking.
+    def _follow_spells(self, now_s: float) -> None:
+        """When a quiet site turns busy, have the two steps begin with the spell's first report.
+
+        What they had made of the quiet hours is worse than the estimator's map, and would slow their linking.
         """
-        # With true clocks the map from ties keeps up with a rush, so it need not give way early.
-        if self._stays and not self._options.true_clocks and self._traffic.is_rushing(now_s):
-            mapped_share = len(_timed(self._from_sounds)) / len(self._stays)
-            self._rush.note(now_s, partial(self._hearing_share, now_s), mapped_share)
-            # A map from ties that was still in force at a restart had been kept in spite of this rush.
-            if self._tied_map and self._now_s == -math.inf:
-                self._rush.give_up()
         if not self._traffic.is_busy(now_s):
             return
-        is_new = self._tied_map is not None and now_s - self._busy_s > _SPELL_GAP_S
-        if is_new and not self._calibrator.start_again(self._traffic.spell_id(now_s)):
-            return
-        if is_new:
-            self._from_sounds, self._due_s = Calibration(), -math.inf
+        if self._estimator and now_s - self._busy_s > _SPELL_GAP_S:
+            if not self._calibrator.start_again(self._traffic.spell_id(now_s)):
+                return
+            self._found, self._due_s = Calibration(), -math.inf
         self._busy_s = now_s
 
-    def _hearing_share(self, now_s: float, since_s: float) -> float:
-        """Return the share of the survey whose ground has had sounds, and not only strays, since a time."""
-        places = self._places.at(now_s, Calibration()).places
-        share = share_hearing_together(self._traffic.rushing(since_s, now_s), places)
-        return share * len(places) / len(self._stays)
-
     def _known_now(self, now_s: float) -> Known:
-        """Return what the map from sounds starts from. It needs ties for most arrays, and many sounds."""
-        is_surveyed = len(self._stays) >= _LEAST_COVER * self._traffic.num_arrays
-        if is_surveyed and self._traffic.is_busy(now_s):
+        """Return what the two steps start from. That needs ties for most arrays, and many sounds."""
+        if self._is_surveyed and self._traffic.is_busy(now_s):
             return self._places.at(now_s, self._published)
-        return Known()
+        return Known(origin=self._published.frames[0].origin_lat_lon if self._published.frames else None)
 
-    def _may_take_over(self, now_s: float) -> bool:
-        """Return whether the map from sounds is worth its rounds while the map from ties is published."""
-        too_few = len(self._stays) < _LEAST_COVER * self._traffic.num_arrays
-        return too_few or self._options.true_clocks or self._traffic.can_link(now_s)
+    def _needs_two_steps(self, now_s: float) -> bool:
+        """On a quiet site they run only until sounds bear half of the survey out, as it may be wrong."""
+        traffic, own = self._traffic, self._published.placements
+        if not (self._estimator and self._is_surveyed) or traffic.is_busy(now_s):
+            return True
+        is_borne_out = (own["until_s"] == np.inf) & ~own["provisional"] & ~own["unproven"]
+        return traffic.can_link(now_s) and is_borne_out.sum() < _LEAST_COVER * traffic.num_arrays
 
-    def _tied_arrays(self) -> list[int]:
-        """Return the arrays that have reported and have a tie that is not astray."""
-        index = self._roster.arrays.index
-        return list(self._traffic.heard.intersection(index.get(stay.tie.array) for stay in self._stays))
-
-    def _wants_ties(self, now_s: float) -> bool:
-        """Return whether the ties should give the map, since that from sounds lacks many of their arrays."""
-        fewest = max(FEWEST_ARRAYS, _LEAST_COVER * self._traffic.num_arrays)
-        if len(self._stays) < fewest or not (self._options.has_receipts or self._options.true_clocks):
-            return False
-        traffic = self._traffic
-        if traffic.is_busy(now_s) and not self._options.true_clocks:
-            is_first = not (self._published.frames or self._rush.is_awaited(now_s))
-            if not (traffic.is_starting(now_s) and (is_first or self._rush.has_stalled(now_s))):
-                return False
-        tied = self._tied_arrays()
-        return len(tied) >= fewest and not self._covers(self._ever_known(), tied)
-
-    def _is_outdone(self, now_s: float, effort: Effort) -> bool:
-        """Return whether the map from sounds should take over from the survey's."""
-        assert self._tied_map is not None
-        found, tied, placed = self._from_sounds, self._tied_arrays(), self._tied_map.placed
-        if self._covers(_timed(found), tied, placed):
-            is_wider = _TAKEOVER_SHARE * len(_timed(found)) > len(placed)
+    def _is_outdone(self, tied: list[int], is_swamped: bool, now_s: float, effort: Effort) -> bool:
+        """Return whether the two steps should take over from the estimator."""
+        assert self._estimator is not None
+        found, timed, placed = self._found, _timed(self._found), self._estimator.placed
+        if self._covers(timed, now_s, tied, placed):
+            is_wider = _TAKEOVER_SHARE * len(timed) > len(placed)
             return is_wider or self._options.true_clocks or self._traffic.is_busy(now_s)
-        if self._is_swamped(now_s, tied) and np.isin(tied, _timed(found)).mean() >= _RUSH_TAKEOVER_SHARE:
+        if is_swamped and np.isin(tied, timed).mean() >= _RUSH_TAKEOVER_SHARE:
             return True
-        if len(tied) < _LEAST_COVER * (found.arrays["clock"] != NO_ROW).sum():
+        if len(tied) < _LEAST_COVER * len(clocked := np.flatnonzero(found.arrays["clock"] != NO_ROW)):
             return True
-        rejected = np.intersect1d(list(self._refuted()), np.flatnonzero(found.arrays["clock"] != NO_ROW))
-        return self._covers(np.union1d(_timed(found), rejected), tied, placed) and self._contest.refutes(
+        judged = np.union1d(timed, np.intersect1d(list(self._refuted()), clocked))
+        return self._covers(judged, now_s, tied, placed) and self._contest.refutes(
             self._published, found, now_s, effort
         )
 
-    def _is_waiting(self, now_s: float) -> bool:
-        """Return whether the map from ties should stand still, while a new rush gives a map from sounds."""
-        is_awaited = is_from_ties(self._published) and self._rush.is_awaited(now_s)
-        return is_awaited and self._covers(_timed(self._published), self._tied_arrays())
+    def _lacks(self, tied: list[int], now_s: float) -> bool:
+        """Return whether the estimator should keep the map, since the two steps lack many tied arrays."""
+        options, fewest = self._options, max(FEWEST_ARRAYS, _LEAST_COVER * self._traffic.num_arrays)
+        if len(tied) < fewest or not (options.has_receipts or options.true_clocks):
+            return False
+        faulty = np.flatnonzero(np.isin(self._found.arrays["reason"], MAP_FAULTS))
+        self._known.update(_tied(self._found)["array"].tolist(), faulty.tolist(), self._refuted())
+        if self._traffic.is_busy(now_s) and not options.true_clocks and self._is_awaited(tied, now_s):
+            return False
+        return not self._covers(list(self._known), now_s, tied)
 
-    def _is_swamped(self, now_s: float, tied: list[int]) -> bool:
-        """Return whether nearly all the ground has a new rush, so that any array may soon be placed."""
-        return self._rush.is_awaited(now_s) and self._covers(self._traffic.sounding(now_s), tied)
+    def _is_awaited(self, tied: list[int], now_s: float) -> bool:
+        """Return whether a busy site's two steps are likely to give it a map sooner than the estimator."""
+        traffic, share = self._traffic, len(self._known) / len(tied)
+        if share >= self._grown_share + _GROWTH_SHARE:
+            self._grown_s, self._grown_share = now_s, share
+        if traffic.num_arrays > _MOST_STARTING:
+            return bool(self._found.frames) or now_s < traffic.first_s + _LARGE_START_S
+        if self._found.frames:
+            return share >= _STALLED_SHARE or now_s < self._grown_s + _GROWTH_S < math.inf
+        return self._has_rush(now_s) or now_s <= traffic.first_s + _FIRST_RECEIPTS_S
 
-    def _covers(self, arrays: Ints | list[int], *wanted: Ints | list[int]) -> bool:
-        arrays = np.setdiff1d(arrays, list(self._moved_unheard()))
+    def _is_swamped(self, now_s: float) -> bool:
+        """Return whether the estimator should leave a rush to the two steps, as it covers a patch a round."""
+        if not (self._estimator and is_from_ties(self._published)) or self._options.true_clocks:
+            return False
+        return len(self._estimator.placed) > _MOST_KEEPING_UP and self._has_rush(now_s)
+
+    def _has_rush(self, now_s: float) -> bool:
+        """Return whether sounds have lately begun to overlap on nearly all the ground, and may give a map."""
+        if not self._traffic.is_rushing(now_s):
+            return False
+        self._rush_s = (now_s if now_s > self._rush_s[1] + _RUSH_S else self._rush_s[0]), now_s
+        if (age_s := now_s - self._rush_s[0]) < _WIDENING[0][0]:
+            return True
+        if age_s > _RUSH_S or not self._calibrator.is_building:
+            return False
+        least = max(share for after_s, share in _WIDENING if age_s >= after_s) * len(self._stays)
+        places = self._places.at(now_s, Calibration()).places
+        reports = self._traffic.rushing(now_s)
+        return (
+            share_hearing_together(reports[reports["received_s"] >= self._rush_s[0]], places) * len(places)
+            >= least
+        )
+
+    def _covers(self, arrays: Ints | list[int], now_s: float, *wanted: Ints | list[int]) -> bool:
+        arrays = np.setdiff1d(arrays, list(self._moved_unheard(now_s)))
         return all(np.isin(each, arrays).sum() >= _TAKEOVER_SHARE * len(each) for each in wanted)
 
-    def _moved_unheard(self) -> set[int]:
+    def _moved_unheard(self, now_s: float) -> set[int]:
         """Return the arrays that the survey has moved, where no sound or later place bears that out."""
-        index, heard_s, ties = self._roster.arrays.index, self._calibrator.heard_s, self._from_sounds.ties
+        index, heard_s, ties = self._roster.arrays.index, self._calibrator.heard_s, self._found.ties
         used = set(ties[ties["rejection"] == NO_ROW][["lat", "lon"]].tolist())
         stays = (stay for stay in self._stays if (stay.tie.lat, stay.tie.lon) not in used)
-        stays = (stay for stay in stays if stay.from_s <= self._now_s)
         moves = ((index.get(stay.tie.array, len(heard_s)), stay.from_s) for stay in stays)
-        return {array for array, moved_s in moves if array < len(heard_s) and heard_s[array] < moved_s}
-
-    def _ever_known(self) -> list[int]:
-        found = self._from_sounds
-        faulty = np.flatnonzero(np.isin(found.arrays["reason"], MAP_FAULTS))
-        self._known.update(_tied(found)["array"].tolist(), faulty.tolist(), self._refuted())
-        return list(self._known)
-
-    def _refuted(self) -> set[int]:
-        """Return the arrays that sounds have shown not to be where their newest ties put them."""
-        index = self._roster.arrays.index
-        newest = {index.get(stay.tie.array): stay.tie for stay in self._stays}
-        left_s = dict(self._from_sounds.gaps[["array", "from_s"]].tolist())
-        left = {
-            array
-            for array, time_s in left_s.items()
-            if array in newest and (newest[array].time or 0) < time_s
+        return {
+            array for array, moved_s in moves if array < len(heard_s) and heard_s[array] < moved_s <= now_s
         }
-        return left | self._rejected()
 
-    def _rejected(self) -> set[int]:
-        """Return the arrays whose newest ties the map from sounds has set aside."""
-        found, index = self._from_sounds, self._roster.arrays.index
+    def _refuted(self, or_left: bool = True) -> set[int]:
+        """Return the arrays whose newest ties the two steps have set aside, `or_left` since those."""
+        found, index = self._found, self._roster.arrays.index
         newest = {index.get(stay.tie.array): stay.tie for stay in self._stays}
-        rejected = found.ties[found.ties["rejection"] != NO_ROW][["array", "lat", "lon"]].tolist()
+        left_s = dict(found.gaps[["array", "from_s"]].tolist() if or_left else ())
+        rejected = set(found.ties[found.ties["rejection"] != NO_ROW][["array", "lat", "lon"]].tolist())
         return {
             array
-            for array, *place in rejected
-            if array in newest and place == [newest[array].lat, newest[array].lon]
+            for array, tie in newest.items()
+            if array is not None
+            if (array, tie.lat, tie.lon) in rejected or (tie.time or 0) < left_s.get(array, -math.inf)
         }
 
     def _is_quiet_again(self, now_s: float) -> bool:
-        """Return whether a well tied map from sounds has so few that heartbeats would keep better clocks."""
+        """Return whether a well tied map has so few sounds that receipts would keep better clocks."""
         found, options = self._published, self._options
-        if (
-            options.true_clocks
-            or not options.has_receipts
-            or len(found.frames) != 1
-            or found.frames[0].mirrored
-        ):
+        if options.true_clocks or not options.has_receipts or now_s - self._busy_s < _SPELL_GAP_S:
             return False
-        num_timed = len(_timed(found))
-        if not 0 < _TIED_SHARE * num_timed <= np.sum(found.ties["rejection"] == NO_ROW):
+        num_tied = np.sum(found.ties["rejection"] == NO_ROW)
+        if not 0 < _TIED_SHARE * np.sum(found.arrays["clock"] != NO_ROW) <= num_tied:
             return False
-        has_ended = now_s - self._busy_s > _SPELL_GAP_S and not found.frames[0].unconfirmed
-        return has_ended and self._traffic.has_been_quiet(now_s - _QUIET_S, now_s)
+        return not main_frame(found)[1].unconfirmed and self._traffic.has_been_quiet(self._busy_s, now_s)
 
-    def _hand_back(self, effort: Effort) -> None:
-        """Go back to a map from ties, which starts from the map from sounds and a sample of its sounds."""
-        found = _with_surveyed_starts(self._published, self._stays, self._roster)
-        number = max(last_numbers(found)[SURVEY_LETTER], self._options.frame_floor) + 1
-        frame = survey_frame(number, found.frames[0].origin_lat_lon, self._options)
+    def _hand_back(self, is_quiet: bool, now_s: float, effort: Effort) -> None:
+        """Have the estimator carry on from the published map, and from a sample of the sounds behind that."""
+        found = with_surveyed_starts(self._published, self._stays, self._roster)
         past, later = self._traffic.split()
-        effort.spend(Task.ASSOCIATE_REPORT, len(past))
-        self._start_from_ties(handed_back(found, self._last_tied, past, frame), later, self._rejected())
-        self._calibrator.start_again(self._traffic.next_id)
-        self._last_tied = Calibration()
-
-    def _start_from_ties(self, previous: Calibration, reports: Table, refuted: set[int]) -> None:
-        refuted -= self._moved_unheard()
-        self._tied_map = EstimatedMap(self._roster, previous, self._options, refuted)
-        self._tied_map.set_ties(self._ties)
-        self._tied_map.set_test_sounds(self._test_sounds)
-        self._tied_map.observe(reports)
+        effort.spend(Task.ASSOCIATE_REPORT, len(past) * bool(found.frames))
+        found = handed_back(found, past, self._calibrator.heard_s, self._options)
+        refuted = self._refuted(or_left=not is_quiet) - self._moved_unheard(now_s)
+        self._estimator = EstimatedMap(self._roster, found, self._options, refuted)
+        self._estimator.set_ties(self._ties)
+        self._estimator.set_test_sounds(self._test_sounds)
+        self._estimator.observe(later if found.frames else self._traffic.recent)
         self._calibrator.rename_frames()
-        self._from_sounds, self._known = Calibration(), set()
+        self._found, self._known = Calibration(), set()
+        self._grown_s, self._grown_share = math.inf, 0.0
+        if is_quiet:
+            self._calibrator.start_again(self._traffic.next_id)
 
 
 def _tied(calibration: Calibration) -> Table:
     """Return the placements that are on the Earth."""
     tied = np.array([frame.origin_lat_lon is not None for frame in calibration.frames], bool)
-    return np.asarray(
-        calibration.placements.compress(tied[calibration.regions["frame"][calibration.placements["region"]]])
-    )
+    return np.asarray(calibration.placements.compress(tied[frames_of(calibration)]))
 
 
 def _timed(calibration: Calibration) -> Ints:
@@ -332,22 +329,3 @@ def _timed(calibration: Calibration) -> Ints:
     tied = _tied(calibration)
     arrays = tied["array"][tied["until_s"] == np.inf]
     return np.asarray(arrays[calibration.arrays["clock"][arrays] != NO_ROW])
-
-
-def _with_surveyed_starts(calibration: Calibration, stays: Sequence[Stay], roster: Roster) -> Calibration:
-    """Date the placement of each array that sounds first found after a move that the survey records.
-
-    It would otherwise pass for the place that the array had left, and take that place's sounds along.
-    """
-    moved = {stay.tie.array for stay in stays if stay.from_s > -math.inf}
-    placements = calibration.placements.copy()
-    for name in moved & roster.arrays.index.keys():
-        own = [stay for stay in stays if stay.tie.array == name]
-        first = (placements["array"] == roster.arrays.index[name]) & (placements["from_s"] == -np.inf)
-        for row in np.flatnonzero(first).tolist():
-            frame = calibration.frames[calibration.regions["frame"][placements["region"][row]]]
-            if frame.origin_lat_lon:
-                project, xy_m = earth.projection(frame.origin_lat_lon), placements["position_m"][row, :2]
-                nearest = min(own, key=lambda stay: math.dist(project(stay.tie.lon, stay.tie.lat), xy_m))
-                placements["from_s"][row] = min(nearest.from_s, placements["until_s"][row])
-    return replace(calibration, placements=placements)

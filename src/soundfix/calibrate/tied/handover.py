@@ -1,9 +1,10 @@
-"""Starts each of a site's two maps from the other's result. Both sides are read and written as calibrations.
+"""Starts the two steps from the estimator's result, and the reverse, by way of calibrations.
 
 A pose that is handed over is only a start. The evidence behind it, which is the ties and the sightings, goes
 into each fit once.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -12,21 +13,23 @@ from scipy import ndimage
 
 from soundfix.calibrate.georeference.georeference import sigmas_m
 from soundfix.calibrate.mapping.tied_start import Known
+from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.working_map import PLACED
 from soundfix.calibrate.tied.layout import Stay, lay_out, origin_of
-from soundfix.calibrate.tied.plan import is_from_ties
+from soundfix.calibrate.tied.legacy import frames_of, main_frame
+from soundfix.calibrate.tied.plan import is_from_ties, survey_frame
 from soundfix.locate.batch import associate
-from soundfix.model.arrays import Table
-from soundfix.model.calibration import NO_ROW, Calibration, Frame
+from soundfix.model import earth
+from soundfix.model.arrays import Floats, Mask, Table
+from soundfix.model.calibration import MIRROR, NO_ROW, Calibration, last_numbers
 from soundfix.model.report import Roster
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
-from soundfix.model.tables import find_rows, joined, ranks, recast
+from soundfix.model.tables import find_rows, joined, ranks, recast, renumbering
 
 _REPORTS_PER_ARRAY = 80  # So many of a spell's last reports are matched again.
 _BEST_SOUNDS = 8  # An array keeps so many, and about as many again stay for its neighbours' sake.
 _SPOT_M = 40.0  # Sounds within this distance of each other share their paths' errors.
-_SAME_PLACE_M = 50.0  # An array that the two maps put farther apart has moved.
 _CROSSING_S = 5.0  # A sound has reached all its hearers within this time.
 _LEAD_SIGMA_S = 0.1  # of a lead that rests on one spell's receipts, until the heartbeats have been fitted
 
@@ -43,15 +46,16 @@ class Places:
         tied = self._ties_at(now_s)
         if not is_from_ties(published) or published.frames[0].origin_lat_lon is None:
             return Known(tied)
-        present = published.arrays["placement"]
-        places = recast(published.placements[present[present != NO_ROW]], PLACED)
+        own = published.placements
+        places = recast(own[(own["from_s"] <= now_s) & (now_s < own["until_s"])], PLACED)
+        places = places[np.unique(places["array"], return_index=True)[1]]
         rejected = published.ties["array"][published.ties["rejection"] != NO_ROW]
         tied = tied[~np.isin(tied["array"], rejected)]
         rows = find_rows(tied["array"], places["array"])
         for name in ("tie_lat_lon", "tie_sigma_m"):
             places[name][rows != NO_ROW] = tied[name][rows[rows != NO_ROW]]
         clocks = published.arrays["clock"]
-        return Known(places, published.clocks[clocks[clocks != NO_ROW]])
+        return Known(places, published.clocks[clocks[clocks != NO_ROW]], published.frames[0].origin_lat_lon)
 
     def _ties_at(self, now_s: float) -> Table:
         if len(self._tied) < len(self._stays):
@@ -65,31 +69,54 @@ class Places:
         return np.asarray(tied[np.argsort(tied["array"])])
 
 
-def handed_back(found: Calibration, earlier: Calibration, reports: Table, frame: Frame) -> Calibration:
-    """Return a map from sounds as a map from ties in this frame, for one to carry on from.
+def handed_back(
+    found: Calibration, reports: Table, heard_s: Floats, options: CalibratorOptions
+) -> Calibration:
+    """Return a calibration of the two steps for the estimator to carry on from, if it is on the Earth.
 
-    Its sightings are drawn from `reports`, which `found` can read. `earlier` is the last map from ties, or
-    empty. Its sightings from before those reports are kept too.
+    The `reports` give it more sightings. `heard_s` has, by array, when a sound last bore its placement out.
     """
-    old_sounds, old_seen = _carried(earlier, found)
+    if not found.frames or (origin := (main := main_frame(found)[1]).origin_lat_lon) is None:
+        return Calibration(last_numbers=last_numbers(found))
+    found = _only(found, np.array([each.origin_lat_lon == origin for each in found.frames])[frames_of(found)])
+    old_sounds, old_seen = found.kept_sounds, found.sightings
+    reports = reports[-_REPORTS_PER_ARRAY * len(found.arrays) :]
     until_s = reports["received_s"].min(initial=np.inf) - _CROSSING_S
     old_seen = old_seen[old_sounds["time_s"][old_seen["sound"]] < until_s]
-    sounds, seen = _sightings(found, reports[-_REPORTS_PER_ARRAY * len(found.arrays) :])
+    sounds, seen = _sightings(found, reports)
     seen["sound"] += len(old_sounds)
-    placements = found.placements.copy()
-    placements["handling"] = placements["clutter_hz"] = 0
+    seen["doa"] *= MIRROR if main.mirrored else 1.0
+    placements, regions, ties = found.placements.copy(), found.regions.copy(), found.ties
+    placements["handling"] = placements["clutter_hz"] = regions["frame"] = 0
+    regions["air_time_s"] = reports["received_s"].max(initial=-np.inf)
+    # A verdict on a tie says nothing if no sound has been heard since it was taken.
+    is_untried = ties["time_s"] > np.append(heard_s, -np.inf).take(ties["array"], mode="clip")
     return replace(
         found,
-        frames=(frame,),
+        frames=(replace(survey_frame(0, origin, options).named(main.name), num_joins=main.num_joins),),
+        regions=regions,
         placements=placements,
+        ties=ties[~is_untried | (ties["rejection"] == NO_ROW)],
         kept_sounds=joined(old_sounds, sounds),
         sightings=joined(old_seen, seen),
-        link_delays=earlier.link_delays,
     )
+
+
+def _only(found: Calibration, kept: Mask) -> Calibration:
+    """Return a calibration with only some of its placements."""
+    is_timed, arrays = kept[found.clocks["placement"]], found.arrays.copy()
+    clocks = found.clocks[is_timed]
+    clocks["placement"] = renumbering(kept)[clocks["placement"]]
+    arrays["placement"] = renumbering(kept)[arrays["placement"]]
+    arrays["clock"] = renumbering(is_timed)[arrays["clock"]]
+    ties = found.ties[np.isin(found.ties["array"], found.placements["array"][kept])]
+    return replace(found, arrays=arrays, placements=found.placements[kept], clocks=clocks, ties=ties)
 
 
 def _sightings(found: Calibration, reports: Table) -> tuple[Table, Table]:
     """Return `KEPT_SOUND` and `SIGHTING` rows for the sounds with most hearers, one from each spot."""
+    if not (len(reports) and len(found.clocks)):
+        return np.zeros(0, KEPT_SOUND), np.zeros(0, SIGHTING)
     located = associate(reports, found)
     heard = Association(reports, located.matches, located.sounds).trusted()
     if not len(heard.sounds):
@@ -121,17 +148,20 @@ def _sightings(found: Calibration, reports: Table) -> tuple[Table, Table]:
     return sounds, seen[np.argsort(seen["sound"], kind="stable")]
 
 
-def _carried(earlier: Calibration, found: Calibration) -> tuple[Table, Table]:
-    """Return an earlier map's sounds in the axes of `found`, and the sightings of arrays that have stayed."""
-    count = min(len(earlier.arrays), len(found.arrays))
-    rows = [each.arrays["placement"][:count] for each in (earlier, found)]
-    if not (both := (rows[0] != NO_ROW) & (rows[1] != NO_ROW)).any():
-        return np.zeros(0, KEPT_SOUND), np.zeros(0, SIGHTING)
-    then, now = earlier.placements[rows[0][both]], found.placements[rows[1][both]]
-    shift_m = np.median(now["position_m"] - then["position_m"], axis=0)
-    stayed = np.linalg.norm((now["position_m"] - then["position_m"] - shift_m)[:, :2], axis=1) < _SAME_PLACE_M
-    since_s = np.full(len(earlier.arrays), np.inf)
-    since_s[then["array"][stayed]] = then["from_s"][stayed]
-    sounds, seen = earlier.kept_sounds.copy(), earlier.sightings
-    sounds["position_m"] += shift_m
-    return sounds, seen[sounds["time_s"][seen["sound"]] >= since_s[seen["array"]]]
+def with_surveyed_starts(calibration: Calibration, stays: Sequence[Stay], roster: Roster) -> Calibration:
+    """Date the placement of each array that sounds first found after a move that the survey records.
+
+    It would otherwise pass for the place that the array had left, and take that place's sounds along.
+    """
+    moved = {stay.tie.array for stay in stays if stay.from_s > -math.inf}
+    placements = calibration.placements.copy()
+    for name in moved & roster.arrays.index.keys():
+        own = [stay for stay in stays if stay.tie.array == name]
+        first = (placements["array"] == roster.arrays.index[name]) & (placements["from_s"] == -np.inf)
+        for row in np.flatnonzero(first).tolist():
+            frame = calibration.frames[calibration.regions["frame"][placements["region"][row]]]
+            if frame.origin_lat_lon:
+                project, xy_m = earth.projection(frame.origin_lat_lon), placements["position_m"][row, :2]
+                nearest = min(own, key=lambda stay: math.dist(project(stay.tie.lon, stay.tie.lat), xy_m))
+                placements["from_s"][row] = min(nearest.from_s, placements["until_s"][row])
+    return replace(calibration, placements=placements)

@@ -8,7 +8,7 @@ import numpy as np
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.model.arrays import Ints, Table
+from soundfix.model.arrays import Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import Recent, joined, widened
@@ -17,20 +17,15 @@ _BUSY_HZ = 1 / 60  # An array that reports sounds this often keeps its clock sha
 _BUSY_SPAN_S = 300.0
 _BUSY_SHARE = 0.25  # of the arrays must have reported a sound in that time
 _QUIET_SHARE = 0.5  # of that rate; between the two, a site keeps whichever map it has
+_QUIET_S = 1200.0
 _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
 _MOST_REPORTS = 400_000
 _TALLY_S = 60.0
-_FIRST_RECEIPTS_S = 8.0  # By then most arrays of a busy site have delivered a few times.
-_COLD_START_S = 120.0  # A busy site has a map from sounds within this time.
-_LARGE_START_S = 600.0  # The largest has one within this.
-_FEWEST_STARTING = 24  # A smaller site has its map from sounds nearly as soon.
-_MOST_STARTING = 1000  # Locating more arrays at peak on times alone would take most of a core.
 # At this rate of reports from each array, sounds overlap too often to tell apart by times alone, and a vote
 # on headings has its reports in about a minute. It is measured over the next span.
 _RUSH_HZ = 0.2
 _RUSH_SPAN_S = 15.0
-_VOLLEY_REPORTS = 300  # On a small site, one volley can reach that rate with up to so many.
 
 
 class Traffic:
@@ -40,7 +35,7 @@ class Traffic:
         self.heard = set(previous.clocks["array"].tolist() if is_from_ties(previous) else ())
         """The arrays that have reported."""
         self._heard_again, self._tied = set(self.heard), set[int]()
-        self._recent, self._first_s, self._num_beats = Recent(REPORT), np.inf, 0
+        self._recent, self.first_s, self._num_beats = Recent(REPORT), np.inf, 0
         self.next_id = 0
         self._beats = Recent(REPORT)
         """The heartbeats alone, which a busy spell does not push out."""
@@ -85,7 +80,7 @@ class Traffic:
         self._recent.append(reports, capacity := min(_REPORTS_PER_ARRAY * len(self.heard), _MOST_REPORTS))
         self._beats.append(reports[reports["kind"] == HEARTBEAT_KIND], capacity)
         self.next_id = int(reports["id"][-1]) + 1
-        self._first_s = min(self._first_s, float(reports["received_s"][0]))
+        self.first_s = min(self.first_s, float(reports["received_s"][0]))
         sounded_s = reports["received_s"][reports["kind"] != HEARTBEAT_KIND]
         self._num_beats += len(reports) - len(sounded_s)
         if len(sounded_s):
@@ -101,35 +96,27 @@ class Traffic:
     def is_busy(self, now_s: float) -> bool:
         """Return whether sounds are frequent. At first they are if they outnumber heartbeats."""
         count = self._count_since(now_s - _BUSY_SPAN_S)
-        if now_s - self._first_s < _TALLY_S:
+        if now_s - self.first_s < _TALLY_S:
             return count > self._num_beats
         # A few arrays that chatter keep nobody else's clock sharp.
         is_shared = (self._sounded_s > now_s - _BUSY_SPAN_S).sum() >= _BUSY_SHARE * self.num_arrays
         return bool(is_shared and count > _BUSY_HZ * _BUSY_SPAN_S * self.num_arrays)
 
-    def has_been_quiet(self, since_s: float, now_s: float) -> bool:
-        """Return whether sounds have been far from frequent for a while, though the radios have worked."""
-        if self._count_since(since_s) > _QUIET_SHARE * _BUSY_HZ * (now_s - since_s) * self.num_arrays:
+    def has_been_quiet(self, busy_s: float, now_s: float) -> bool:
+        """Return whether sounds have been rare for a while, though most radios have worked since a time."""
+        if self._count_since(now_s - _QUIET_S) > _QUIET_SHARE * _BUSY_HZ * _QUIET_S * self.num_arrays:
             return False
-        beats = self._beats.rows
-        beating = beats["array"][bisect.bisect_left(beats["received_s"], since_s) :]
-        return 2 * len(np.unique(beating)) > self.num_arrays
+        return 2 * len(np.unique(self._since(busy_s)["array"])) > self.num_arrays
 
     def is_rushing(self, now_s: float) -> bool:
         """Return whether reports with directions come far more often than a busy site needs."""
+        count = np.count_nonzero(self.rushing(now_s)["reliability"] > 0)
+        return bool(count > _RUSH_HZ * min(_RUSH_SPAN_S, now_s - self.first_s) * self.num_arrays)
+
+    def rushing(self, now_s: float) -> Table:
+        """Return the last seconds' detections."""
         reports = self._since(now_s - _RUSH_SPAN_S)
-        count = np.count_nonzero((reports["kind"] != HEARTBEAT_KIND) & (reports["reliability"] > 0))
-        is_fast = count > _RUSH_HZ * min(_RUSH_SPAN_S, now_s - self._first_s) * self.num_arrays
-        return bool(is_fast and (count > _VOLLEY_REPORTS or self.is_busy(now_s)))
-
-    def rushing(self, since_s: float, now_s: float) -> Table:
-        """Return the last seconds' detections of a rush that was noticed at some time."""
-        reports = self._since(max(since_s, now_s - _RUSH_SPAN_S))
         return np.asarray(reports[reports["kind"] != HEARTBEAT_KIND])
-
-    def sounding(self, now_s: float) -> Ints:
-        """Return the arrays that have reported a sound in the last minute."""
-        return np.flatnonzero(self._sounded_s > now_s - _TALLY_S)
 
     def spell_id(self, now_s: float) -> int:
         """Return the first report of the spell that has lately made the site busy."""
@@ -145,15 +132,6 @@ class Traffic:
         excess = np.arange(len(sounded)) - _BUSY_HZ * self.num_arrays * since_s
         stop = int(np.argmax(excess - np.minimum.accumulate(excess))) + 1
         return int(excess[:stop].argmin()), stop
-
-    def is_starting(self, now_s: float) -> bool:
-        """Return whether a busy site should be located by its ties while it waits for its first map.
-
-        Any site is in the end, since strays make it busy too, and they give no map however long it waits.
-        """
-        count = self.num_arrays
-        wait_s = _COLD_START_S if count < _FEWEST_STARTING else _FIRST_RECEIPTS_S
-        return now_s - self._first_s > (_LARGE_START_S if count > _MOST_STARTING else wait_s)
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""

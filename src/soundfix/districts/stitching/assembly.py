@@ -82,7 +82,7 @@ def _largest_first(assemblies: list[Assembly]) -> list[Assembly]:
 
 
 def _earlier_origin(pieces: Sequence[Piece], continuity: Continuity) -> tuple[float, float] | None:
-    return next(filter(None, (frame.origin_lat_lon for frame in continuity.frames_of(pieces))), None)
+    return next((frame.origin_lat_lon for frame in continuity.tied_frames_of(pieces)), None)
 
 
 def _levelled_with(survey: Assembly, found: Assembly) -> Assembly | None:

@@ -18,7 +18,7 @@ from soundfix.districts.stitching.borders import fit_similarity
 from soundfix.districts.stitching.pieces import Piece
 from soundfix.districts.stitching.stitch import Alignment, Stitch
 from soundfix.model.arrays import Floats
-from soundfix.model.calibration import NO_ROW, Frame
+from soundfix.model.calibration import FRAME_LETTER, NO_ROW, SURVEY_LETTER, Frame
 from soundfix.model.tables import find_rows
 
 _ANCHOR = np.dtype([("array", "i8"), ("from_s", "f8"), ("frame", "i8"), ("position_m", "f8", 3)])
@@ -52,6 +52,10 @@ class Continuity:
             each for each in self.all_frames_of(pieces) if each.is_surveyed == pieces[0].frame.is_surveyed
         ]
 
+    def tied_frames_of(self, pieces: Sequence[Piece]) -> list[Frame]:
+        """Return those that are on the Earth, whose axes both kinds of map share."""
+        return [each for each in self.all_frames_of(pieces) if each.origin_lat_lon]
+
     def all_frames_of(self, pieces: Sequence[Piece]) -> list[Frame]:
         """Return those of either kind: from ties, or from sounds."""
         votes = Counter[int]()
@@ -72,24 +76,25 @@ class Continuity:
 
     def at_same_height(self, pieces: Sequence[Piece], motions: Sequence[Sim3], tying: Sim3) -> Sim3:
         """Return a network's tying with the rise that keeps its heights, of which ties say nothing."""
-        for frame in self.frames_of(pieces)[:1]:
+        for frame in (self.tied_frames_of(pieces) or self.frames_of(pieces))[:1]:
             now_m, then_m = self._pairs(pieces, motions, frame)
             return Sim3(shift_m=np.median(then_m - tying.apply(now_m), axis=0) * [0, 0, 1]).after(tying)
         return tying
 
     def name(self, stated: Frame, pieces: Sequence[Piece], motions: Sequence[Sim3]) -> int:
         """Add a frame that holds some pieces by these motions, and return its index."""
-        earlier, taken = self.frames_of(pieces), {frame.name for frame in self._frames}
+        earlier = self.all_frames_of(pieces) if stated.origin_lat_lon else self.frames_of(pieces)
+        taken = {frame.name for frame in self._frames}
         for old in earlier[:1]:
             now_m, then_m = self._pairs(pieces, motions, old)
             moved_m = np.quantile(np.abs(now_m - then_m)[:, :2].max(axis=1), _MOVED_QUANTILE)
             has_moved = old.origin_lat_lon is not None and moved_m > SAME_AXES_M
             if old.name not in taken and old.origin_lat_lon == stated.origin_lat_lon and not has_moved:
                 has_joined = len(self.all_frames_of(pieces)) > 1
-                stated = replace(stated, name=old.name, num_joins=old.num_joins + has_joined)
+                stated = replace(stated.named(old.name), num_joins=old.num_joins + has_joined)
                 self._frames.append(stated if has_joined or frames_differ(old, stated) else old)
                 return len(self._frames) - 1
-        letter = pieces[0].frame.name[0]
+        letter = SURVEY_LETTER if stated.is_surveyed else FRAME_LETTER
         self._numbers[letter] = max(self._numbers.get(letter, 0), self._floor) + 1
         self._frames.append(replace(stated, name=f"{letter}{self._numbers[letter]}", num_joins=0))
         return len(self._frames) - 1
