@@ -106,7 +106,7 @@ def test_a_busy_district_and_quiet_ones_on_their_ties_are_one_frame(tmp_path):
     renumbered = with_margins(plan.home + 2, xy_m)
     outcome = replayed(world, start(world, {0: plan, 160: renumbered}, ties), tmp_path, ties)
     for (frame,) in (found.frames for at_s, found in outcome.epochs if 110 < at_s < 200):
-        assert frame.name == "f1" and frame.surveyed_regions
+        assert frame.name == "s1" and frame.surveyed_regions
     for since_s, fewest in (0, 50), (110, 40):
         for ground in by_ground(world, outcome.score, plan, since_s):
             assert ground["sounds"] > fewest and ground["twins"] <= 0.01 and ground["recall"] >= 0.99

@@ -196,6 +196,11 @@ class Calibrator:
         return self._working_map.gaps.heard_s
 
     @property
+    def sounds_s(self) -> Floats:
+        """The site times of the sounds that it remembers."""
+        return np.asarray(self._evidence.all_landmarks()["time_s"])
+
+    @property
     def _is_starting(self) -> bool:
         """Whether its first map waits only for the reports that a vote on headings needs."""
         return self._initializer.tied_start.is_gathering and not self._working_map.frames()

@@ -303,7 +303,7 @@ class SiteCalibrator:
     def _hand_back(self, is_quiet: bool, now_s: float, effort: Effort) -> None:
         """Have the estimator carry on from the published map, and from a sample of the sounds behind that."""
         found = with_surveyed_starts(self._published, self._stays, self._roster)
-        past, later = self._traffic.split()
+        past, later = self._traffic.split(self._calibrator.sounds_s)
         effort.spend(Task.ASSOCIATE_REPORT, len(past) * bool(found.frames))
         found = handed_back(found, past, self._calibrator.heard_s, self._options)
         refuted = self._refuted(or_left=not is_quiet) - self._moved_unheard(now_s)

@@ -32,7 +32,7 @@ class Habits:
         self._options, self._arrays = options, np.zeros(0, _HABIT)
         self._counted_s: float | None = None
         self._span_s, first = _FIRST_RATE_S, Noise()
-        self._totals = _FIRST_RATE_S * np.array([first.clutter_hz, first.sounds_hz_per_km2 * _KM2_PER_ARRAY])
+        self._totals = _FIRST_RATE_S * np.array([first.clutter_hz, 0.0])
         """The strays and the sounds of that span, for each array."""
         self._lately = np.array([self._totals[0], _FIRST_RATE_S])
         """The strays of the last minutes, for each array, and the span that they were counted in."""

@@ -27,7 +27,6 @@ from soundfix.model.report import Roster
 from soundfix.model.sightings import KEPT_SOUND, SIGHTING
 from soundfix.model.tables import find_rows, joined, ranks, recast, renumbering
 
-_REPORTS_PER_ARRAY = 80  # So many of a spell's last reports are matched again.
 _BEST_SOUNDS = 8  # An array keeps so many, and about as many again stay for its neighbours' sake.
 _SPOT_M = 40.0  # Sounds within this distance of each other share their paths' errors.
 _CROSSING_S = 5.0  # A sound has reached all its hearers within this time.
@@ -80,15 +79,15 @@ def handed_back(
         return Calibration(last_numbers=last_numbers(found))
     found = _only(found, np.array([each.origin_lat_lon == origin for each in found.frames])[frames_of(found)])
     old_sounds, old_seen = found.kept_sounds, found.sightings
-    reports = reports[-_REPORTS_PER_ARRAY * len(found.arrays) :]
-    until_s = reports["received_s"].min(initial=np.inf) - _CROSSING_S
-    old_seen = old_seen[old_sounds["time_s"][old_seen["sound"]] < until_s]
     sounds, seen = _sightings(found, reports)
+    # The estimator may have sampled the same sounds, or the reports may reach back to those of its own.
+    apart_s = np.abs(old_sounds["time_s"][:, None] - sounds["time_s"]).min(axis=1, initial=np.inf)
+    old_seen = old_seen[apart_s[old_seen["sound"]] > _CROSSING_S]
     seen["sound"] += len(old_sounds)
     seen["doa"] *= MIRROR if main.mirrored else 1.0
     placements, regions, ties = found.placements.copy(), found.regions.copy(), found.ties
     placements["handling"] = placements["clutter_hz"] = regions["frame"] = 0
-    regions["air_time_s"] = reports["received_s"].max(initial=-np.inf)
+    regions["air_time_s"] = joined(old_sounds, sounds)["time_s"].max(initial=-np.inf)
     # A verdict on a tie says nothing if no sound has been heard since it was taken.
     is_untried = ties["time_s"] > np.append(heard_s, -np.inf).take(ties["array"], mode="clip")
     return replace(

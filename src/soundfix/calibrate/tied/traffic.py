@@ -8,7 +8,7 @@ import numpy as np
 from soundfix.calibrate.link import MAX_SPAN_S
 from soundfix.calibrate.tied.layout import FEWEST_ARRAYS
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.model.arrays import Table
+from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import Recent, joined, widened
@@ -20,6 +20,7 @@ _QUIET_SHARE = 0.5  # of that rate; between the two, a site keeps whichever map 
 _QUIET_S = 1200.0
 _LINKABLE_REPORTS = 8  # With fewer for each array in all the time that linking looks at, it finds no map.
 _REPORTS_PER_ARRAY = 300  # These are some days of a quiet site's heartbeats.
+_SAMPLED_REPORTS = 80  # So many for each array give the estimator its sightings of a spell.
 _MOST_REPORTS = 400_000
 _TALLY_S = 60.0
 # At this rate of reports from each array, sounds overlap too often to tell apart by times alone, and a vote
@@ -48,12 +49,16 @@ class Traffic:
     def recent(self) -> Table:
         return self._recent.rows.copy()
 
-    def split(self) -> tuple[Table, Table]:
-        """Return the recent reports of the busiest spell, and those since with all heartbeats."""
+    def split(self, sounds_s: Floats) -> tuple[Table, Table]:
+        """Return a stretch of reports with most of these sounds, and those since with all heartbeats."""
         sounded = self._recent.rows[self._recent.rows["kind"] != HEARTBEAT_KIND]
-        first, stop = self._spell(sounded)
-        later = joined(self._beats.rows, sounded[stop:])
-        return sounded[first:stop], later[np.argsort(later["id"], kind="stable")]
+        count, first = min(_SAMPLED_REPORTS * len(self.heard), len(sounded)) * bool(len(sounds_s)), 0
+        if count:
+            before = np.sort(sounds_s).searchsorted(sounded["received_s"])
+            held = before[count - 1 :] - before[: len(before) - count + 1]
+            first = len(held) - 1 - int(held[::-1].argmax())
+        later = joined(self._beats.rows, sounded[first + count :])
+        return sounded[first : first + count], later[np.argsort(later["id"], kind="stable")]
 
     @property
     def num_arrays(self) -> int:
@@ -122,16 +127,12 @@ class Traffic:
         """Return the first report of the spell that has lately made the site busy."""
         reports = self._since(now_s - _BUSY_SPAN_S)
         reports = reports[reports["kind"] != HEARTBEAT_KIND]
-        return int(reports["id"][self._spell(reports)[0]]) if len(reports) else self.next_id
-
-    def _spell(self, sounded: Table) -> tuple[int, int]:
-        """Return the start and stop of the stretch of reports that most exceeds a busy site's rate."""
-        if not len(sounded):
-            return 0, 0
-        since_s = sounded["received_s"] - sounded["received_s"][0]
-        excess = np.arange(len(sounded)) - _BUSY_HZ * self.num_arrays * since_s
-        stop = int(np.argmax(excess - np.minimum.accumulate(excess))) + 1
-        return int(excess[:stop].argmin()), stop
+        if not len(reports):
+            return self.next_id
+        # The spell is the stretch of reports that most exceeds a busy site's rate.
+        excess = np.arange(len(reports)) - _BUSY_HZ * self.num_arrays * (reports["received_s"] - now_s)
+        last = int(np.argmax(excess - np.minimum.accumulate(excess)))
+        return int(reports["id"][excess[: last + 1].argmin()])
 
     def can_link(self, now_s: float) -> bool:
         """Return whether sounds alone might give a map."""

@@ -45,7 +45,7 @@ def as_of(history: History, calibration: Calibration, time_s: float) -> Calibrat
                 _sharpened(calibration, clocks, older, time_s),
                 _aired(calibration, older, time_s),
             )
-            calibration = replace(calibration, clocks=clocks, regions=regions)
+            calibration = _as_busy(replace(calibration, clocks=clocks, regions=regions), older)
     return calibration
 
 
@@ -227,6 +227,17 @@ def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
     bend = np.minimum(np.maximum(before["wander"], after["wander"]) * np.sqrt(span_s / 3), _MOST_BEND)
     bridged["offset_sigma_s"] = np.hypot(ends_s, bend * since_s * until_s / span_s)
     return bridged
+
+
+def _as_busy(calibration: Calibration, older: Calibration) -> Calibration:
+    """Return a quiet site's calibration with the laws of an older epoch, if that was of a busy spell."""
+    busy = {frame.name for frame in older.frames if not frame.is_surveyed}
+    if not any(frame.by_receipts and frame.name in busy for frame in calibration.frames):
+        return calibration
+    frames = tuple(
+        replace(each, by_receipts=each.by_receipts and each.name not in busy) for each in calibration.frames
+    )
+    return replace(calibration, frames=frames, noise=older.noise)
 
 
 def _aired(calibration: Calibration, older: Calibration, time_s: float) -> Table:
