@@ -7,6 +7,7 @@
   only what the placing gives it, and the calibrator's node shows a fault. Parts are always placed.
 - **Option that lost:** A cap at all times. Demands are estimates, so it could leave districts uncalibrated for good on
   a whole site that would have run.
-- **Left:** A district that no node runs keeps the plan from changing. A deadline was weighed, and not built: the next
-  plan's seeds are cut from the newest epoch, which lacks that district's ground, so its arrays would lose their places.
+- **Then:** A district that no node ran kept the plan from changing. It now does so for only five minutes, since the newest
+  epoch still names its older version. One that the plan has made home to placed arrays is awaited for ever: the next plan's
+  seeds are cut from an epoch that lacks those arrays, so they would lose their places.
 - **Test:** `tests/site/test_placing_on_few_machines.py`, and `tests/cluster/test_few_nodes.py`.

@@ -22,9 +22,10 @@ from soundfix.store.archive_files import restore_archive
 from soundfix.store.records import CALIBRATOR, DistrictPart, district_seat
 from tests.support.cluster.simulated_districts import Cluster
 from tests.support.cluster.simulated_faults import begin_fault
+from tests.support.districts.sites import true_places_m
 
 OPTIONS = DistrictOptions(own_arrays=35, margin_m=700.0)
-MAPPED_S = 170
+GROWN_S, MAPPED_S = 110, 170
 END_S = 230
 
 
@@ -286,3 +287,29 @@ def test_the_planner_knows_the_gateways_when_it_starts_and_as_they_change(monkey
         assert seen[0] == dict.fromkeys(range(80), "north")
         beat(3, "south")
         cluster.until(lambda: seen[-1] == dict.fromkeys(range(80), "south"), 60.0)
+
+
+@pytest.mark.parametrize("num_arrays", [78, 100], ids=["into two", "into three"])
+def test_a_mapped_site_that_grows_until_it_is_cut_keeps_its_whole_map(
+    monkeypatch, tmp_path, world, num_arrays
+):
+    ranks = true_places_m(world)[:, 0].argsort().argsort()[world.reports["array"]]
+    is_late = world.reports["received_s"] > world.header.start + GROWN_S
+    grown = dataclasses.replace(world, reports=world.reports[ranks < np.where(is_late, num_arrays, 65)])
+    with Cluster(monkeypatch, tmp_path, grown, OPTIONS, num_nodes=1) as cluster:
+        cluster.start()
+        cluster.run_until(GROWN_S)
+        before, first = newest(cluster), cluster.state.stored_epoch
+        used = np.flatnonzero(in_use(before))
+        assert not cluster.state.districts.plan and len(used) > 55
+        cluster.run_until(END_S)
+        assert len(cluster.state.districts.numbers) == round(num_arrays / OPTIONS.own_arrays)
+        with cluster.archive() as archive:
+            epochs = list(map(archive.calibration, range(first, archive.state().stored_epoch + 1)))
+    for found in epochs:
+        assert found.frames[0].name == before.frames[0].name and in_use(found)[used].all()
+        old_m, new_m = (
+            each.placements["position_m"][each.arrays["placement"][used]] for each in (before, found)
+        )
+        assert np.abs(new_m - old_m)[:, :2].max() < 20
+    assert in_use(epochs[-1]).sum() >= 0.9 * num_arrays

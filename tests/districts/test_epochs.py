@@ -159,6 +159,20 @@ def test_a_plan_that_moves_no_placed_array_waits_for_nobody(site):
     assert not maker.is_settled
 
 
+@pytest.mark.parametrize("is_heir", [False, True])
+def test_a_plan_can_be_replaced_though_a_district_has_not_started_unless_pasts_would_be_lost(site, is_heir):
+    maker = site.maker()
+    maker.follow(2, site.plan, site.now_s, [4] * is_heir)
+    for district in (1, 2, 3):
+        maker.offer(replace(site.versions[district], plan=2, number=1), site.now_s)
+    epoch = maker.advance(site.now_s + 86_400.0)
+    assert epoch.versions[4] == site.epoch.versions[4]
+    restarted = EpochMaker(CalibratorOptions(), epoch, maker.versions.values())
+    restarted.follow(2, site.plan, site.now_s, [4] * is_heir)
+    restarted.advance(site.now_s + 86_400.0)
+    assert maker.is_settled == restarted.is_settled == (not is_heir)
+
+
 def test_an_array_that_a_plan_leaves_out_keeps_its_home(site):
     home, array = site.plan.home.copy(), timed(site.whole)[0]
     home[array] = NO_DISTRICT

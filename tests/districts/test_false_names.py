@@ -10,11 +10,10 @@ from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
 from tests.support.districts.large_sites import Park
 from tests.support.locate.forest import START_S, numbered
-from tests.support.open_bugs import open_case
 from tests.support.site.stage import GROVE, heartbeats, shots
 
 
-@pytest.mark.parametrize("num_false", [3900, open_case(4000, reason="Every name counts towards a cut")])
+@pytest.mark.parametrize("num_false", [3900, 4000, 20_000])
 def test_false_names_do_not_cut_a_small_site_into_districts(num_false):
     arrays = range(len(GROVE.arrays) + num_false)
     park = Park([f"a{n}" for n in arrays], None, None, numbered(heartbeats([1.0], arrays), shots(5, 25, 45)))

@@ -24,6 +24,7 @@ _ROUTINE_GAP_S = 40.0  # Versions that bring no news wait until this long after 
 # A new plan's first epoch waits for its heirs, which are the districts that become home to placed arrays.
 _HEIR_WAIT_S = 10.0
 _NEW_HEIR_WAIT_S = 60.0  # All the ground of an heir that has no version yet would go out of use.
+_ANSWER_WAIT_S = 300.0  # A district that has not answered a plan in this time is taken to have no node.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -52,6 +53,8 @@ class EpochMaker:
         self._heirs = set[int]()
         """The districts that the plan in force has made home to placed arrays."""
         self._made_s = self._planned_s = -math.inf
+        self._awaited_until_s = math.inf
+        """Until when districts that are no heirs keep the plan from being replaced."""
         self._changed_s = math.inf
         """When the first news came that no epoch has yet."""
         self._routine_s = math.inf
@@ -75,15 +78,17 @@ class EpochMaker:
         if not self.epoch.number or not self._plan:
             return self._changed_s == math.inf
         answered = {each.district for each in self.versions.values() if each.plan == self._plan}
+        # Any but an heir has all its arrays' pasts in its older version, which the epoch still names.
+        awaited = self._districts if self._made_s < self._awaited_until_s else self._heirs
         # Release 0.7.0 could leave a district 0 in a cut plan, which no node runs.
-        return self.epoch.plan == self._plan and answered >= self._districts - {0}
+        return self.epoch.plan == self._plan and answered >= awaited - {0}
 
     def follow(self, number: int, plan: Plan, now_s: float, heirs: Iterable[int] = ()) -> None:
         """Take the plan in force, with its number and its `heirs_of`."""
-        self._districts = set(plan.districts)
+        self._districts, self._heirs = set(plan.districts), set(heirs)
+        self._awaited_until_s = now_s + _ANSWER_WAIT_S
         if number != self._plan:
             self._plan, self._planned_s = number, now_s
-            self._heirs = set(heirs)
             self._changed_s = min(self._changed_s, now_s if self.epoch.number else math.inf)
             # Seeds are cut from the last epoch, so what a later version of that plan adds might not last.
             earlier = (self.versions if self.epoch.number else self.newest).values()

@@ -1,7 +1,7 @@
 """What a change of plan means for each district, such that no array loses its past.
 
 A district works that out alone, from the new plan and the last epoch before it. That epoch has every array's
-past, because no plan is replaced until each of its districts has answered it.
+past, because no plan is replaced until each district to which it gave placed arrays has answered it.
 """
 
 from collections.abc import Callable, Sequence

@@ -15,7 +15,7 @@ from soundfix.model.numbering import UNNUMBERED, Numbering, arrays_named
 from soundfix.model.report import Roster
 from soundfix.model.tables import widened
 
-_LEAST_DELIVERIES = 2
+LEAST_DELIVERIES = 2
 
 
 class Shortlist:
@@ -50,7 +50,7 @@ class Shortlist:
         self._deliveries = widened(self._deliveries, len(counts)) + counts
         if len(unlisted := heard[self._numbering.of(heard) == UNNUMBERED]):
             is_tied = np.isin(unlisted, [index[name] for name in self.tied if name in index])
-            self.add(unlisted[is_tied | (self._deliveries[unlisted] >= _LEAST_DELIVERIES)])
+            self.add(unlisted[is_tied | (self._deliveries[unlisted] >= LEAST_DELIVERIES)])
         for kind in self._site.kinds.names[len(self.roster.kinds) : reports["kind"].max(initial=0) + 1]:
             self.roster.kinds.add(kind)
         for array, number in zip(heard.tolist(), self._numbering.of(heard).tolist(), strict=True):

@@ -27,8 +27,10 @@ from soundfix.districts.cutting.search import RunSearches
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import NO_DISTRICT, Plan, Planned
+from soundfix.districts.shortlist import LEAST_DELIVERIES
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import Names, Roster
+from soundfix.model.tables import widened
 from soundfix.model.tie import Tie
 
 _LOOK_EVERY_S = 15.0  # Each new plan costs every district some work.
@@ -60,6 +62,7 @@ class SitePlanner:
         self._gateways = Names()
         self._hints_in_use: Ints = np.zeros(0, np.int64)
         """By array: its last hint that agreed with its place, or else its first."""
+        self._deliveries: Ints = np.zeros(0, np.int64)
         self._starts_until_s = math.inf
         self._num_arrays = self._num_present = 0
         self._last_number = 0
@@ -72,6 +75,8 @@ class SitePlanner:
 
     def observe(self, reports: Table) -> None:
         """Take the whole site's `REPORT` rows."""
+        self._deliveries = widened(self._deliveries, len(self._roster.arrays))
+        np.add.at(self._deliveries, reports["array"], 1)
         if not self._is_small:
             self._pool.observe(reports, len(self._roster.arrays))
 
@@ -84,7 +89,7 @@ class SitePlanner:
         before, self._num_arrays = self._num_arrays, len(self._roster.arrays)
         present_before, self._num_present = self._num_present, self._num_arrays - len(site.absent)
         is_whole = plan.default_home != NO_DISTRICT
-        if now_s < self._due_s or (is_whole and self._is_small):
+        if now_s < self._due_s or (is_whole and self._num_listed(now_s, site) <= self._options.most_uncut):
             return Planned(None)
         if is_whole and site.is_empty:
             return Planned(Plan())
@@ -100,6 +105,15 @@ class SitePlanner:
         delay_s = work_s * (_UNSHARED_SHARE + min(1.0, _ARRAYS_A_FREE_CORE / max(self._num_arrays, 1)))
         self._due_s = now_s + max(delay_s, _LOOK_EVERY_S if new.margins else _LOOK_UNCUT_EVERY_S)
         return Planned(None) if are_alike(plan, new) else Planned(new, delay_s)
+
+    def _num_listed(self, now_s: float, site: SiteMap) -> int:
+        """Return at most how many arrays one calibrator would have on its `Shortlist`."""
+        if self._is_small:
+            return self._num_arrays
+        is_listed = flagged(site, "was_placed", self._num_arrays) | are_known(self._tied.at(now_s)[0])
+        # Nothing is known of a name that has not delivered since the planner began.
+        deliveries = widened(self._deliveries, self._num_arrays)
+        return int(np.sum(is_listed | (deliveries == 0) | (deliveries >= LEAST_DELIVERIES)))
 
     def _without_district_zero(self, plan: Plan) -> Plan:
         """Return a cut plan with a new number in place of 0, whose seat then has the planner's work."""

@@ -37,24 +37,30 @@ class StitcherHost:
         if maker.due_s <= request.now_s:
             return Stitched(self._chain.pack(maker.advance(request.now_s)), 0.0)
         if request.proposal and maker.is_settled:
-            plan = with_homes_kept(Chain(Plan).unpack(request.proposal), reader.plan(), self._placed())
+            placed = self._placed(maker.epoch.number)
+            plan = with_homes_kept(Chain(Plan).unpack(request.proposal), reader.plan(), placed)
             return Stitched(pack_plan(plan, self._plan + 1) if plan else None, 0.0, has_answered=True)
         return Stitched(None, maker.due_s - request.now_s if maker.due_s < math.inf else None)
 
     def _read_news(self, now_s: float) -> None:
-        maker, reader, districts = self._maker, self._archive.districts, self._archive.state().districts
+        maker, reader, districts = (
+            self._maker,
+            self._archive.districts,
+            self._archive.shared_state().districts,
+        )
         if districts.plan != self._plan:
             self._plan = districts.plan
-            heirs = heirs_of(reader.plan(), reader.plan_of(maker.epoch.number), self._placed())
+            before = reader.last_epoch_before(districts.plan)
+            heirs = heirs_of(reader.plan(), reader.plan_of(before), self._placed(before))
             maker.follow(districts.plan, reader.plan(), now_s, heirs)
         for district in districts.numbers:
             known = maker.newest.get(district)
             if (serial := districts.newest(district)) and (known is None or known.serial < serial):
                 maker.offer(reader.version_at(districts.newest_block(district), ()), now_s)
 
-    def _placed(self) -> Ints:
-        """Return the arrays that have a place in the newest epoch, or have had one."""
-        return np.flatnonzero(self._archive.districts.overview(self._maker.epoch.number).arrays["was_placed"])
+    def _placed(self, epoch: int) -> Ints:
+        """Return the arrays that have a place in an epoch, or have had one."""
+        return np.flatnonzero(self._archive.districts.overview(epoch).arrays["was_placed"])
 
 
 if __name__ == "__main__":
