@@ -13,6 +13,7 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.locate.batch import associate
 from soundfix.model.calibration import Calibration, State
+from soundfix.model.noise import Noise
 from soundfix.simulator.truth import make_world
 from tests.support.calibrate.driving import Drive, calibrated, errors_m
 
@@ -54,6 +55,13 @@ def test_a_draft_locates_within_half_a_minute_and_its_frame_becomes_the_maps():
     assert len(associate(heard, early).sounds) > 0.85 * len(associate(heard, drive.last).sounds) > 40
     assert len(calibrated(drive.last)) > 0.95 * NUM_ARRAYS
     assert np.abs(errors_m(world, drive.last, scaled=True)).max() < 25
+
+
+def test_a_draft_has_learned_how_sharp_the_directions_are():
+    drive = started().until(150)
+    first, last = (found.noise.azimuth_sigma_rad[5:] for found in (drive.epochs[0][1], drive.last))
+    assert is_draft(drive.epochs[0][1])
+    assert np.abs(np.log(first / last)).mean() < np.abs(np.log(Noise().azimuth_sigma_rad[5:] / last)).mean()
 
 
 def test_blundered_fixes_stay_out_of_the_first_map():

@@ -2,7 +2,7 @@
 
 Such a *draft* locates sounds, with wide ellipses, while the first map waits for quiet ground.
 Its plain sounds also show which ties are blunders, and when the wait is over. It is a copy of the working
-map, so nothing is ever learned from it.
+map, and only the noise laws outlast it.
 """
 
 import copy
@@ -14,11 +14,14 @@ from soundfix.calibrate.mapping.founding import found_frame
 from soundfix.calibrate.mapping.plain_trial import try_on_plain_sounds
 from soundfix.calibrate.mapping.scale import measure_scale, on_the_earth
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.state.association import Association
 from soundfix.calibrate.state.effort import Effort
 from soundfix.calibrate.state.intake import Intake
 from soundfix.calibrate.state.working_map import WorkingMap
+from soundfix.calibrate.tracking.tracker import learn
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, Refusal
+from soundfix.model.noise import Noise
 
 _WIND_SIGMA_MPS = 2.5
 # A vote's sigmas leave a first pass room to find its sounds. A locator with so much room makes ghosts.
@@ -26,6 +29,9 @@ _HEADING_SHARE = 0.5
 _LEAST_OFFSET_SIGMA_S = 0.015
 _STRAY_SHARE = 0.6  # of an array's reports; no rate has been learned, and too low a guess makes ghosts too
 _TRIED_REPORTS = 50  # for each array
+# A patch is round an array that is busier than this share of the others. Its sounds take 0.3 s to associate.
+_BUSY_QUANTILE, _PATCH_ARRAYS, _PATCH_REPORTS = 0.75, 250, 5000
+_LEAST_PATCH_ARRAYS = 100
 
 
 def draft_map(
@@ -68,3 +74,15 @@ def show_unrefuted(draft: WorkingMap, first_id: int, intake: Intake, effort: Eff
     num_fitted, _, is_refuted = try_on_plain_sounds(reports, _TRIED_REPORTS, draft, effort)
     draft.show(np.arange(len(is_refuted)), ~is_refuted, np.full(len(is_refuted), Refusal.NO_MATCH))
     return num_fitted
+
+
+def patch_noise(draft: WorkingMap, first_id: int, intake: Intake, effort: Effort) -> Noise:
+    """Return the noise laws that one busy patch of a draft shows. The defaults are vague, and make ghosts."""
+    arrays = draft.placements["array"][draft.placements["shown"]].astype(np.int64)
+    if len(arrays) < _LEAST_PATCH_ARRAYS:
+        return draft.calibration.noise
+    reports, patch = intake.since(first_id), copy.deepcopy(draft)
+    middle = arrays[np.argsort(np.bincount(reports["array"])[arrays])[[round(_BUSY_QUANTILE * len(arrays))]]]
+    reports = reports.compress(np.isin(reports["array"], draft.nearest(middle, arrays, _PATCH_ARRAYS)))
+    learn(Association.of(reports[-_PATCH_REPORTS:], patch, effort), patch, effort)
+    return patch.calibration.noise

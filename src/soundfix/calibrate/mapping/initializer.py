@@ -6,6 +6,7 @@ arrays without clocks ends them. The arrays that are then without a place become
 """
 
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,7 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.clocks.site_time.site_clock import anchor
 from soundfix.calibrate.link import MAX_SPAN_S, link_arrays, share_too_quiet
 from soundfix.calibrate.link.streams import MAX_REPORTS, MIN_REPORTS
-from soundfix.calibrate.mapping.draft import draft_map, show_unrefuted
+from soundfix.calibrate.mapping.draft import draft_map, patch_noise, show_unrefuted
 from soundfix.calibrate.mapping.founding import enter, found_frame
 from soundfix.calibrate.mapping.overlay import OVERLAP_ARRAYS, Witness, local_turns, overlay
 from soundfix.calibrate.mapping.reassociate import MIN_FRAME_ARRAYS, NEW_FRAME_PASSES
@@ -112,6 +113,10 @@ class Initializer:
             draft = draft_map(rows, (speed_mps, scale_sigma), *given)
             self.tied_start.note_fits(show_unrefuted(draft, first_id, self._intake, effort))
             if self.tied_start.is_drafting:
+                if not draft.calibration.noise.evidence:
+                    noise = patch_noise(draft, first_id, self._intake, effort)
+                    for each in (draft, self._working_map):
+                        each.restate_noise(replace(each.snapshot(), noise=noise))
                 self._draft = draft
                 return []
             self.tied_start.note_refuted(rows["array"][~draft.placements["shown"]])

@@ -24,6 +24,7 @@ _PATIENCE = 0.35
 _READY_SHARE, _READY_SOUNDS = 0.9, 4
 _STALLED_SHARE, _STALLED_GAIN = 0.6, 0.03  # The first will do once a vote gains less, as among many blunders.
 _DRAFT_PATIENCE = 0.6
+_NEARLY_READY_SHARE, _NEARLY_READY_PATIENCE = 0.86, 0.2  # The rest will not take so long.
 _LONGEST_DRAFT_S = 150.0
 # A smaller site's passes are cheap, so it only waits until this share has a heading, and for so long at most.
 _SMALL_READY_SHARE, _SMALL_DRAFT_S = 0.7, 40.0
@@ -149,7 +150,8 @@ class TiedStart:
             and (np.quantile(sent, [0.1, 0.5]) < _LARGE_FIRST_REPORTS).all()
         ):
             return False
-        patience = _DRAFT_PATIENCE * may_draft if self.is_drafting else _PATIENCE
+        patience = _NEARLY_READY_PATIENCE if self._ready_share > _NEARLY_READY_SHARE else _DRAFT_PATIENCE
+        patience = patience * may_draft if self.is_drafting else _PATIENCE
         # A draft is for locating, so it goes by the busy ground, which has most of the sounds.
         usual = np.mean if may_draft else np.median
         return bool(usual(sent) >= max(_FIRST_REPORTS, (1 + patience) * usual(tried)))
