@@ -18,7 +18,8 @@ _RATE_MEMORY_S = 6 * 3600.0  # The rates of strays and of sounds are those of ab
 _LATELY_S = 120.0
 _MOST_OVER_LATELY = 2.0  # The rate of strays is never over so many times that of about the last `_LATELY_S`.
 _FIRST_RATE_S = 5.0  # The defaults of `Noise` count as this long. They are those of a busy site.
-_FIRST_SOUNDS_SHARE = 0.25  # of their rate of sounds. With all of it, birdsong makes ghosts at first.
+# With clocks from receipts, only this share of their rate of sounds counts, or birds make ghosts at first.
+_FIRST_SOUNDS_SHARE = 0.25
 _LEAST_CLUTTER_HZ = 2e-3  # Echoes and cracks come with sounds, however rare strays are in between.
 _LEAST_SOUNDS_HZ_PER_KM2 = 2e-4  # One sound makes the next far likelier than the long-run rate says.
 _KM2_PER_ARRAY = 0.075  # The usual spacing is near enough for a rate that only sets the odds.
@@ -33,7 +34,9 @@ class Habits:
         self._options, self._arrays = options, np.zeros(0, _HABIT)
         self._counted_s: float | None = None
         self._span_s, first = _FIRST_RATE_S, Noise()
-        sounds_hz = _FIRST_SOUNDS_SHARE * first.sounds_hz_per_km2 * _KM2_PER_ARRAY
+        sounds_hz = (
+            (1.0 if options.true_clocks else _FIRST_SOUNDS_SHARE) * first.sounds_hz_per_km2 * _KM2_PER_ARRAY
+        )
         self._totals = _FIRST_RATE_S * np.array([first.clutter_hz, sounds_hz])
         """The strays and the sounds of that span, for each array."""
         self._lately = np.array([self._totals[0], _FIRST_RATE_S])
