@@ -41,7 +41,9 @@ ArrayNames = Annotated[list[ArrayName], Meta(min_length=1, max_length=MAX_NAMED_
 Places = Literal["keep", "forget"]
 Quota = Annotated[int, Meta(ge=0, le=MAX_ARRAYS)]
 
-REVOKED = "the token is unknown, has expired or has been revoked"
+REVOKED = "the token is unknown or has been revoked"
+"""The ledger's cause. It has no clock, so only a node finds a token expired."""
+NOT_IN_FORCE = "the token is unknown, has expired or has been revoked"
 NOT_ITS_ARRAY = "this token may not report for that array"
 
 _EUI = re.compile(r"[0-9A-Fa-f]{16}")

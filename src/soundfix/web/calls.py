@@ -33,7 +33,7 @@ from soundfix.cluster.serving.lanes import Upload
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
 from soundfix.store.marks import Mark
-from soundfix.store.senders import REVOKED, Sender
+from soundfix.store.senders import NOT_IN_FORCE, Sender
 from soundfix.store.settings import Role, Token
 
 SERVICE = web.AppKey("service", Service)
@@ -322,7 +322,7 @@ def refusal_of(error: Exception) -> tuple[int, Mapping[str, str], Failure] | Non
         case InputError():
             return _refusal(400, str(error))
         case Revoked():
-            return _refusal(401, REVOKED, {hdrs.WWW_AUTHENTICATE: "Bearer"})
+            return _refusal(401, NOT_IN_FORCE, {hdrs.WWW_AUTHENTICATE: "Bearer"})
         case Overrules():
             return 409, {}, Failure(str(error), error.rival)
         case Conflict():

@@ -13,7 +13,7 @@ from soundfix.cluster.errors import Revoked, Unavailable
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFault, DeviceFaults, site_device_faults
 from soundfix.model.errors import DeviceError, InputError
-from soundfix.store.senders import REVOKED
+from soundfix.store.senders import NOT_IN_FORCE
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 
 _SHARE_EVERY_S = 2.0
@@ -51,7 +51,7 @@ async def noting_refusals(request: web.Request, handler: Handler) -> web.StreamR
 def note_refusal(faults: DeviceFaults, error: Exception, sender: str, remote: str | None) -> None:
     """Note the error of a device's request, if sending it again cannot help."""
     if isinstance(error, InputError | Revoked | web.HTTPClientError):
-        cause = error.text if isinstance(error, web.HTTPClientError) else str(error) or REVOKED
+        cause = error.text if isinstance(error, web.HTTPClientError) else str(error) or NOT_IN_FORCE
         faults.note(
             sender, error.array if isinstance(error, DeviceError) else None, f"{cause} (from {remote})"
         )
