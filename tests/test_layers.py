@@ -51,6 +51,7 @@ INNER_LAYERS = {
         "copies",
         "district_epochs",
         "epochs",
+        "state_rows",
         "state",
         "district_state",
         "queries",

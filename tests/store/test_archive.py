@@ -22,11 +22,13 @@ from soundfix.store.archive_checks import check_archive, take_over
 from soundfix.store.archive_events import lines_between, revisions_between
 from soundfix.store.archive_files import export_archive, restore_archive
 from soundfix.store.archive_search import find_events, find_incidents
+from soundfix.store.archive_writer import ArchiveWriter, create_archive
 from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
 from soundfix.store.export import export_reports
 from soundfix.store.ledger import Ledger
 from soundfix.store.queries import Query
 from soundfix.store.records import Put
+from soundfix.store.state import Changes, State
 from soundfix.store.versions import FORMAT, NewerFormat
 from tests.support.store.archive import FORMAT_1, change_unseen
 from tests.support.store.ledgers import BASE, START_S, Store, name_of, report
@@ -379,3 +381,21 @@ def test_each_restore_jumps_past_the_one_before(store, tmp_path):
     ] * 2
     restored.close()
     assert check_archive(tmp_path / "2", whole=True) > 1
+
+
+def test_a_checkpoint_is_written_only_when_it_changes_and_cannot_go_missing(tmp_path):
+    create_archive(path := tmp_path / "archive.sqlite")
+    large = [random.Random(seed).randbytes(200_000) for seed in range(3)]
+    steps = [{0: large[0], 3: large[1]}, {0: large[2], 3: large[1], 1: b""}, {3: large[1], 1: large[1]}]
+    with contextlib.closing(ArchiveWriter(path)) as writer, contextlib.closing(Archive(path)) as archive:
+        for position, checkpoints in enumerate(steps):
+            writer.write(Changes(state := State(position, checkpoints=checkpoints)))
+            assert archive.state() == state and list(archive.state().checkpoints) == list(checkpoints)
+            archive.select("VACUUM")
+            archive.select("PRAGMA wal_checkpoint(TRUNCATE)")
+        writer.write(Changes(state := State(9, checkpoints=steps[-1])))
+        assert (archive.state(), writer.position()) == (state, 9)
+        assert path.with_name(f"{path.name}-wal").stat().st_size < 50_000
+        archive.select("DELETE FROM state WHERE rowid = (SELECT max(rowid) FROM state)")
+        with pytest.raises(ArchiveDamaged):
+            archive.state()

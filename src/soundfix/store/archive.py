@@ -43,6 +43,7 @@ from soundfix.store.segments.lines import CHUNK_LINES, last_before, read_lines
 from soundfix.store.segments.reader import BlockReader, Test
 from soundfix.store.segments.reports import CHUNK_REPORTS, showing_times
 from soundfix.store.state import PAGE_PREFIX, STORED_MARK, Setting, State
+from soundfix.store.state_rows import read_state
 from soundfix.store.versions import check_format
 
 APPLICATION_ID = int.from_bytes(b"SFix", "big")
@@ -78,7 +79,7 @@ class Archive(Database):
     def __init__(self, path: Path, patience_s: float = math.inf, segments_of: Path | None = None) -> None:
         super().__init__(path)
         self.blocks = BlockReader(self, SegmentFiles(segments_of or path, patience_s))
-        self._unseal_state = lru_cache(1)(lambda block: unseal(block, State))
+        self._unseal_state = lru_cache(1)(read_state)
         own = weakref.proxy(self)
         self.districts = DistrictReader(
             self.blocks, partial(Archive.shared_state, own), partial(Archive._uncut, own)
@@ -112,18 +113,14 @@ class Archive(Database):
 
     def state(self) -> State:
         """Return the ledger's state."""
-        return unseal(self._state_block(), State)
+        return read_state(self._state_blocks())
 
     def shared_state(self) -> State:
         """Do the same for a caller that will not change it. A large site's takes 5 ms to unpack again."""
-        return self._unseal_state(self._state_block())
+        return self._unseal_state(self._state_blocks())
 
-    def _state_block(self) -> bytes:
-        rows = self.essential("state")
-        if len(rows) != 1:
-            raise ArchiveDamaged("the state is missing")
-        block: bytes = rows[0][0]
-        return block
+    def _state_blocks(self) -> tuple[bytes, ...]:
+        return tuple(block for (block,) in self.essential("state"))
 
     def roster(self) -> Roster:
         """Return the names of the arrays and kinds, and the arrays' gateways."""

@@ -36,6 +36,7 @@ from soundfix.store.segments.sealing import Sealed, list_sealed, write_next
 from soundfix.store.segments.versions import add_link
 from soundfix.store.segments.writer import TABLES, BlockWriter
 from soundfix.store.state import Changes, State
+from soundfix.store.state_rows import read_position, write_state
 from soundfix.store.versions import FORMAT, check_format
 
 FIRST_SCHEMA = f"""
@@ -146,7 +147,8 @@ class ArchiveWriter:
 
     def position(self) -> int:
         """Return that of the last entry which the file has, whoever wrote it."""
-        return self._archive.state().position
+        with naming_damage():
+            return read_position(self._db)
 
     def write(self, changes: Changes) -> None:
         """Store the changes.
@@ -206,7 +208,7 @@ class ArchiveWriter:
 
     def _write(self, changes: Changes) -> None:
         execute = self._db.execute
-        execute("UPDATE state SET block = ?", [seal(changes.state)])
+        write_state(self._db, changes.state)
         if changes.arrays or changes.kinds:
             execute("INSERT INTO names VALUES (?)", [seal((changes.arrays, changes.kinds))])
         if changes.reports is not None:

@@ -6,7 +6,7 @@
 | 2 | 0.5.0 | From the setting `GUARDED_KEY` on, unguarded records are void. |
 | 3 | 0.6.0 | Every record that a client causes is guarded. Later entries of earlier formats are void. |
 | 4 | 0.7.0 | The state has a digest of what the entries did. Versions of ties jump after a restore. |
-| 5 | 0.8.0 | Lines and calibrations have fields that 0.7.0 would misread or drop. |
+| 5 | 0.8.0 | Lines and calibrations have fields that 0.7.0 would misread or drop. Checkpoints have rows. |
 
 Releases do not run side by side. Every entry of the log and every archive names its format, and a release
 refuses a later one. So the first entry that a node writes stops every node of an earlier release, and what
