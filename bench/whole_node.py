@@ -4,7 +4,8 @@
     python -m bench.whole_node --arrays 260000 --nodes 20 --parts 30 --slow 2  # the reserve
 
 To `bench.thin_log` it adds gateways that keep one request open, clients of areas, every node's beats, a
-record for each part's batch, and the routing to two holders and a standby. It neither leads nor gathers.
+record for each part's batch, and the routing to two holders and a standby. With --gathers those
+records come by the relay, and the node appends them. With --leads it does the leader's duties, to no effect.
 With --slow 2 everything runs at half speed and the CPU figures are doubled, which a busy machine may need.
 """
 
@@ -20,10 +21,13 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
 import uvloop
+from aiohttp import web
+from msgspec.structs import replace
 
 from bench import thin_log
 from bench.replicas import replicas
@@ -38,6 +42,7 @@ from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Pulse, frame
 from soundfix.cluster.serving import archive_work, bundler
 from soundfix.cluster.serving.offloading import helpers_cpu_s
+from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.tables import rows_of
@@ -93,11 +98,13 @@ class Others(thin_log.Others):
     def _beats(self, until_s):
         while self.num_beats < until_s * (self.options.nodes - 1) * BEATS_HZ:
             self.num_beats += 1
-            other, position = self.num_beats % (self.options.nodes - 1), self.ledger.state.position + 1
-            holds = {f"part/{other + 1}": 1}
-            yield records.Beat(
-                f"o{other}", time.time(), None, [], holds, 2**48, position=position, origin=2 + other
-            )
+            yield self.beat(self.num_beats % (self.options.nodes - 1))
+
+    def beat(self, other):
+        holds, position = {f"part/{other + 1}": 1}, self.ledger.state.position + 1
+        return records.Beat(
+            f"o{other}", time.time(), None, [], holds, 2**48, position=position, origin=2 + other
+        )
 
 
 async def script(options, folder):
@@ -116,11 +123,16 @@ async def script(options, folder):
             node = SPAWN.Process(target=run, args=(serve, options, cluster.settings, folder, far_end))
             node.start()
             far_end.close()
-            port, start_s = await asyncio.to_thread(pipe.recv)
+            port, relay_port, start_s = await asyncio.to_thread(pipe.recv)
             users = SPAWN.Process(
                 target=run, args=(use, options, cluster.settings, port, start_s), daemon=True
             )
             users.start()
+            relays = [relay_to(cluster.settings, relay_port) for _ in range(options.nodes - 1)]
+            while options.gathers and not min(
+                each.send("n1", records.encode_record(others.beat(0))) for each in relays
+            ):
+                await asyncio.sleep(0.1)
             gap_s, number = options.gap * options.slow, 0
             with contextlib.suppress(EOFError, OSError):  # The node has finished.
                 while True:
@@ -128,10 +140,23 @@ async def script(options, folder):
                     made = others.entry(number)
                     while pipe.poll():
                         made.append(pipe.recv_bytes())
-                    entries.put_nowait(records.encode_entry(made))
+                    if not options.gathers:
+                        entries.put_nowait(records.encode_entry(made))
+                    for place, record in enumerate(made * options.gathers, number):
+                        is_ordered = records.kind_of(record) is records.Feed
+                        relays[0 if is_ordered else place % len(relays)].send("n1", record)
                     number += 1
+            for each in relays:
+                each.drop_link()
             await asyncio.to_thread(users.join)
             print(f"The script had {entries.qsize()} entries still to append")
+
+
+def relay_to(settings, port):
+    return Relay(
+        replace(settings, nodes=[replace(settings.node("n1"), peer_port=port)]),
+        identity_of(settings.keys, "n1"),
+    )
 
 
 def run(work, *arguments):
@@ -194,6 +219,17 @@ async def use(options, settings, port, start_s):
     )
 
 
+class InOrder:
+    """Stands for the log. The scripted lines are all one seat's, so no entry may overtake another."""
+
+    def __init__(self, log):
+        self._log, self._turn = log, asyncio.Lock()
+
+    async def append(self, entry):
+        async with self._turn:
+            await self._log.append(entry)
+
+
 class Sink:
     """Stands for a core's process."""
 
@@ -217,6 +253,15 @@ def route_to_cores(options, service):
         service._replica.cadence.tellers.insert(0, core.offer_news)
 
 
+@contextlib.asynccontextmanager
+async def answering(relay, own):
+    (app := web.Application()).router.add_get(RELAY_PATH, relay.answer)
+    with listen("127.0.0.1", 0) as listener:
+        tls = tls_context(own, ssl.Purpose.CLIENT_AUTH)
+        async with connections.Port(listener, lambda: tls).serving(app):
+            yield listener.getsockname()[1]
+
+
 async def serve(options, settings, folder, pipe):
     bundler._BUSY_SPACING_S = SPACING_S * options.slow
     for name in ("_ARCHIVIST", "_SEALER"):
@@ -230,7 +275,9 @@ async def serve(options, settings, folder, pipe):
         live = await thin_log.find_majority(list(members.values()), 5.0)
         log = thin_log.EtcdLog(list(members.values()), live.stamp, live.origin.base, 0.2)
         stack.push_async_callback(log.close)
-        idle, relay = Node(folder).children()[0], thin_log.PipeRelay(pipe)
+        idle = Node(folder).children()[0]
+        relay = Relay(settings, own) if options.gathers else thin_log.PipeRelay(pipe)
+        relay_port = await stack.enter_async_context(answering(relay, own)) if options.gathers else 0
         idle._idle_message = lambda: Pulse(service._state.next_report_id, {}, is_cold=True)
         given = thin_log.ServiceOptions(
             relay=relay,
@@ -239,6 +286,9 @@ async def serve(options, settings, folder, pipe):
         )
         service = thin_log.Service("thin", log, folder / "thin" / "archive.sqlite", given)
         service._seats._may_claim, service._replica.cadence.is_spaced = lambda _: False, True
+        if options.gathers:
+            gatherer = service._replica._bundler = bundler.Bundler(InOrder(log), bundler.GAP_BOUNDS_S)
+            relay.deliver = gatherer.put
         await stack.enter_async_context((radios := Radios("thin", folder, [])).running())
         await stack.enter_async_context(running(service.run()))
         listener, tls = (
@@ -255,9 +305,11 @@ async def serve(options, settings, folder, pipe):
             await asyncio.sleep(0.1)
         await service.census.read_epoch()
         route_to_cores(options, service)
-        pipe.send((listener.getsockname()[1], start_s := time.time() + 8))
+        pipe.send((listener.getsockname()[1], relay_port, start_s := time.time() + 8))
         await asyncio.sleep(start_s - time.time())
-        relay.gatherer = lambda: "others"
+        relay.gatherer = lambda: "thin" if options.gathers else "others"
+        duties = (work(mock.AsyncMock(term=1)) for work in service._leader_work * options.leads)
+        await stack.enter_async_context(running(*duties))
         await asyncio.sleep(options.warm_up)
         await measure(options, service)
         await asyncio.sleep(0.5)
@@ -303,6 +355,8 @@ def parse_arguments():
         "--helpers", choices=("auto", "always", "never"), default="auto", help="the archive's"
     )
     parser.add_argument("--front", action=argparse.BooleanOptionalAction, default=True, help="a process")
+    parser.add_argument("--gathers", action="store_true")
+    parser.add_argument("--leads", action="store_true")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--slow", type=float, default=1.0)
     parser.add_argument("--warm-up", type=float, default=15.0)
@@ -311,6 +365,7 @@ def parse_arguments():
     parser.add_argument("--profile", help="a file for py-spy's samples of the node")
     options = parser.parse_args()
     options.gap = min(SPACING_S, ENTRY_BYTES / (LOG_BYTES_A_REPORT * REPORTS_HZ * options.arrays))
+    options.gap = 0.002 if options.gathers else options.gap  # Each record then comes by itself.
     options.own = 1 / options.nodes if options.own is None else options.own
     options.clients = AREA_CLIENTS // options.nodes if options.clients is None else options.clients
     return options
