@@ -1,7 +1,7 @@
 """Whether a child process is running at all."""
 
+import os
 import time
-from pathlib import Path
 
 _PROCESS_CPU_CLOCK = 2
 
@@ -14,6 +14,11 @@ def cpu_ns(pid: int) -> int:
     """Returns the CPU time that a process has taken, or raises `OSError`."""
     # This is the id that `clock_getcpuclockid` gives.
     return time.clock_gettime_ns(~pid << 3 | _PROCESS_CPU_CLOCK)
+
+
+def _state_of(path: str) -> bytes:
+    with open(path, "rb", buffering=0) as stat:
+        return stat.read().rpartition(b")")[2].split(maxsplit=1)[0]
 
 
 class Vitals:
@@ -32,8 +37,9 @@ class Vitals:
         """Returns whether the last few looks found it neither running nor waiting for a core or a disk."""
         try:
             used_ns = cpu_ns(self._pid)
-            stats = Path(f"/proc/{self._pid}/task").glob("*/stat")
-            states = {stat.read_bytes().rpartition(b")")[2].split()[0] for stat in stats}
+            # Of a process that has run, only a pause is of interest, and that shows in any thread.
+            threads = os.listdir(f"/proc/{self._pid}/task") if used_ns == self._cpu_ns else [str(self._pid)]
+            states = {_state_of(f"/proc/{self._pid}/task/{thread}/stat") for thread in threads}
         except OSError:
             return False
         is_still = used_ns == self._cpu_ns and states.isdisjoint((b"R", b"D"))

@@ -35,6 +35,7 @@ _LAST_STREAM = 2**31 - 1
 # Whatever comes is read at once, so the server is never made to wait.
 _OWN_WINDOW = 2**30
 _BUFFER_BYTES = 2**18
+_UNHURRIED_S = 0.05
 # After a partition TCP can back off for minutes, and a fresh connection does not. Silence is counted in
 # ticks and not timed, so that a pause of this process is not taken for the server's.
 _TICK_S, _TICKS_TO_PING, _TICKS_TO_GIVE_UP = 1.0, 2, 5
@@ -94,6 +95,8 @@ class Connection(asyncio.BufferedProtocol):
         self._buffer = memoryview(bytearray(_BUFFER_BYTES))
         self._decoder, self._head, self._head_is_last = hpack.Decoder(), b"", False
         self._timer: asyncio.TimerHandle | None = None
+        self._unhurried = b""
+        """Frames that leave with the next, or soon."""
         self._is_owed = False
         """Whether a call has begun since the server was last heard."""
 
@@ -167,13 +170,19 @@ class Connection(asyncio.BufferedProtocol):
                 window_owner.window += _NUMBER.unpack(body)[0]
             self._send_more()
         elif kind == _PING and not flags & _ACK:
-            self._write(_frame(_PING, _ACK, 0, body))
+            self._answer_ping(_frame(_PING, _ACK, 0, body))
         elif kind == _SETTINGS and not flags & _ACK:
             self._take_settings(dict(_SETTING.iter_unpack(body)))
         elif kind == _RST_STREAM and call:
             self.end(call, StatusCode.UNAVAILABLE, "the server gave up the call")
         elif kind == _GOAWAY:
             self._take_goaway(_NUMBER.unpack_from(body)[0])
+
+    def _answer_ping(self, frame: bytes) -> None:
+        """etcd sends one for each request, to size its windows. An answer by itself would wake it again."""
+        if not self._unhurried:
+            self._loop.call_later(_UNHURRIED_S, self._write)
+        self._unhurried += frame
 
     def _take_data(self, call: Call | None, size: int, data: memoryview) -> None:
         self._num_received = self._given_back(0, self._num_received + size)
@@ -215,7 +224,8 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.abort()
 
     def _send_more(self) -> None:
-        self._write(*(frame for call in self._calls.values() for frame in self._data_frames(call)))
+        if frames := [frame for call in self._calls.values() for frame in self._data_frames(call)]:
+            self._write(*frames)
 
     def _data_frames(self, call: Call) -> Iterator[bytes]:
         while (size := min(len(call.unsent), call.window, self.window, _FRAME_BYTES)) > 0:
@@ -236,8 +246,9 @@ class Connection(asyncio.BufferedProtocol):
             self.close("the server does not answer")
 
     def _write(self, *frames: bytes) -> None:
-        if frames and not self._transport.is_closing():
-            self._transport.write(b"".join(frames))
+        data, self._unhurried = b"".join((self._unhurried, *frames)), b""
+        if data and not self._transport.is_closing():
+            self._transport.write(data)
 
 
 def _frame(kind: int, flags: int, stream: int, body: bytes | memoryview) -> bytes:

@@ -20,7 +20,7 @@ _HASH_BYTES = 16
 class _First(State):
     """The first row. Its `checkpoints` are empty."""
 
-    checkpoint_rows: list[tuple[int, bytes]] = []
+    checkpoint_rows: Sequence[tuple[int, bytes]] = ()
     """Each further row's part, and a hash of its checkpoint."""
 
 

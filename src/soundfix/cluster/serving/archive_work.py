@@ -23,10 +23,11 @@ CLIENT_PATIENCE_S = 3.0
 
 # These two come after live reports, and before the backfill.
 _HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)
-_SEALER = Terms(worth_s=2.0, free_cores=0.05, niceness=5)
-# Writing takes this share at about 100,000 reports a second. At half of that a process gained nothing.
+_SEALER = Terms(worth_s=2.0, free_cores=0.012, niceness=5)
+# Writing takes this share at about 20,000 reports a second. A process saves no CPU time, but on a full
+# machine a thread may lose its processor while it has Python's lock, and the event loop then waits too.
 # It is looked at often, since a node stops serving if one write takes 5 s.
-_ARCHIVIST = Terms(worth_s=1.0, free_cores=0.12, niceness=0, look_every_s=0.2)
+_ARCHIVIST = Terms(worth_s=1.0, free_cores=0.035, niceness=0, look_every_s=0.2)
 
 _Result = TypeVar("_Result")
 

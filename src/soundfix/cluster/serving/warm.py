@@ -9,6 +9,7 @@ import numpy as np
 from soundfix.cluster.serving import flood_gate
 from soundfix.model import name_table
 from soundfix.model.report import REPORT
+from soundfix.site.balancing import loads
 from soundfix.site.feed.packed import concerns, outlines, rendering
 from soundfix.store import copies
 from soundfix.store.archive import Archive
@@ -22,7 +23,7 @@ KERNELS = (
     *(repeats._sift, repeats._split, packing.round_measurements),
     *(index._append, index._link_all, index._find_all, copies._match, flood_gate._charge),
     *(recent._link, recent._follow_links, outlines._read, concerns.rows_concerning),
-    *(plain._read, name_table._index, name_table._hash_lines, rendering.with_labels),
+    *(plain._read, name_table._index, name_table._hash_lines, rendering.with_labels, loads.count_reports),
     *(races._add, races._standing, stamping._stamp),  # A new ledger runs these, and those just above.
 )
 
@@ -39,6 +40,7 @@ def warm_up(ledger: Ledger) -> None:
     copies.copies_among(rows, applier.recent.repeated_by(rows))
     plain.PlainReader(ledger.roster, ledger.array_names, applier.heard).read([], [])
     name_table.hash_names([])
+    loads.count_reports(np.zeros(0), rows)
     flood_gate.FloodGate(ledger.roster.arrays).charge(rows, 0, False, 0.0, 0.0)
 
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.jit import brief
 
 REPORT_COST_S = 62e-6
 """A holder's CPU time for an ordinary report, on a machine that is full. By it a part splits at 0.85 core."""
@@ -40,11 +41,12 @@ class PartOptions:
     """A lull must last about this long before parts merge."""
 
 
+@brief
 def count_reports(counts: Floats, reports: Table) -> None:
     """Add `REPORT` rows to their arrays' counts."""
-    ages_s = reports["received_s"] - reports["array_time_s"]
-    is_backlog = (ages_s > _BACKLOG_AGES_S[0]) & (ages_s < _BACKLOG_AGES_S[1])
-    np.add.at(counts, reports["array"], np.where(is_backlog, _BACKLOG_WEIGHT, 1.0))
+    for report in reports:
+        age_s = report["received_s"] - report["array_time_s"]
+        counts[report["array"]] += _BACKLOG_WEIGHT if _BACKLOG_AGES_S[0] < age_s < _BACKLOG_AGES_S[1] else 1.0
 
 
 class Loads:
