@@ -36,3 +36,13 @@ These changed which misses the dead time excuses. Cells give the ellipses that m
 | Fresh seeds 21 to 26, for two minutes, of 1,592 | not run | 34 | 70 | 208 |
 | Shots lost in those | | 14 | 17 | 139 |
 | Their mean of median semi-majors | | 20 m | 37 m | 35 m |
+
+## The array that stayed out
+
+A later run of seeds 1 to 18 was judged by ellipses, and for four minutes. After two minutes no confirmed array was over 25 m out and outside its ellipse. But in seed 6 one was 68 m out after four.
+It had been given a new clock, which took up its shift. It then matched a tenth of its reports. Eight more audits cleared it, since they expected only its habit under that clock, and each chance match began a new run.
+A fit of a move to all those reports gained 200 to 460 nats each time. An audit now tries that fit whenever an array has never been well under its present clock.
+
+Trying it whenever the residuals lean changed nothing, since so few matched reports never lean enough.
+
+On the new seeds 19 to 36, one world has one such array after two minutes, at 59 m. None has any after three or four.

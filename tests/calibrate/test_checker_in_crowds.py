@@ -56,16 +56,28 @@ def without_dead_time(reports, dead_s):
     return reports[kept]
 
 
-def test_a_shifted_district_is_noticed_in_two_minutes_among_detectors_that_are_often_dead():
-    plain = Plain(3)
+def shifted_among_dead_detectors(seed, until_s):
+    """Return a world whose west is shifted at 280 s, and a drive up to then."""
+    plain = Plain(seed)
     plain.put(range(36), plain.grid(6, 6))
     plain.sounds(0, 200, 1.0)
     plain.sounds(200, 280, 3.0)
     west = [array for array, place in plain.places.items() if place.real < 0]
     places, headings = ([each[array] for array in west] for each in (plain.places, plain.headings))
     plain.put(west, np.array(places) + 70j, headings, reboot=False)
-    plain.sounds(280, 400, 3.0)
+    plain.sounds(280, until_s, 3.0)
     drive = Drive(plain, without_dead_time(plain.reports, 1.0)).until(280)
     if len(calibrated(drive.last)) < 36:
         raise RuntimeError("the site had no whole map before the shift")
+    return plain, drive
+
+
+def test_a_shifted_district_is_noticed_in_two_minutes_among_detectors_that_are_often_dead():
+    plain, drive = shifted_among_dead_detectors(3, 400)
     assert plain.map_errors_m(drive.until(400).last, range(36)).max(initial=0) < 25
+
+
+def test_an_array_whose_new_clock_has_taken_up_its_shift_is_put_right():
+    plain, drive = shifted_among_dead_detectors(6, 520)
+    errors_m = plain.map_errors_m(drive.until(520).last, range(36))
+    assert len(errors_m) > 33 and errors_m.max() < 25

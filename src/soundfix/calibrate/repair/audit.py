@@ -78,6 +78,8 @@ def audit(array: int, working_map: WorkingMap, resector: Resector, amender: Amen
     kinds = [kind for kind, shows in ((MOVE, in_time), (TURNING, in_direction)) if shows]
     effort.spend(Task.FIT_REPORT, len(kinds) * _LEANING_REPORTS)
     changes += examined.slight_changes(kinds)
+    if missing and not changes and examined.was_never_well() and (move := examined.hidden_move()):
+        changes = [move]
     if changes:
         examined.apply(max(changes, key=lambda change: change.margin), amender)
     elif sample.run_length >= _DEAF_REPORTS and expected > _DEAF_SOUNDS and support < _DEAF_SHARE * expected:
@@ -145,6 +147,16 @@ class _Audit:
         usual, expected = (expected_matches(self._case.part(part), self._held) for part in (before, run))
         habit = (support[before].sum() + _HABIT_PRIOR) / (usual + _HABIT_PRIOR)
         return float(support[run].sum()), min(habit, 1.0) * expected
+
+    def was_never_well(self) -> bool:
+        """Return whether it has matched few sounds under its present clock, which may have taken up a move.
+
+        Its habit then excuses any run, and each chance match begins a new one.
+        """
+        verdict = self._diagnosis.verdict
+        return bool(
+            verdict.matched @ verdict.weights < _AILING_SHARE * expected_matches(self._case, self._held)
+        )
 
     def large_changes(self) -> list[Change]:
         sample, resector = self._sample, self._resector
