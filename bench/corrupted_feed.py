@@ -60,6 +60,7 @@ def run(case, args):
     with tempfile.TemporaryDirectory() as scratch, contextlib.redirect_stdout(io.StringIO()):
         at_s = make_world(args.scenario, seed, Path(scratch), **sizes).header.start + args.start
         corrupting = partial(Corrupting, lambda found: corrupted(found, name, seed)[0], at_s)
+        corrupting.memory_s = SiteCalibrator.memory_s
         with mock.patch("soundfix.districts.district.SiteCalibrator", corrupting):
             trial = replay_and_score(Path(scratch), tied=True)
     feed = trial.score.feed

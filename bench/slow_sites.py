@@ -46,6 +46,7 @@ class Case:
     spell_hours: tuple[float, ...] = (0,)
     shared_drift: float = 0.0  # of all the crystals, besides each one's own
     heartbeat_s: float = 600.0
+    is_tied: bool = False
 
     def in_spell(self, time_s: Floats) -> Mask:
         since_s = time_s[:, None] - HOUR_S * np.array(self.spell_hours)
@@ -62,6 +63,7 @@ CASES = {
     "spells": Case("fernmoor", 12, 100, spell_hours=(0, 4, 8)),
     "brink": Case("fernmoor", 3, 2800),  # about as busy as a slow site can be
     "large": Case("fernmoor", 12, 670, num_arrays=800),
+    "tied": Case("fernmoor", 4, 900, num_arrays=800, spell_hours=(), is_tied=True),
 }
 
 
@@ -79,7 +81,7 @@ def write_case(case: Case, seed: int, folder: Path) -> None:
     write_world(replace(stage, sounds=stage.sounds[kept | case.in_spell(stage.sounds["time_s"])]), folder)
 
 
-def replay_world(folder: Path, restart_hours: float | None, separate: bool) -> None:
+def replay_world(folder: Path, restart_hours: float | None, separate: bool, is_tied: bool) -> None:
     """A replay starts a calibrator that has failed as a node would, so a failure stands for a restart."""
     run, began_s = Calibrator.run, dict[Calibrator, float]()
 
@@ -97,6 +99,7 @@ def replay_world(folder: Path, restart_hours: float | None, separate: bool) -> N
         if separate:
             stack.enter_context(patch("soundfix.calibrate.clocks.filters.joint_filter._SLOW_REPORTS_HZ", 0.0))
         words = [str(folder / "reports.jsonl"), f"--out={folder / 'result'}", "--workers=1"]
+        words += [f"--ties={folder / 'ties.csv'}"] * is_tied
         replay.main(words, standalone_mode=False)
 
 
@@ -125,7 +128,7 @@ def run_case(name: str, seed: int, restart_hours: float | None, separate: bool) 
     with tempfile.TemporaryDirectory() as scratch:
         write_case(CASES[name], seed, Path(scratch))
         began_s = time.process_time()
-        replay_world(Path(scratch), restart_hours, separate)
+        replay_world(Path(scratch), restart_hours, separate, CASES[name].is_tied)
         cpu_s = time.process_time() - began_s
         return f"{name} {seed}: {summary(CASES[name], Path(scratch))}; CPU {cpu_s:.0f} s"
 

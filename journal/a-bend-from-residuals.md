@@ -42,11 +42,11 @@ After 8 s at peak a patch's shear is known to 1.0 thousandths, its stretch to 1.
 
 | Statistic | Right maps | 20 s after the bend | |
 |---|---|---|---|
-| The Bayes factor of the field | -100 nats | -70 nats | It pays for 170 modes, of which a bend uses a few. |
+| The Bayes factor of the field | -100 nats | -70 nats | It pays for every mode, of which a bend uses a few. |
 | Bumps alone | | | They found a fifth of a bend that keeps its angles, and the polynomials two thirds. |
 | **The largest shift, in sigmas of its own noise** | 1.1 to 1.9; at most 3.2 | 7.7 to 10 | The threshold is 3.5, and 4 m. |
 
-The right maps were two districts, and ten scenarios with 60 and 250 arrays (seeds 41 and 42). The 3.2 is a `slope` whose rim was truly 45 m out. The fit and its sums cost about 0.8 µs a report.
+The right maps were two districts, and ten scenarios with 60 and 250 arrays (seeds 41 and 42). The 3.2 is a `slope` whose rim was truly 45 m out. The fit and its sums cost about 0.5 µs a report.
 
 | A bend of 60 m across 1,000 arrays | Noticed after | Misses there, every 20 s from the bend, in percent | Mended after |
 |---|---|---|---|

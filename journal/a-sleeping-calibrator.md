@@ -31,7 +31,8 @@ The two that lost are in `bench/alternatives/sleeping.py`. Costs are for seed 17
 | 1,000 arrays bend smoothly by up to 60 m | | Not noticed in 130 s | The same | The same |
 
 The screen costs 4 µs more than sums alone, and notices sooner than a checker that goes by the clock.
-No design keeps the misses beside a shifted district within 5%. The wide bend left 54% of the sounds there outside their ellipses in all three.
+The wide bend left 54% of the sounds there outside their ellipses in all three. It is now [noticed in 15 s](a-bend-from-residuals.md#one-field-for-the-whole-frame).
+The misses beside a shifted district all come before it is noticed. In two later runs, judged every 20 s, that took 18 and 34 s, and no sound there missed afterward.
 
 Earlier builds of the screen gave these times. A reboot was mended in 4 to 18 s, a move of 150 m was noticed in 12 to 96 s, a turn in 14 to 59 s,
 a step of 80 ms in 10 to 69 s, and a bulge of 150 arrays in 16 s. One move was scored as never noticed, which was not traced. Moves of 40 m took 17 to 122 s.

@@ -41,3 +41,20 @@ A bend is wrong most where it strains least, so it needs [another measure](a-ben
 - A second frame of 50 arrays was shown at once, but needs 133 sounds before it can prove that 3% are shared. It now waits for them. `offpeak` 41001 went from 1.44% twins to 0.48%.
 - A frame was next tried when its arrays' mean reports had grown. One that is founded in a crowd takes in quieter arrays, so its mean halves, and `crowds` 52001 went untried for over 40 s
   with a tenth of its sounds shared. A fall to 0.8 now makes it due. Twins went from 3.3% to 0.5%, and the cold start from 174 s to 94 s.
+
+## Holding a slight doubt only briefly
+
+A well site of 800 arrays reaches 6.5 to 8.5 nats somewhere every few minutes, mostly round one placement. So 0 to 7% of its arrays have a doubt on average, and up to a fifth at times. That is the one allowance of a tied Fernmoor that applies without trouble.
+We held a doubt for 12 reports up to 8.5 nats, rising to 100 at 12.
+
+| | 100 reports (kept) | By the odds |
+|---|---|---|
+| Median final semi-major: `fernmoor` 321; `churn` 322 | 14.2; 15.2 m | 13.7; 15.1 m |
+| Their misses | 0.11; 0.23% | 0.12; 0.23% |
+| A shift of 20 m, seed 12: misses in the run; seconds of harm | 1.1%; 10 | 3.9%; 128 |
+| Seven other runs of that shift or of clocks 30 ms out | 0.2 to 0.8% | the same |
+
+That shift showed once, at 6.9 nats round one placement, just as chance does. The shorter hold brought no world under 15 m, so it lost.
+
+What keeps `churn` 322 at 15.2 m is its ties. Of its 36 m² along the major axis at the end, they give 27, since their phones claim 8 m and one is set aside. Bending and relief give 2.
+`churn` 323 has 14.3 m, `fernmoor` 324 has 12.6 m, and three worlds of the second generator with 400 arrays have 11.7 to 14.2 m. All miss under 0.3%, with a recall of at least 99.9%.

@@ -6,6 +6,8 @@ sheared one hears sounds early along one axis and late along the other. One smoo
 fitted to all the strains. So a wide bend shows even where no patch stands out from its neighbours.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from soundfix.calibrate.georeference.distortion import patches_of
@@ -30,9 +32,10 @@ _USUAL_STRAINS = np.array([0.004, 0.001, 0.001, 0.001])
 # The prior sigmas of the strain of a mode that spans the frame, and of a bump.
 _WIDE_STRAIN = 0.01
 _BUMP_STRAIN = 0.002
-_MOST_BUMPS = 64  # of the narrowest, which are then about 2 km apart in a district
+_MOST_BUMPS = 32  # of the narrowest, which are then about 2.5 km apart in a district
 _BUMPS_PER_WIDER = 4
 _BUMP_RADII = 2.0  # A bump is this many times as wide as the ground that it stands for.
+_SAME_PLACE_M = 50.0  # The modes are kept until an array has left such a cell.
 _REWEIGHTINGS = 2
 _WILD_MISFIT = 8.0  # A patch whose four squared sigmas sum to more, as at a crack, counts for less.
 # A frame is bent if some patch has moved by this many sigmas, and this far. Right maps reach 2.5 sigmas.
@@ -47,11 +50,26 @@ _LEAST_PEAK_M = 22.0
 _SUMS = np.dtype([("equations", "f8", (4, 5))])
 
 
+class _Modes(NamedTuple):
+    """The ways in which a frame may bend, each at one sigma."""
+
+    known: bytes
+    """Where its arrays were."""
+    patch: Ints
+    """By array."""
+    shifts_m: Floats
+    """(patches, modes), as complex numbers, and without a similarity."""
+    strains: Floats
+    """(patches, 4, modes)."""
+
+
 class Bending:
     """Keeps the evidence of the newest sounds, each with the array that was nearest to it."""
 
     def __init__(self, working_map: WorkingMap) -> None:
         self._working_map, self._sums = working_map, np.zeros(0, _SUMS)
+        self._modes: dict[int, _Modes] = {}
+        """By frame."""
 
     def note(self, trusted: Association) -> None:
         """Take sounds that are surely real, with only their own reports."""
@@ -81,32 +99,31 @@ class Bending:
         for frame in working_map.frames():
             if len(arrays := np.flatnonzero(frames == frame)) >= _LEAST_ARRAYS:
                 placements = rows_of(working_map.placements, working_map.arrays["placement"][arrays])
-                sigmas_m[arrays] = _sigmas_m(placements, self._sums["equations"][arrays])
+                known = (placements["position_m"] // _SAME_PLACE_M).tobytes()
+                if frame not in self._modes or self._modes[frame].known != known:
+                    self._modes[frame] = _modes(known, placements)
+                sigmas_m[arrays] = _sigmas_m(self._modes[frame], self._sums["equations"][arrays])
         return sigmas_m
 
 
-def _sigmas_m(placements: Table, equations: Floats) -> Floats:
-    patch, xy_m = patches_of(placements, fewest=1), placements["position_m"][:, :2] @ [1, 1j]
-    shifts_m, sigmas = _measure(patch, xy_m, equations)
+def _sigmas_m(modes: _Modes, equations: Floats) -> Floats:
+    shifts_m, sigmas = _measure(modes, equations)
     if not (peak_m := np.max(shifts_m * (sigmas > _BENT_SIGMAS))) > _BENT_M:
-        return np.zeros(len(xy_m))
+        return np.zeros(len(equations))
     # Ties, or the fit of the frame to the ground, spread some of any bend over the whole frame.
     spread_m = np.hypot(shifts_m, np.sqrt(np.mean(shifts_m**2)))
-    return np.asarray(spread_m[patch] * max(_MARGIN, _LEAST_PEAK_M / peak_m))
+    return np.asarray(spread_m[modes.patch] * max(_MARGIN, _LEAST_PEAK_M / peak_m))
 
 
-def _measure(patch: Ints, xy_m: Floats, equations: Floats) -> tuple[Floats, Floats]:
-    """Return how far a bend has moved each patch, beyond a similarity: in metres, and in sigmas of noise.
-
-    `xy_m` holds the arrays' places as complex numbers, and `equations` their sums.
-    """
+def _measure(modes: _Modes, equations: Floats) -> tuple[Floats, Floats]:
+    """Return how far a bend has moved each patch, in metres and in sigmas of its noise."""
+    _, patch, shifts_m, slopes = modes
     summed = np.zeros((patch.max() + 1, *equations.shape[1:]))
     np.add.at(summed, patch, equations)
     covariance = np.linalg.inv(summed[:, :, :4] + np.eye(4) / _VAGUE_STRAIN**2)
     strains = np.matvec(covariance, summed[:, :, 4])
     strains[:, :2] -= np.median(strains[:, :2], axis=0)
     whiten = np.linalg.inv(np.linalg.cholesky(covariance + np.diag(_USUAL_STRAINS**2)))
-    shifts_m, slopes = _modes(patch, xy_m)
     design, strains, roots = whiten @ slopes, np.matvec(whiten, strains), np.ones((len(summed), 1))
     for _ in range(_REWEIGHTINGS):
         rows = (design * roots[:, :, None]).reshape(strains.size, -1)
@@ -121,11 +138,9 @@ def _measure(patch: Ints, xy_m: Floats, equations: Floats) -> tuple[Floats, Floa
     return moved_m, moved_m / np.sqrt(noise_m2.clip(1e-9))
 
 
-def _modes(patch: Ints, xy_m: Floats) -> tuple[Floats, Floats]:
-    """Return each mode's (patches, modes) complex shifts and (patches, 4, modes) strains, at one sigma.
-
-    The modes are polynomials over the whole frame, and bumps of several widths.
-    """
+def _modes(known: bytes, placements: Table) -> _Modes:
+    """They are polynomials over the whole frame, and bumps of several widths."""
+    patch, xy_m = patches_of(placements, fewest=1), placements["position_m"][:, :2] @ [1, 1j]
     count, radius_m = int(patch.max()) + 1, float(np.std(xy_m))
     places_m = _middles_m(patch, xy_m)
     z = (places_m - xy_m.mean()) / radius_m
@@ -151,7 +166,8 @@ def _modes(patch: Ints, xy_m: Floats) -> tuple[Floats, Floats]:
     shifts_m, turning, shearing = np.concatenate([modes, 1j * modes]).transpose(1, 2, 0)
     similarity = np.linalg.qr(np.column_stack([ones, z])).Q
     shifts_m = shifts_m - similarity @ (similarity.conj().T @ shifts_m)
-    return shifts_m, np.stack([turning.real, turning.imag, shearing.real, shearing.imag], axis=1)
+    strains = np.stack([turning.real, turning.imag, shearing.real, shearing.imag], axis=1)
+    return _Modes(known, patch, shifts_m, strains)
 
 
 def _middles_m(groups: Ints, xy_m: Floats) -> Floats:

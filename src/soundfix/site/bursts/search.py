@@ -296,7 +296,8 @@ def begin_runs(heard: Table) -> Mask:
 
 def are_near(places_m: Floats, place_m: Floats) -> Mask:
     """Return which arrays could hear a sound with one at a place. One with no place may be near any other."""
-    return np.asarray(~(np.linalg.norm(places_m - place_m, axis=1) > _REACH_M))
+    x_m, y_m, z_m = (places_m - place_m).T
+    return np.asarray(~(x_m * x_m + y_m * y_m + z_m * z_m > _REACH_M**2))
 
 
 def _firsts(heard: Table) -> Table:

@@ -136,6 +136,10 @@ def _score(own: Table, site: Table, fraction: float, other: float, rise_s: float
         site["nats"] = min(max(nats, -_MOST_OF_SITE), _MOST_OF_SITE)
     own["spread_s"] += _SPREAD_GAIN * (abs(error_s) - own["spread_s"])
     gain = _fit(rise_s - 1, spread_s) - _fit(rise_s, spread_s)
+    if gain <= 0 and scores[0] == 0 and own["best"] == 0:
+        for index in range(first, stop):
+            scores[index] = max(scores[index] + gain, -_WORST)
+        return
     for index in range(first, stop):
         scores[index] += gain
     top = scores.max()

@@ -72,13 +72,17 @@ class LoneSounds:
         )
         if state == self._checked:
             return reports[:0]
-        self._checked, reports = state, reports.compress(self._are_mapped(reports))
+        doubted = self._doubted_arrays()
+        self._checked, reports = state, reports.compress(self._are_mapped(reports, doubted))
         _, late_s, error_s = self._lateness_s(reports)
         misread = ~(np.abs(late_s) < intake.leads.tolerance_s + error_s)
-        self._hear(reports, misread & (reports["received_s"] < now_s - _WAY_S), effort)
+        misread &= doubted[reports["array"]] & (reports["received_s"] < now_s - _WAY_S)
+        self._hear(reports, misread, effort)
         self._release()
         self._cover(self._of_ended_runs(reports))
         self._cover(_of_first_runs(reports, late_s + error_s, intake.leads.tolerance_s))
+        if not self._sounds:
+            return reports[:0]
         live = reports[np.isin(reports["id"], list(self._sounds))]
         sounds = np.array([self._sounds[each] for each in live["id"].tolist()], np.int64)
         self._sounds = dict(zip(live["id"].tolist(), sounds.tolist(), strict=True))
@@ -97,7 +101,14 @@ class LoneSounds:
         self._untimed_ids = reports["id"][untimed]
         return reports.compress(untimed & ~held)
 
-    def _are_mapped(self, reports: Table) -> Mask:
+    def _doubted_arrays(self) -> Mask:
+        """Where sounds keep bearing a large map's clock out, none is lone, and the tracker shows a step."""
+        working_map, watched = self._working_map, self._working_map.arrays
+        lately_s = watched["last_received_s"].max(initial=-np.inf) - _BORNE_OUT_S
+        is_borne_out = (working_map.gaps.heard_s >= lately_s) & (watched["clock"] != NO_ROW)
+        return np.asarray(~(is_borne_out & is_large(working_map)))
+
+    def _are_mapped(self, reports: Table, doubted: Mask) -> Mask:
         """Return the reports from the present placements, but for a frame whose time is not yet known."""
         working_map, watched = self._working_map, self._working_map.arrays
         frames, mapped = working_map.frame_of_arrays(), working_map.placement_states() > PlacementState.ROUGH
@@ -106,10 +117,7 @@ class LoneSounds:
         # Only sounds can have shown so slow a link, and its reports are never to be read at their receipts.
         mapped &= working_map.radio.links.lags_s(np.arange(len(watched)), 0.0) < LONGEST_DELAY_S
         if is_large(working_map) and mapped.any():
-            # Where sounds keep bearing every clock out, none of them is lone, and the tracker shows a step.
-            lately_s = watched["last_received_s"].max() - _BORNE_OUT_S
-            doubted = (working_map.gaps.heard_s < lately_s) | (watched["clock"] == NO_ROW)
-            doubted &= mapped & (watched["last_id"] >= reports["id"][:1].sum())
+            doubted = doubted & mapped & (watched["last_id"] >= reports["id"][:1].sum())
             mapped &= working_map.arrays_near(np.flatnonzero(doubted), REACH_M)
         since_s = np.where(
             mapped, np.append(working_map.placements["from_s"], 0)[watched["placement"]], np.inf
