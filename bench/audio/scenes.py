@@ -3,7 +3,7 @@
 import numpy as np
 from scipy import signal
 
-from bench.audio import synthetic
+from bench.audio import render, synthetic
 from bench.audio.synthetic import RATE_HZ, between, coloured, surroundings, unit, white
 from soundfix.detect.classifier import AFTER_ONSET_S, CLIP_S
 
@@ -29,7 +29,7 @@ _OTHERS = {
 
 def scene(rng, recordings):
     """Return a clip, and whether it has a shot at the onset and a saw."""
-    sort = rng.choice(["shot", "saw", "other"], p=[0.2, 0.1, 0.7])
+    sort = rng.choice(["shot", "saw", "other"], p=[0.24, 0.1, 0.66])
     wave, least_db = {"shot": _shot, "saw": _saw, "other": _other}[sort](rng, recordings)
     wave = coloured(rng, wave, 3, rng.normal(0, 1), between(rng, 20, 700 if sort == "shot" else 400))
     background = _background(rng, recordings)
@@ -39,8 +39,10 @@ def scene(rng, recordings):
         # The trigger needs a band to stand well above the background.
         peaks = _band_powers(wave[_ONSET - 256 : _ONSET + 512]).max(axis=1)
         ratio = (peaks / _band_powers(background).mean(axis=1)).max()
-        gain = 10 ** (rng.triangular(least_db, least_db + 5, 60) / 20) / np.sqrt(ratio + 1e-20)
-        wave = wave * min(gain, 3000 / (wave.std() + 1e-12))
+        gain = 10 ** (rng.triangular(least_db, least_db + 5, max(least_db + 55, 68)) / 20) / np.sqrt(
+            ratio + 1e-20
+        )
+        wave = wave * min(gain, 10_000 / (wave.std() + 1e-12))
     wave += background
     if rng.random() < 0.12:
         wave = wave.clip(*np.array([-1, 1]) * max(abs(wave).max() * between(rng, 0.05, 1), 5))
@@ -78,6 +80,12 @@ def _carried(rng, wave, direct_db, decay_s, high_hz):
     return coloured(rng, wave, 1, high_hz=high_hz)
 
 
+def _through_trunks(rng, wave, range_m):
+    """Open woodland, which scatters little. `render.arrive` puts 10 ms before the sound."""
+    _, heard = render.arrive(wave, np.array([range_m, 0, 1.5]), np.array([[0, 0, 3.0]]), RATE_HZ, rng)
+    return heard[RATE_HZ // 100 :][:_LENGTH, 0].astype(np.float32)
+
+
 def _shot(rng, recordings):
     """Like `_saw` and `_other`, it also returns the least by which the sound stands above the background."""
     if is_real := rng.random() < 0.3:
@@ -100,8 +108,13 @@ def _shot(rng, recordings):
             wave = first + np.r_[np.zeros(lead), wave[:-lead]]
     elif is_real and rng.random() < 0.3:
         return wave, 15
-    elif not is_real and rng.random() < 0.14:  # Open ground.
-        return _carried(rng, wave, rng.uniform(-3, 10), between(rng, 0.25, 0.9), between(rng, 400, 2000)), 20
+    elif not is_real and rng.random() < 0.16:
+        range_m = between(rng, 25, 900)
+        return _through_trunks(rng, wave, range_m), 20 + 18 * np.log10(900 / range_m)
+    elif not is_real and rng.random() < 0.18:  # Open ground, where a shot is drier the nearer it is.
+        direct_db = rng.uniform(-3, 15)
+        wave = _carried(rng, wave, direct_db, between(rng, 0.2, 0.9), between(rng, 400, 4000))
+        return wave, 24 + 1.5 * direct_db
     wave = _carried(rng, wave, rng.uniform(-30, 0), between(rng, 0.75, 3.5), between(rng, 500, 9000))
     return wave, 15 if is_volley else 10
 
@@ -138,7 +151,9 @@ def _other(rng, recordings):
     high_hz = between(rng, 600, 10_000)
     if rng.random() < _OTHERS[sort][1]:
         return _carried(rng, wave, rng.uniform(-10, 6), between(rng, 0.4, 2), high_hz), 8
-    if rng.random() < 0.75:
+    if rng.random() < 0.2:
+        return _through_trunks(rng, wave, between(rng, 20, 300)), 8
+    if rng.random() < 0.7:
         return _carried(rng, wave, rng.uniform(-4, 15), between(rng, 0.12, 0.65), high_hz), 8
     return wave, 8
 

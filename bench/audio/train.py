@@ -49,6 +49,23 @@ class Network(nn.Module):
         onset = round(steps.shape[2] * (1 - classifier.AFTER_ONSET_S / classifier.CLIP_S))
         return self.out(self.dropout(torch.cat([steps[..., onset + 1], steps.mean(2), steps.amax(2)], 1)))
 
+    @torch.no_grad()
+    def load(self, path, planes):
+        """Go on from saved weights. Each normalisation starts by undoing itself on these inputs."""
+        weights = {name: torch.tensor(each, dtype=torch.float32) for name, each in np.load(path).items()}
+        self.out.load_state_dict({"weight": weights["kernel_out"], "bias": weights["bias_out"]})
+        hooks = []
+        for layer, (convolution, norm) in enumerate(zip(self.convolutions, self.norms, strict=True)):
+
+            def undo(norm, inputs, bias=weights[f"bias{layer}"]):
+                norm.weight[:], norm.bias[:] = inputs[0].std((0, 2, 3)), inputs[0].mean((0, 2, 3)) + bias
+
+            convolution.weight[:] = weights[f"kernel{layer}"]
+            hooks.append(norm.register_forward_pre_hook(undo))
+        self(planes.float())
+        for hook in hooks:
+            hook.remove()
+
     def save(self, path):
         self.eval()
         layers = map(nn.utils.fuse_conv_bn_eval, self.convolutions, self.norms)
@@ -70,12 +87,16 @@ class Scenes(torch.utils.data.Dataset):
         return classifier.spectrogram(wave[:, None], RATE_HZ).astype(np.float16), np.float32(labels)
 
 
-def train(clips, num_scenes, seed, workers):
+def train(clips, num_scenes, seed, workers, start=None):
     torch.manual_seed(seed)
     network = Network().to(memory_format=torch.channels_last)
     loader = torch.utils.data.DataLoader(Scenes(clips, num_scenes, seed), _BATCH, num_workers=workers)
+    if start:
+        network.load(start, next(iter(torch.utils.data.DataLoader(loader.dataset, 8 * _BATCH)))[0])
     optimizer = torch.optim.AdamW(network.parameters(), weight_decay=0.05)
-    schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, 4e-3, _REUSE * len(loader), pct_start=0.1)
+    schedule = torch.optim.lr_scheduler.OneCycleLR(
+        optimizer, 1e-3 if start else 4e-3, _REUSE * len(loader), pct_start=0.1
+    )
     pool, losses = [], []
     for step, fresh in enumerate(loader):
         pool = [*pool[-_POOL:], *zip(*(each.clone() for each in fresh), strict=True)]
@@ -101,10 +122,11 @@ if __name__ == "__main__":
     parser.add_argument("weights", type=Path)
     parser.add_argument("--folds", default="1234", help="Of ESC-10. The fifth is kept for the final figure.")
     parser.add_argument("--scenes", type=int, default=280_000)
+    parser.add_argument("--start", type=Path, help="Weights to go on from.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workers", type=int, default=2)
     arguments = parser.parse_args()
     torch.set_num_threads(3)
     clips = recordings.load(arguments.folder, set(map(int, arguments.folds)))
     print({sort: len(each) for sort, each in clips.items()}, flush=True)
-    train(clips, arguments.scenes, arguments.seed, arguments.workers).save(arguments.weights)
+    train(clips, arguments.scenes, arguments.seed, arguments.workers, arguments.start).save(arguments.weights)

@@ -38,8 +38,8 @@ def test_a_saw_is_called_a_chainsaw():
     assert labels(render.saw(kinds.RATE_HZ, 6, rng), rng) - {"other"} == {"chainsaw"}
 
 
-@pytest.mark.parametrize("make", [synthetic.call, synthetic.knock, synthetic.bell])
-def test_calls_knocks_and_bells_are_reported_as_other_sounds(make):
+@pytest.mark.parametrize("make", [synthetic.call, synthetic.knock, synthetic.rumble, synthetic.bell])
+def test_calls_knocks_thunder_and_bells_are_reported_as_other_sounds(make):
     rng = np.random.default_rng(2)
     found = [labels(signal.resample_poly(make(rng)[0], 2, 1), rng) for _ in range(10)]
     assert found.count({"other"}) >= 9
@@ -108,3 +108,12 @@ def test_the_detector_runs_without_the_server_s_dependencies():
     )
     assert "numba" in modules and json.loads(detected.stdout)["kind"] == "gunshot"
     assert "install soundfix with all of its dependencies" in served.stderr
+
+
+@pytest.mark.parametrize("range_m", [40, 100, 200])
+def test_a_near_shot_is_a_gunshot_though_it_is_dry_and_may_clip(range_m):
+    rng = np.random.default_rng(range_m)
+    shots = [
+        in_forest(SHOT_AT_1_M * render.shot(16_000, rng), MICS_M, 16_000, range_m, rng)[0] for _ in range(10)
+    ]
+    assert [detect(each.clip(-1, 1), MICS_M, 16_000)[0].kind for each in shots].count("gunshot") >= 9

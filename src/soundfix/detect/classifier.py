@@ -10,6 +10,7 @@ from importlib import resources
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from scipy import fft
 
 from soundfix.model.arrays import Floats
 
@@ -30,13 +31,15 @@ _MEL_KNEE_HZ = 900.0
 _RANGE = 1e-6
 """Power is cut off this far below the clip's peak."""
 _BACKGROUND_PERCENTILE = 20
+# The site can doubt a false shot by its level, but nothing brings back a missed one.
+_SHOT_LOG_ODDS = -0.5
 # A lasting sound is judged every few seconds, so a saw can afford a high bar, and a cow gets many tries.
-_SAW_LOG_ODDS = 2.5
+_SAW_LOG_ODDS = 3.0
 
 
 def shot_or_other(samples: Floats, rate_hz: int) -> str:
     """Label a bang that begins `AFTER_ONSET_S` before the end of (samples, channels)."""
-    return "gunshot" if log_odds(samples, rate_hz)[0] > 0 else "other"
+    return "gunshot" if log_odds(samples, rate_hz)[0] > _SHOT_LOG_ODDS else "other"
 
 
 def saw_or_other(samples: Floats, rate_hz: int) -> str:
@@ -66,11 +69,9 @@ def log_odds(samples: Floats, rate_hz: int) -> Floats:
 
 def spectrogram(samples: Floats, rate_hz: int) -> Floats:
     """Return (frames, bands, 3): the level in long frames, in short ones, and over the background."""
-    # The channels' median power is not misled by one microphone that has failed.
-    fine, brief = (
-        np.median([_powers(channel, rate_hz, frame_s) for channel in samples.T[:3]], axis=0)
-        for frame_s in _FRAMES_S
-    )
+    # A microphone that has failed is the quietest or the loudest.
+    wave = samples[:, np.argsort([channel.var() for channel in samples.T])[samples.shape[1] // 2]]
+    fine, brief = (_powers(wave, rate_hz, frame_s) for frame_s in _FRAMES_S)
     floor = _RANGE * fine.max() + np.finfo(np.float32).tiny
     # Before a recording's start and after its end there is no audio, which must not pass for a quiet.
     is_audio = fine.any(axis=1) | ~fine.any()
@@ -90,7 +91,7 @@ def _powers(wave: Floats, rate_hz: int, frame_s: float) -> Floats:
     length, hop = len(window), CLIP_S * rate_hz / NUM_FRAMES
     starts = (len(wave) - hop * np.arange(NUM_FRAMES, 0, -1)).round().astype(int).clip(0)
     frames = sliding_window_view(np.pad(wave, (length // 2, length), "edge"), length)[starts]
-    spectra = np.fft.rfft((frames - frames.mean(axis=1, keepdims=True)) * window)[:, : len(bands)]
+    spectra = fft.rfft((frames - frames.mean(axis=1, keepdims=True)) * window)[:, : len(bands)]
     powers: Floats = (spectra.real**2 + spectra.imag**2) @ bands
     return powers
 
