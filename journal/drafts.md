@@ -32,6 +32,9 @@ Each figure is one run on a loaded machine, so allow a fifth. Worlds are `simula
 | The last two together (2,000 arrays, seed 75) | Sounds of 20 to 30 s located within 10 s went from 67 to 91%. Ghosts fell from 0.51 to 0.35%, and twins from 1.5 to 0.5%. |
 | Resection that goes on while it succeeds, between the first two passes | About 160 arrays more are placed, for 4 s. |
 | Showing those in the first map, unless the solve moved them | Seed 71 reached 90% with 38 CPU seconds, for 60. |
+| Noise laws from the sounds of 250 arrays, learned once (2,400 arrays, seeds 401 and 402) | Ghosts went from 0.42 and 0.55% to 0.28 and 0.18%, twins from 0.8 to 0.54%, and recall from 99.1 to 99.7%. It costs 0.35 s. A yet higher guess at the strays changed nothing. |
+| The vote in single precision, with vectorised loops | It takes 0.65 of the time, and gives the same headings. |
+| A shorter wait for the next vote once 86% are ready | With sharper laws one test world just missed 90%, and its map then came at 152 s. Now it comes at 122 s. |
 
 On 6,000 arrays in districts, 92% of the sounds of 20 to 30 s were located within 10 s. On an uneven Fernmoor it was 88%, and 91% in each of the next two.
 
@@ -45,8 +48,8 @@ On 6,000 arrays in districts, 92% of the sounds of 20 to 30 s were located withi
 
 ## The price, and what is left
 
-- While a draft is in force, ghosts are 0.4 to 0.7% and ellipses 24 m, where a solved map has 0.1% and 11 m.
+- While a draft is in force, ghosts are 0.2 to 0.3% and ellipses 24 m, where a solved map has 0.1% and 11 m.
 - Drafts cost a district 7 to 9 CPU seconds. Locating also begins at once, and competes with the passes on a full machine.
 - The solved map withdraws the few per cent of a draft's arrays that it cannot yet show.
 - A map from ties still gives way under a new frame's name, since its name's letter tells readers how to treat it.
-- No draft has been run on live nodes.
+- [On live nodes](a-cold-start-on-full-machines.md), the start was held up by loading and compiling code.

@@ -56,4 +56,5 @@ Each row is one replay of `province` with eight ties, from its first map on. The
 ## What remains
 
 Two frames that share no array cannot know of each other's sounds. Their twins stand until the frames join and the backfill has time for the seam.
+A part now draws its margin by the map, and a margin that widens has its twins sought at once: see [the cold start](a-cold-start-on-full-machines.md).
 A four-hour `rollout` in three small districts had 1.41% of its sounds published twice, against 0.17% uncut. None stayed so.

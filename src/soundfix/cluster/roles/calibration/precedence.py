@@ -1,7 +1,7 @@
 """Decides which of a node's districts must wait to improve their maps, since others need the processors more.
 
 A first map gains thousands of arrays for the time in which a later pass gains tens. The system's scheduler
-cannot tell those apart. See journal/order-of-priority.md.
+cannot tell those apart. See journal/a-cold-start-on-full-machines.md.
 """
 
 import math

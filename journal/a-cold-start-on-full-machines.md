@@ -1,0 +1,63 @@
+# A province's cold start on full machines
+
+## The problem
+
+On six machines of four cores, a province with eight ties had 67% of its arrays in one frame after 540 s, and left 0.48% of its sounds published twice.
+From fixes, it located 18% of the sounds of 30 to 60 s, and 90% only after three minutes.
+
+Local figures are single runs on a machine at a load of 20 to 40, where equal work varied by half. Seeds 13 and 301 also served for tuning.
+
+## What was found
+
+| Cause | How it was found |
+|---|---|
+| Every district's process compiled the search for plain sounds, at its low priority. `soundfix compile` had never reached it, the vote or the estimator. | It was 38% of the districts' samples on the six machines. |
+| A mapped district went on using a whole core. After a first map of 31 to 52 CPU seconds, three districts took 28 to 54 more by 400 s. Three in four of the arrays that they gained were in margins. | Each round's stages were timed. |
+| Old debts were held only on a machine with no idle processor. But processors are left idle on purpose while cores wait. | By reading. Those machines were 12 to 22% idle. |
+| The first cut knew three quarters of the borders between gateways, and followed quiet ground. Seed 13 got two districts in pieces, and one of 25 by 5 km that bent too much to show more than a quarter. | A plot of a live start that stood at 75% from 360 to 440 s, with time to spare. |
+| Margins of three edges grew with each screen, until a district read 2.4 times its own arrays. | The same run's plans. |
+| A part's margin was its districts' margins, of which the first held 43% of the arrays within 400 m. Two parts then each published the sounds in a gap, also when they swept the past. The repair was an old debt. | By reading, and by the plans. In a replay with whole margins, no sound was heard by two frames. |
+| Three nodes got 5, 1 and 1 districts, since they were placed by what they would cost once settled. | The same run. |
+| From fixes, the planner's and the districts' processes began to load only once reports had come. | The cut came at 17 to 22 s. |
+
+## The cut
+
+A radius is the root mean square about a district's middle, and a disc of 2,000 arrays has 4.9 km.
+
+| For seeds 13; 301; 21, of 14,000; 16,000; 40,000 arrays | Largest radius, km | Arrays apart from their district, % | Arrays within 400 m that are read, % | Read over own |
+|---|---|---|---|---|
+| Spectral, after one screen, with three edges | 9.2; 11.7; 10.1 | 3.3; 4.4; 1.2 | 43; 41; 59 | 1.25; 1.26; 1.38 |
+| The same after two screens | 6.7; 13.2; 7.1 | 1.3; 5.4; 0.3 | 72; 76; 79 | 1.55; 1.49; 1.64 |
+| The same, with all borders weighed alike | 13.3; 5.8 | 4.8; 0 | 73; 81 | 1.57; 1.50 |
+| Laid out in a plane, after one screen | 6.6; 8.7; 10.6 | 0.1; 2.7; 0.9 | 45; 49; 66 | 1.26; 1.31; 1.46 |
+| Laid out, after two screens | 6.3; 5.9; 6.4 | 0.9; 0.2; 0.2 | 84; 84; 84 | 1.59; 1.52; 1.70 |
+| **The same, with two edges** | the same | the same | 74; 80; 79 | 1.31; 1.30; 1.35 |
+
+The two screens of this table were at 90 and 170 s. The planner's are 30 s apart. A later first screen is no substitute for a second: at 170 s it found 78 to 82% of the borders, and two found 89 to 92%. Each screen compares a gateway with those near it in the last one's graph.
+Two edges made first maps about a quarter cheaper than three. Seed 13 then had 83% in one frame at 420 s and 90% at 454 s, on half a core for each district.
+
+## The idle first 200 seconds
+
+The wrong guess was that the machines idle because the cut is late. The cut came at about 110 s, and the districts then wait until 200 s for their quiet ground.
+
+| Use of that time | Result |
+|---|---|
+| **A second screen** | Above. |
+| Link at 147 s | The first map had 50 to 86% of a district, for 52 to 90%. Then 90% took over 100 CPU seconds, for 69 to 85, and came no sooner. |
+| Link the busy ground early, and keep those links | Not built. It could save about 4 of the linker's 9.4 s, which is a tenth of a first map. |
+| Link a node's districts in turn, so that the later ones have heard more | Not built. A link gains 3 to 5% of a district in 50 s, but earlier maps begin the locating that slows the rest. On paper the two cancel. |
+
+## Who gives way
+
+| Option | Why, or why not |
+|---|---|
+| A higher priority for the threads of districts with no map | Threads share Python's lock, and raising one takes a privilege. |
+| Longer pauses between a mapped district's rounds | Reboots would wait too, and a round's growth takes seconds once begun. |
+| **Tell the calibrator to give way** | It then follows clocks, repairs and checks, but does not link, merge, seek or solve, unless a fault calls for it. |
+
+Standbys were left alone. They cost about 1.4 of the 24 cores, and a loss in a cold start would otherwise stall the ground that is mapped.
+
+## What stands in the way
+
+Seed 13 is short of sounds, and not of time. At 300 s a tenth of its arrays had heard under 23, and five of its districts could link 69 to 91% of their own in one frame.
+Growth costs 12 to 20 CPU seconds for each 2% of a district, since each step hears and solves the whole map.
