@@ -57,6 +57,13 @@ The wrong guess was that the machines idle because the cut is late. The cut came
 
 Standbys were left alone. They cost about 1.4 of the 24 cores, and a loss in a cold start would otherwise stall the ground that is mapped.
 
+## A late service made districts dearer
+
+While nodes lag, every array's receipts jump, as if its clock had stepped. Each round then voted on all of them, and each was audited. On the six machines that was a third of the districts' time, just when they had none.
+
+With each of six nodes late by 0 to 3 s for 110 s, a resting district of 2,800 arrays took 37 CPU seconds in 160 s, for 3.8 when calm. It now takes 5.5: once over a tenth of a large map is suspected and a vote finds no step,
+the next vote waits 15 s unless a step is proven, and no suspect is audited. In seven trials with real steps of 45 to 280 clocks among 300, with and without the lateness, none was found later than before.
+
 ## What stands in the way
 
 Seed 13 is short of sounds, and not of time. At 300 s a tenth of its arrays had heard under 23, and five of its districts could link 69 to 91% of their own in one frame.

@@ -8,14 +8,16 @@ import numpy as np
 import pytest
 
 from bench.settled_calibrator import Fault, Judge, spoil, true_xy
+from soundfix.calibrate.clocks.repair.clock_steps import StepFinder
 from soundfix.calibrate.mapping.refine import Refiner
+from soundfix.calibrate.repair import repairer
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.calibrate.tracking.plain_sounds import PlainSounds
 from soundfix.calibrate.tracking.tracker import Tracker
 from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world, true_calibration
-from tests.support.calibrate.driving import Drive, calibrated, central, errors_m
+from tests.support.calibrate.driving import Drive, after, calibrated, central, errors_m
 
 FAULT_S = 70.0
 
@@ -142,3 +144,26 @@ def test_a_solve_after_a_restart_keeps_the_busy_ground_on_both_sides_of_a_quiet_
     drive.until(220)
     assert 0.2 < drive.calibrator._working_map.placements["inherited"].mean() < 0.5
     assert 0.1 < np.median(np.abs(errors_m(world, drive.last, scaled=True))) < 1.4
+
+
+@pytest.mark.parametrize("step_s", [0.0, -0.7])
+def test_a_late_service_costs_few_votes_and_audits_and_hides_no_step(monkeypatch, step_s):
+    (world, true), knots_s = site(), np.arange(0.0, 230.0, 5.0)
+    reports, stepped = world.reports.copy(), central(world, 45)
+    reports["array_time_s"][after(world, reports, stepped, FAULT_S + 20)] += step_s
+    lags_s = np.random.default_rng(0).uniform(0, 3, (6, len(knots_s))) * (np.abs(knots_s - 100) < 50)
+    for node, own_s in enumerate(lags_s):
+        rows = reports["array"] % len(lags_s) == node
+        reports["received_s"][rows] += np.interp(
+            reports["received_s"][rows] - world.header.start, knots_s, own_s
+        )
+    reports = reports[np.argsort(reports["received_s"], kind="stable")]
+    reports["id"] = np.arange(len(reports))
+    votes, audits = calls_of(monkeypatch, StepFinder, "_vote"), calls_of(monkeypatch, repairer, "audit")
+    drive = Drive(world, reports, true, start_s=20.0).until(200)
+    noticed_s = drive.first_time_s(lambda found: np.isin(stepped, found.changes["array"]).mean() > 0.8, 0)
+    if step_s:
+        assert noticed_s < FAULT_S + 20 + 45
+    else:
+        assert len(votes) < 25 and len(audits) < 60 and not len(drive.last.changes)
+    assert len(calibrated(drive.last)) > 295

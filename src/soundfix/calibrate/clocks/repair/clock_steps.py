@@ -63,6 +63,9 @@ _SOUND_SPAN_S = 4.0  # a sound's first report is at most this long before any ot
 _HEARD_REPORTS = 60
 _VOTING_REPORTS = 20
 _AMPLE_WITNESSES = 3000  # reports; a stall of the service brings so many, and their plain sounds are enough
+# A service that is late makes suspects of most of a large map, just when it has no time to spare. With over
+# this share of them late, a vote that finds no step is not held again for so long, and none is audited.
+_SWAMPED_SHARE, _SWAMPED_REST_S = 0.1, 15.0
 _VOTING_WORK = 6  # in the work of fitting one report
 
 
@@ -126,6 +129,7 @@ class StepFinder:
         self._whole_at_s = -np.inf
         """When the arrays first showed that the whole site had stepped, alike or not."""
         self._looked_s, self._plain_sounds = -np.inf, PlainSounds(working_map)
+        self._swamped_until_s = -np.inf
         self._undecided = np.zeros(0, np.int64)
         """The arrays whose runs are firm, and are left to the tracker's sounds."""
 
@@ -160,8 +164,11 @@ class StepFinder:
         stepped = False
         if len(followers := arrays[following]):
             stepped = self._act(followers, proven[following], self._vote(followers, effort), self._common)
-        if grouped.sum() >= _LEAST_GROUP:
+        may_wait = self._looked_s < self._swamped_until_s and (proven & grouped).sum() < _LEAST_GROUP
+        if grouped.sum() >= _LEAST_GROUP and not may_wait:
             stepped |= self._try_group(arrays[grouped], proven[grouped] | straggling[grouped], effort)
+            if not stepped and is_large(working_map) and len(arrays) > _SWAMPED_SHARE * timed.sum():
+                self._swamped_until_s = self._looked_s + _SWAMPED_REST_S
         if len(stragglers := arrays[straggling & (jumps.rows["score"][arrays] > 0)]):
             stepped |= self._act(
                 stragglers, np.ones(len(stragglers), bool), self._vote(stragglers, effort), _Step()
@@ -438,6 +445,8 @@ class StepFinder:
 
     def _have_audited(self, suspects: Ints) -> None:
         """A radio makes many slight runs, so one in which the old clock has matched a sound is spared."""
+        if self._looked_s < self._swamped_until_s + _SWAMPED_REST_S:
+            return
         working_map, jumps = self._working_map, self._intake.jumps
         is_borne_out = working_map.gaps.heard_s[suspects] > jumps.rows["first_received_s"][suspects]
         suspects = suspects[~jumps.rows["audited"][suspects] & ~(is_borne_out & jumps.are_slight(suspects))]
