@@ -62,3 +62,23 @@ A pass over the map now waits until 15% of the reports are new, and what counts 
 - About 41% of the slow site's replay is in bursts and locating, outside the calibrator.
 - A map from a real cold start costs about 10 µs more than a true one, even with sums alone. It still searches for the arrays that it lacks.
 - Intake is 1.8 µs and plain sounds 2.0 µs. The rest is mostly the fixed cost of each round.
+
+## A second search for the cost
+
+These are µs a report, from single runs on a loaded machine, which differ by a fifth. The new test for bends is included.
+
+| | 0.7.0 | Before | After |
+|---|---|---|---|
+| Seed 171 from its true calibration, which 0.7.0 keeps solving | 250 | 12 to 13.5 | 12 to 13.7 |
+| The same in its first 100 s of sound, after a silence | | 17 to 19 | 11 to 15 |
+| Seed 301, 500 s after a cold start: the first 120 s | 45 | 21 | 16 |
+| Its next 260 s, which hold the one solve that ends a cold start | 58 | 29 | 29 |
+| The slow site (`python -m bench.slow_sites tied`, seed 311), in CPU seconds | 407 | about 250, under a profiler | 212 |
+
+So a map from a real cold start costs 0.36 of what it did, or 0.5 with that solve, and the slow site 0.52. Both miss the goal of a quarter.
+
+- A stored map counted as large only once 1,200 of its arrays had reported. So the first sounds after a restart in silence began a turn of 18 s, in every district at once. Placed arrays now count too.
+- Lone sounds were sought round every late report on quiet ground. That fell from 7% of the cost to 2%.
+- Nothing else is large. Without the solve, the plain sounds take 15%, the screen 12%, searches and audits 15%, publishing 13% and intake 11%. No other line of code takes 3%.
+- The slow site is as flat: bursts take 32%, passes and solves 12%, and the joint filter 8%. No line but the locator's takes 3%.
+- Longer pauses between rounds would save more, but every fault of a map does harm until the next round. That was not tried.

@@ -83,6 +83,14 @@ def test_a_stored_map_is_neither_heard_whole_nor_solved_and_its_clocks_and_air_a
     assert resting["wind_mps"] == pytest.approx(awake["wind_mps"], abs=0.4)
 
 
+def test_a_stored_map_rests_from_the_first_sounds_after_a_silence(monkeypatch):
+    world, true = site()
+    monkeypatch.setitem(vars(SAMPLING), "large_arrays", 290)
+    heard = calls_of(monkeypatch, Tracker, "_stride")
+    Drive(world, previous=true, start_s=-9.0).until(40)
+    assert sum(len(call[1]) for call in heard) < 300
+
+
 def test_a_resting_calibrator_can_be_saved_and_goes_on_alike():
     world, true = site()
     drives = [Drive(world, previous=true, start_s=20.0).until(40) for _ in range(2)]

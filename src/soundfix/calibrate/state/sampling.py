@@ -25,7 +25,10 @@ _QUIET_QUANTILE = 0.2  # The quieter of them set the time, since the others' rep
 
 def is_large(working_map: WorkingMap) -> bool:
     """Return whether a map has so many arrays that it samples their reports."""
-    return bool(np.count_nonzero(working_map.arrays["num_reports"]) >= SAMPLING.large_arrays)
+    arrays = working_map.arrays
+    return bool(
+        np.sum((arrays["num_reports"] > 0) | (arrays["placement"] != NO_ROW)) >= SAMPLING.large_arrays
+    )
 
 
 def worth_seeking_again(working_map: WorkingMap) -> Mask:
