@@ -1,16 +1,20 @@
 """One district's calibrator: the site's reports go in, and versions come out. No I/O and no clock.
 
+A node and a replay both run it, so both have its policy of what to read again, and of when a round is due.
 The calibrator inside is that of a small site. It has a roster of its own, and never learns of other arrays.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from soundfix.calibrate.calibrator import Round
+from soundfix.calibrate.calibrator import Calibrator, Round
 from soundfix.calibrate.options import CalibratorOptions
+from soundfix.calibrate.pace import Pace
+from soundfix.calibrate.signs import Signs
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
+from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
 from soundfix.districts.routine import is_routine
@@ -23,9 +27,14 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
 
+MOST_REREAD = 3_000_000
+"""A calibrator holds no more reports than this."""
+_REREAD_AN_ARRAY = 60  # So many reports of the mean array give the radio's delays and enough landmarks.
+_UNNOTICED_S = 30.0  # A version may lack a change that happened this long before it.
+
 
 class District:
-    """Carries on from a version. Give it the ties, and the reports of the last `memory_s`, before it runs."""
+    """Carries on from a version. Give it the ties, and the reports from its `first_id` on, before it runs."""
 
     def __init__(
         self,
@@ -55,6 +64,7 @@ class District:
         self._site_ties: Sequence[Tie] = ()
         self._test_sounds: Sequence[KnownSound] = ()
         self._has_new_ties = False
+        self.pace, self._signs = Pace(), Signs()
         self._list(int(version.arrays.max(initial=-1)) + 1)
         self.calibrator = SiteCalibrator(self.roster, self.version.calibration, options, workers, afresh)
 
@@ -71,9 +81,27 @@ class District:
         is_own, clocks = self.assignment.owns(self.shortlist.arrays), self.version.calibration.arrays["clock"]
         return int(np.sum(clocks[is_own[: len(clocks)]] != NO_ROW)) / max(int(is_own.sum()), 1)
 
-    def memory_s(self, now_s: float) -> float:
-        """Return how far back it should be given reports, when it starts or restarts at this time."""
-        return SiteCalibrator.memory_s(self.version.calibration, now_s)
+    @property
+    def sparseness(self) -> int:
+        """About how many reports the site has for each of its own."""
+        return (
+            1
+            if self.assignment.is_whole_site
+            else len(self._site.arrays) // max(len(self.read_arrays), 1) or 1
+        )
+
+    def first_id(self, newest_s: float, next_id: int, first_id_since: Callable[[float], int]) -> int:
+        """Return the first report to give it, if it starts when the log ends with this receipt and id."""
+        found = self.version.calibration
+        first_id = first_id_since(newest_s - SiteCalibrator.memory_s(found, newest_s))
+        first_id = min(first_id, next_id - Calibrator.memory_reports(found) * self.sparseness)
+        first_id = max(first_id, next_id - MOST_REREAD * self.sparseness, 0)
+        is_mapped = 2 * len(found.placements) > len(np.union1d(self.read_arrays, self.shortlist.arrays))
+        if self.assignment.is_whole_site or is_from_ties(found) or not is_mapped:
+            return first_id
+        # A busy district that is mapped needs few reports from before its version, and is slowed by more.
+        unpublished_id = first_id_since(float(np.median(found.regions["air_time_s"])) - _UNNOTICED_S)
+        return max(first_id, min(unpublished_id, next_id - _REREAD_AN_ARRAY * len(self._site.arrays)))
 
     def restart(self, afresh: bool = False) -> None:
         """Begin again from its newest version, after a run that failed. `afresh` is for `SiteCalibrator`."""
@@ -82,6 +110,8 @@ class District:
         )
         self.calibrator.set_ties(self._ties)
         self.calibrator.set_test_sounds(self._test_sounds)
+        self._signs = Signs()
+        self.pace.wake()
 
     def follow(self, assignment: Assignment) -> Version:
         """Work by this assignment from now on, and return its map as the next version under that plan."""
@@ -102,11 +132,13 @@ class District:
             self._ties, self._has_new_ties = ties, bool(self.version.pieces)
             self.shortlist.tied = [tie.array for tie in ties]
             self.calibrator.set_ties(ties)
+            self.pace.wake()
 
     def set_test_sounds(self, sounds: Sequence[KnownSound]) -> None:
         """Replace the test sounds."""
         self._test_sounds = sounds
         self.calibrator.set_test_sounds(sounds)
+        self.pace.wake()
 
     def select(self, reports: Table) -> Table:
         """Return those of the site's `REPORT` rows that it reads."""
@@ -114,16 +146,20 @@ class District:
             return reports
         return reports.compress(np.isin(reports["array"], self.read_arrays, kind="table"))
 
-    def observe(self, reports: Table) -> Table:
-        """Take rows that `select` has returned, in order of id. Return what the calibrator was given."""
+    def observe(self, reports: Table, are_past: bool = False) -> None:
+        """Take rows that `select` has returned, in order of id. Those of new arrays may be of the past."""
         if (num_arrays := int(reports["array"].max(initial=-1)) + 1) > self._num_known:
             self._list(num_arrays)
         self.calibrator.observe(listed := self.shortlist.take(reports))
-        return listed
+        if are_past:
+            self.pace.wake()
+        else:
+            self.pace.note(self._signs.find(listed), len(self.roster.arrays))
 
     def run(self, now_s: float) -> tuple[Round, Version | None]:
         """Do the work that is due. Return the round, its steps in the site's numbers, and any version."""
         done, version = self.calibrator.run(now_s), None
+        self.pace.ran(now_s, done)
         # A lone tie changes nothing in its district, but the site may be able to use it.
         if done.calibration or self._has_new_ties:
             version = self._publish(done.calibration or self.version.calibration, self._has_new_ties)

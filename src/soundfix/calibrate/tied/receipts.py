@@ -116,11 +116,6 @@ class Receipts:
         return 0.0 if self.true_clocks else sigma_s
 
     @property
-    def steady_runs(self) -> Table:
-        """The runs by which reports can be dated."""
-        return np.asarray(self.runs[~self.runs["queued"]])
-
-    @property
     def queued_arrays(self) -> Ints:
         """The arrays whose present runs wait for a receipt that surely came promptly."""
         rows = self.present(int(self.runs["array"].max(initial=0)) + 1)

@@ -7,11 +7,12 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import Round
 from soundfix.cluster.roles.calibration.child import run_host
-from soundfix.cluster.roles.calibration.rounds import MOST_REREAD, Rounds, Work, read_roster
+from soundfix.cluster.roles.calibration.rounds import Rounds, Work, read_roster
 from soundfix.cluster.roles.messages import Calibrate, Calibrated, Exclude, Prepare
 from soundfix.cluster.roles.pool import SiteWorkers
 from soundfix.cluster.roles.progress import Progress
 from soundfix.districts.assignment import Assignment, assign
+from soundfix.districts.district import MOST_REREAD
 from soundfix.districts.plan import WHOLE_SITE
 from soundfix.districts.version import Version
 from soundfix.model.calibration import NO_ROW, Calibration
@@ -49,6 +50,7 @@ class CalibratorHost(Rounds):
         ):
             self._work, self._unsent = saved, not _is_among(stored, saved.newest)
             self._pool.roster = saved.district.roster
+            saved.district.pace.wake()
         else:
             self._begin(Roster(), assign(WHOLE_SITE, 0)[0], Version(0), remaining, prepare.exclude)
             self._unsent = remaining is not stored

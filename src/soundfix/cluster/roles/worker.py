@@ -21,6 +21,7 @@ from soundfix.cluster import children
 from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
 from soundfix.cluster.roles.priorities import DISTRICT_NICENESS
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
+from soundfix.districts.recovery import CRASH_MEMORY_S
 from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.rest import LOOK_S
 
@@ -35,7 +36,7 @@ _EXIT_WAIT_S = 2.0
 # Two of these are longer than the rests of a core that has nothing to do.
 _GLANCE_EVERY_S = 0.2
 _EXIT_DAMAGED = 3
-_CRASH_MEMORY_S = 600.0
+
 _LONGEST_BACKOFF_S = 10.0
 # A child is ended by a kill. Python's tracker then frees its semaphores, and would call that a leak.
 _QUIET_TRACKER = "-Wignore:::multiprocessing.resource_tracker"
@@ -73,7 +74,7 @@ class Crashes:
         self._times_s: deque[float] = deque()
 
     def __len__(self) -> int:
-        while self._times_s and self._times_s[0] < time.monotonic() - _CRASH_MEMORY_S:
+        while self._times_s and self._times_s[0] < time.monotonic() - CRASH_MEMORY_S:
             self._times_s.popleft()
         return len(self._times_s)
 

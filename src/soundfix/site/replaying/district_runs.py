@@ -8,17 +8,18 @@ import bisect
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator, CalibratorOptions, Round
-from soundfix.calibrate.pace import Pace
 from soundfix.calibrate.signs import SIGN, Sign, Signs
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
 from soundfix.districts.cutting.search import Search, find_edges
 from soundfix.districts.district import District
+from soundfix.districts.recovery import CRASH_MEMORY_S, Recovery
 from soundfix.districts.version import Version
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.known_sound import KnownSound
@@ -27,7 +28,6 @@ from soundfix.site.recording import Recording
 from soundfix.site.replaying.cursor import LAST_WAIT_S
 
 _LEAST_PAUSE_S = 0.01  # between a calibrator's rounds
-_FAILURES_TO_FORGET = 4  # As on a node, the cause is by then taken to be the stored map.
 _RESTART = Round(None, delay_s=10.0, pause_s=0.1)  # This stands for a round that failed.
 _HANDOVER = Round(None, delay_s=0.2, pause_s=0.0)  # This stands for the making of a plan's first version.
 
@@ -131,75 +131,78 @@ class _Run:
 
     def __init__(self, district: District, reports: Table, now_s: float) -> None:
         self.district, self._end_s = district, float(reports["received_s"][-1])
-        self._pace, self._signs, self._coming = Pace(), Signs(), np.zeros(0, SIGN)
-        self._unread = bisect.bisect_left(reports["received_s"], now_s - district.memory_s(now_s))
-        self._unsigned = self._unread
+        self._unread = bisect.bisect_right(reports["received_s"], now_s)
+        self._unread = self._unsigned = self._first_id(reports)
         """The first rows that the calibrator, and the search for signs, have yet to be given."""
+        self._signs, self._coming_s = Signs(), np.zeros(0)
+        """The signs are found ahead of their time, so that looks which would find none are left out."""
         self.free_s = self.next_s = self._look_s = now_s
-        """When its last round ends, when the next is due, and when it next looks whether one is."""
-        self._pause_s, self._heard_s, self._failed_s = _LEAST_PAUSE_S, now_s, -math.inf
-        self._num_failures = 0
+        """When its last round ends, when it next looks with some reason, and when a node next would."""
+        self._pause_s, self._recovery, self._crashes_s = _LEAST_PAUSE_S, Recovery(), list[float]()
 
     def wake(self, now_s: float) -> None:
         """Have a round soon, since it has been told something that no report shows."""
-        self._pace.wake()
+        self.district.pace.wake()
         self._look_s = max(self._look_s, now_s)
 
     def recall(self, arrays: Ints, reports: Table, now_s: float) -> None:
         """Give it the recent reports of those of some arrays that it has never read."""
         first = bisect.bisect_left(reports["received_s"], now_s - Calibrator.MEMORY_S)
-        past, new = reports[first : self._unread], np.setdiff1d(arrays, self.district.shortlist.arrays)
+        past = reports[max(first, self._first_id(reports)) : self._unread]
+        new = np.setdiff1d(arrays, self.district.shortlist.arrays)
         self.district.shortlist.add(new[new <= past["array"].max(initial=-1)])
-        self.district.observe(past.compress(np.isin(past["array"], new, kind="table")))
+        self.district.observe(past.compress(np.isin(past["array"], new, kind="table")), are_past=True)
 
     def advance(self, reports: Table, until_s: float) -> list[Finished]:
         """Run the rounds that begin before this time."""
+        district, finished = self.district, []
         if (stop := bisect.bisect_left(reports["received_s"], until_s, self._unsigned)) > self._unsigned:
-            signs = self._signs.find(self.district.select(reports[self._unsigned : stop]))
+            signs_s = self._signs.find(district.select(reports[self._unsigned : stop]))["received_s"]
+            self._coming_s = np.concatenate([self._coming_s, signs_s, [self._end_s] * (stop == len(reports))])
+            self._unsigned = stop
+        while (now_s := self._next_look_s()) < until_s:
+            first, self._unread = (
+                self._unread,
+                bisect.bisect_right(reports["received_s"], now_s, self._unread),
+            )
+            district.observe(district.select(reports[first : self._unread]))
             # The last report counts as a sound, so that all is read.
-            last = np.array([(self._end_s, Sign.SOUND, self._end_s)] * (stop == len(reports)), SIGN)
-            self._coming, self._unsigned = np.concatenate([self._coming, signs, last]), stop
-        finished = []
-        while self._wait(until_s):
-            finished.append(self._run_round(reports, self._look_s))
+            if first < self._unread == len(reports):
+                district.pace.note(np.array([(self._end_s, Sign.SOUND, self._end_s)], SIGN), 0)
+            self._coming_s, self._look_s = self._coming_s[self._coming_s > now_s], now_s
+            if now_s >= min(district.pace.due_s, self._end_s + LAST_WAIT_S):
+                finished.append(self._run_round(reports, now_s))
         return finished
 
-    def _wait(self, until_s: float) -> bool:
-        """Return whether a node, which looks after each pause, finds a round due before this time."""
-        self.next_s = self._look_s
-        while (due_s := min(self._pace.due_s, self._end_s + LAST_WAIT_S)) > self.next_s:
-            if (first_s := float(self._coming["received_s"][:1].min(initial=due_s))) > self.next_s:
-                self.next_s = first_s + (self.next_s - first_s) % self._pause_s
-            if self.next_s >= until_s:
-                break
-            self._note_signs(self.next_s)
-        return self.next_s < until_s
+    def _next_look_s(self) -> float:
+        """Return when a node, which looks after each pause, next finds a sign or a round that is due."""
+        first_s = min(self.district.pace.due_s, self._end_s + LAST_WAIT_S, *self._coming_s[:1].tolist())
+        self.next_s = (
+            first_s + (self._look_s - first_s) % self._pause_s if first_s > self._look_s else self._look_s
+        )
+        return self.next_s
 
-    def _note_signs(self, now_s: float) -> None:
-        count = bisect.bisect_right(self._coming["received_s"], now_s)
-        self._pace.note(self._coming[:count], len(self.district.roster.arrays))
-        self._coming, self._look_s = self._coming[count:], now_s
+    def _first_id(self, reports: Table) -> int:
+        since = partial(bisect.bisect_left, reports["received_s"], hi=self._unread)
+        return self.district.first_id(
+            float(reports["received_s"][max(self._unread - 1, 0)]), self._unread, since
+        )
 
     def _run_round(self, reports: Table, now_s: float) -> Finished:
-        """As on a node, a calibrator that fails starts again from its newest version.
-
-        It reads the recent reports again, unless it has failed on them twice.
-        """
-        district, failure = self.district, None
-        first, self._unread = self._unread, bisect.bisect_right(reports["received_s"], now_s, self._unread)
-        self._heard_s = now_s if self._unread > first else self._heard_s
-        district.observe(district.select(reports[first : self._unread]))
-        self._note_signs(now_s)
+        """As on a node, a calibrator that fails starts again from its newest version."""
+        district, recovery, failure = self.district, self._recovery, None
         try:
             done, version = district.run(now_s)
+            if done.pause_s:
+                recovery.note_round()
         except Exception as error:
             done, version, failure = _RESTART, None, error
-            memory_s = district.memory_s(now_s) if now_s - self._failed_s > Calibrator.MEMORY_S else 0.0
-            first, self._failed_s = bisect.bisect_left(reports["received_s"], self._heard_s - memory_s), now_s
-            self._num_failures += 1
-            district.restart(afresh=self._num_failures % _FAILURES_TO_FORGET == 0)
-            district.observe(district.select(reports[first : self._unread]))
-        self._pace.ran(now_s, done)
+            self._crashes_s = [*(each for each in self._crashes_s if each > now_s - CRASH_MEMORY_S), now_s]
+            recovery.note_crash()
+            recovery.begin(len(self._crashes_s))
+            district.restart(recovery.afresh)
+            if recovery.rereads:
+                district.observe(district.select(reports[self._first_id(reports) : self._unread]))
         self.free_s, self._pause_s = now_s + float(done.delay_s), max(float(done.pause_s), _LEAST_PAUSE_S)
         is_over = now_s >= self._end_s + LAST_WAIT_S and done.pause_s
         self._look_s = math.inf if is_over else self.free_s + self._pause_s

@@ -7,7 +7,6 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.calibrate.calibrator import Calibrator
-from soundfix.calibrate.tied.plan import is_from_ties
 from soundfix.calibrate.workers import Workers
 from soundfix.cluster.roles.calibration.rounds import Rounds, read_roster, read_slices
 from soundfix.cluster.roles.forgetting import changes_with
@@ -24,8 +23,6 @@ from soundfix.store.district_epochs import VersionChain
 from soundfix.store.segments.reader import KeptTables
 
 _ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.
-_REREAD_AN_ARRAY = 60  # So many reports of the mean array give the radio's delays and enough landmarks.
-_UNNOTICED_S = 30.0  # A version may lack a change that happened this long before it.
 
 
 class DistrictHost(Rounds):
@@ -104,17 +101,9 @@ class DistrictHost(Rounds):
                 self._archive, self._roster, new, max(first_id, self._first_id()), work.next_id
             )
             past = joined(np.zeros(0, REPORT), *(reports for reports, _ in slices))
-            work.district.observe(work.absentees.pass_over(without_withdrawn(past, withdrawals)))
-            self._pace.wake()
-
-    def _first_id(self) -> int:
-        """A busy district that is mapped needs few reports from before its version, and is slowed by more."""
-        newest, first_id = self._work.newest, super()._first_id()
-        if is_from_ties(newest) or 2 * len(newest.placements) <= len(self._known_arrays()):
-            return first_id
-        stop_id, made_s = self._archive.state().next_report_id, float(np.median(newest.regions["air_time_s"]))
-        unpublished_id = self._archive.first_id_since(made_s - _UNNOTICED_S, stop_id)
-        return max(first_id, min(unpublished_id, stop_id - _REREAD_AN_ARRAY * len(self._roster.arrays)))
+            work.district.observe(
+                work.absentees.pass_over(without_withdrawn(past, withdrawals)), are_past=True
+            )
 
     def _before(self, plan: int) -> Inheritance:
         reader = self._archive.districts

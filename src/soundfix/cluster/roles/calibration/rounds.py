@@ -6,12 +6,10 @@ import math
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 
-from soundfix.calibrate.calibrator import Calibrator, Round
+from soundfix.calibrate.calibrator import Round
 from soundfix.calibrate.options import CalibratorOptions
-from soundfix.calibrate.pace import Pace
-from soundfix.calibrate.signs import Signs
-from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.calibrate.unfit import describe_unfit
 from soundfix.calibrate.workers import Workers
 from soundfix.cluster.roles.absentees import Absentees, crowd
@@ -30,8 +28,6 @@ from soundfix.store.archive import Archive, extend_roster
 from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, Register, Row
 from soundfix.store.segments.reports import CHUNK_REPORTS
 
-MOST_REREAD = 3_000_000
-"""A calibrator holds no more reports than this."""
 _SLICE_REPORTS = 32 * CHUNK_REPORTS
 _MOST_SLICES_AT_ONCE = 16  # A district that has all the traffic of a large site then reads 180 MB at a time.
 
@@ -66,7 +62,7 @@ class Rounds:
         self._afresh, self._unsent = prepare.afresh, False
         """Whether it has something to commit before it runs a round."""
         self._unfit = set[tuple[str, Refusal]]()
-        self._signs, self._pace, self._pause_s = Signs(), Pace(), 0.0
+        self._pause_s = 0.0
 
     def _pack(self) -> tuple[bytes, bool]:
         """Return the block of the newest calibration, and whether it is a key frame."""
@@ -93,8 +89,7 @@ class Rounds:
         )
         absentees = Absentees(exclude.absent_mask(), self._archive.state().next_report_id)
         self._work = Work(roster, district, 0, absentees, start, start)
-        self._work.next_id, self._signs = self._first_id(), Signs()
-        self._pace.wake()
+        self._work.next_id = self._first_id()
 
     def _read_arrays(self) -> Ints | None:
         """Return the arrays that it reads, or None for all."""
@@ -103,15 +98,9 @@ class Rounds:
 
     def _first_id(self) -> int:
         """Return the first report that a calibrator reads if it begins now."""
-        state, newest = self._archive.state(), self._work.newest
-        if not self._prepare.reread:
-            return state.next_report_id
-        since_s = state.received_s - SiteCalibrator.memory_s(newest, state.received_s)
-        next_id = state.next_report_id
-        first_id = min(
-            self._archive.first_id_since(since_s, next_id), next_id - Calibrator.memory_reports(newest)
-        )
-        return max(first_id, next_id - MOST_REREAD * _sparseness(self._work.roster, self._read_arrays()), 0)
+        received_s, next_id = (state := self._archive.state()).received_s, state.next_report_id
+        since = partial(self._archive.first_id_since, stop_id=next_id)
+        return self._work.district.first_id(received_s, next_id, since) if self._prepare.reread else next_id
 
     def run(self, request: Calibrate) -> Calibrated:
         """Run one round, or hand over a calibration that must be committed first."""
@@ -138,11 +127,9 @@ class Rounds:
         if request.ties != work.ties:
             work.ties = request.ties
             work.district.set_ties(fixes_named(self._archive, TIES, request.ties))
-            self._pace.wake()
         if request.test_sounds != work.test_sounds:
             work.test_sounds = request.test_sounds
             work.district.set_test_sounds(fixes_named(self._archive, KNOWN_SOUNDS, request.test_sounds))
-            self._pace.wake()
 
     def _run_round(self, request: Calibrate) -> float:
         """Return how long to wait before the next."""
@@ -150,10 +137,9 @@ class Rounds:
         work.committed = work.newest
         self._read_fixes(request)
         work.district.calibrator.note_uptime(request.now_s, request.uptime_s)
-        if (read_s := self._read_news(request)) < self._pace.due_s or self._is_too_large():
+        if (read_s := self._read_news(request)) < work.district.pace.due_s or self._is_too_large():
             return self._pause_s
         done, _ = work.district.run(read_s)
-        self._pace.ran(read_s, done)
         self._pause_s = done.pause_s
         # A site whose arrays are all unfit has no epoch to say it in.
         for warning in describe_unfit(set(done.unfit) - self._unfit):
@@ -175,8 +161,7 @@ class Rounds:
         withdrawals, work = (request.exclude or self._prepare.exclude).withdrawals, self._work
         for stored, stop_id in read_slices(self._archive, work.roster, self._read_arrays(), work.next_id):
             settled = before_awaited(stored, withdrawals, request.awaited_since_s)
-            listed = work.district.observe(work.absentees.pass_over(without_withdrawn(settled, withdrawals)))
-            self._pace.note(self._signs.find(listed), len(work.district.roster.arrays))
+            work.district.observe(work.absentees.pass_over(without_withdrawn(settled, withdrawals)))
             if len(settled) < len(stored):
                 work.next_id = int(stored["id"][len(settled)])
                 return min(request.now_s, float(stored["received_s"][len(settled)]))
@@ -194,7 +179,8 @@ def read_slices(
     The roster is given any names that they need.
     """
     end_id = archive.state().next_report_id if end_id is None else end_id
-    size = _SLICE_REPORTS * min(_sparseness(roster, arrays), _MOST_SLICES_AT_ONCE)
+    sparseness = 1 if arrays is None else len(roster.arrays) // max(len(arrays), 1) or 1
+    size = _SLICE_REPORTS * min(sparseness, _MOST_SLICES_AT_ONCE)
     for start_id in range(first_id, end_id, size):
         ids = start_id, min(start_id + size, end_id)
         reports = archive.reports_by_id(*ids) if arrays is None else archive.reports_of(arrays, *ids)
@@ -219,8 +205,3 @@ def fixes_named(archive: Archive, register: Register[Row], value: bytes | None) 
 def after_restores(options: CalibratorOptions, archive: Archive) -> CalibratorOptions:
     """A restore's floor for revisions rises faster than frames can be named, so it serves for them too."""
     return dataclasses.replace(options, frame_floor=archive.state().revision_floor)
-
-
-def _sparseness(roster: Roster, arrays: Ints | None) -> int:
-    """Return about how many reports the site has for each of these arrays' own."""
-    return 1 if arrays is None else len(roster.arrays) // max(len(arrays), 1) or 1

@@ -23,15 +23,12 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost
+from soundfix.districts.recovery import Recovery
 from soundfix.store.records import CALIBRATOR
 from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
 
 STUCK_S = 1800.0
 """Far longer than any round, with compiling."""
-# After this many crashes in a row the cause is taken to be a stored report.
-_CRASHES_TO_SKIP = 2
-# After this many crashes of children that were given no old report, it is taken to be the stored map.
-_CRASHES_TO_FORGET = 2
 # After this many endings with no round between them the cause may be this machine, so another gets a turn.
 _ENDINGS_TO_YIELD = 4
 # The node stays away for the first of these, and twice as long each time that it comes back and fails again.
@@ -79,9 +76,7 @@ class Supervisor:
         """Set this to end the pause between two rounds."""
         self._node, self._may_yield = node, may_yield
         self._crashes = Crashes()
-        self._num_endings, self._rereads = 0, True
-        self._num_blind_crashes = 0
-        """Those of children that read no old report. They may be days apart, so none fades."""
+        self._num_endings, self._recovery = 0, Recovery()
         self._away_until_s = -math.inf
 
     @property
@@ -107,7 +102,8 @@ class Supervisor:
                 _logger.error("the %s ended, and will be restarted: %s", self.name, ended)
                 self._node.metrics.note_ending(self.name.split()[0], crashed=ended.crashed)
                 self._num_endings += 1
-                self._num_blind_crashes += ended.crashed and not self._rereads
+                if ended.crashed:
+                    self._recovery.note_crash()
                 await self._crashes.back_off(ended)
                 now_s, peers = time.monotonic(), self._node.presence.peers
                 if self._may_yield and self.is_failing and peers.other_is_able(CALIBRATOR, now_s):
@@ -129,16 +125,14 @@ class Supervisor:
             nonlocal resumes
             async with start() as worker:
                 await node.replica.archiver.flush()
-                # A new map needs the old receipts, but they may be at fault too, so it tries both ways.
-                afresh = self._num_blind_crashes >= _CRASHES_TO_FORGET
-                self._rereads = not self._rereads if afresh else len(self._crashes) < _CRASHES_TO_SKIP
+                (recovery := self._recovery).begin(len(self._crashes))
                 prepare = replace(
                     node.prepare,
-                    reread=self._rereads,
+                    reread=recovery.rereads,
                     exclude=self._exclude(),
-                    resumes=resumes and not afresh,
+                    resumes=resumes and not recovery.afresh,
                     district=district,
-                    afresh=afresh,
+                    afresh=recovery.afresh,
                 )
                 worker.send(prepare)
                 resumes = True
@@ -161,8 +155,8 @@ class Supervisor:
         while True:
             round_began_s = time.monotonic()
             await take(result := await self._run_round(worker, prepare.district))
-            if prepare.afresh and result.pause_s:
-                self._num_blind_crashes = 0
+            if result.pause_s:
+                self._recovery.note_round()
             if result.crowded or (result.lacking and time.monotonic() >= begun_s + return_wait_s):
                 return result
             await self.pause(result.pause_s)
