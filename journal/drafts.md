@@ -51,5 +51,4 @@ On 6,000 arrays in districts, 92% of the sounds of 20 to 30 s were located withi
 - While a draft is in force, ghosts are 0.2 to 0.3% and ellipses 24 m, where a solved map has 0.1% and 11 m.
 - Drafts cost a district 7 to 9 CPU seconds. Locating also begins at once, and competes with the passes on a full machine.
 - The solved map withdraws the few per cent of a draft's arrays that it cannot yet show.
-- A map from ties still gives way under a new frame's name, since its name's letter tells readers how to treat it.
 - [On live nodes](a-cold-start-on-full-machines.md), the start was held up by loading and compiling code.

@@ -41,8 +41,8 @@ These are replays of 240 s of `fernmoor --fixes 0.95`, seed 4417, unless another
 
 ## Left open
 
-- Each change of map still begins a new frame, since the stitcher tells the two kinds by their names.
 - A radio with a median delay of 1.1 s needs about 45 s before nine sounds in ten are located.
 - Where a rush covers only part of a survey, the map from ties still does the work there, and slowly. From a cold start it now comes after about 95 s, where 0.7.0 began it at 8 s.
 - In one of six small test worlds, of 36 arrays whose lags differ by 0.2 s, the first map took a wrong wind. The checker then withdrew ten arrays for up to 40 s. None was over 12 m out.
-- Past placements are not carried through a spell. A restart during one also loses the sightings from before it.
+
+[One frame](one-frame.md) goes on from here.

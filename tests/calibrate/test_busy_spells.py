@@ -116,3 +116,15 @@ def test_the_estimator_takes_back_any_site_with_fixes(kind):
     errors_m, majors_m = woods.wait(10 * HOUR_S).volley(3).T
     assert [(frame.name, frame.is_surveyed) for frame in woods.last.frames] == [("s1", True)]
     assert (errors_m < majors_m).all() and np.median(majors_m) < 25
+
+
+def test_a_busy_map_is_given_time_to_place_arrays_that_are_switched_on():
+    woods = Woods(4)
+    everyone = woods.places
+    woods.places = dict(sorted(everyone.items(), key=lambda each: each[1].real)[:24])
+    woods.sounds(0, 100, _PEAK_HZ)
+    assert not is_from_ties(woods.wait(100, 2).last)
+    woods.places = everyone
+    woods.sounds(100, 160, _PEAK_HZ)
+    assert not any(is_from_ties(woods.wait(2, 2).last) for _ in range(30))
+    assert len(calibrated(woods.last)) >= 0.9 * NUM_ARRAYS

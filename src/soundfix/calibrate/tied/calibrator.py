@@ -49,7 +49,7 @@ _WIDENING = ((6.0, 0.5), (14.0, 0.8))
 _RUSH_S = 120.0  # A rush that has given no map in this time is of sounds that give none.
 # The estimator keeps up with a rush on so many arrays. On more, the two steps take over with this share.
 _MOST_KEEPING_UP, _RUSH_TAKEOVER_SHARE = 200, 0.4
-# A young map with under the first share of the survey has stalled unless it gains the second in this time.
+# A map with under the first share of the survey has stalled unless it gains the second in this time.
 _STALLED_SHARE, _GROWTH_SHARE, _GROWTH_S = 0.75, 0.05, 25.0
 # To locate more arrays at peak on times alone would take most of a core, so those wait longer for sounds.
 _MOST_STARTING, _LARGE_START_S = 1000, 600.0
@@ -94,8 +94,8 @@ class SiteCalibrator:
         """The last round at which the site was busy."""
         self._rush_s = -math.inf, -math.inf
         """The first and the last round of the newest rush."""
-        self._grown_s, self._grown_share = math.inf, 0.0
-        """When the two steps last gained many of the tied arrays, and what share they then had."""
+        self._grown_s, self._grown_share = math.inf, math.inf
+        """When the two steps' share of the tied arrays was last ample or changing, and what it then was."""
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows, without repeats and in order of id."""
@@ -232,12 +232,12 @@ class SiteCalibrator:
     def _is_awaited(self, tied: list[int], now_s: float) -> bool:
         """Return whether a busy site's two steps are likely to give it a map sooner than the estimator."""
         traffic, share = self._traffic, len(self._known) / len(tied)
-        if share >= self._grown_share + _GROWTH_SHARE:
+        if share >= _STALLED_SHARE or abs(share - self._grown_share) >= _GROWTH_SHARE:
             self._grown_s, self._grown_share = now_s, share
         if traffic.num_arrays > _MOST_STARTING:
             return bool(self._found.frames) or now_s < traffic.first_s + _LARGE_START_S
         if self._found.frames:
-            return share >= _STALLED_SHARE or now_s < self._grown_s + _GROWTH_S < math.inf
+            return now_s < self._grown_s + _GROWTH_S
         return self._has_rush(now_s) or now_s <= traffic.first_s + _FIRST_RECEIPTS_S
 
     def _is_swamped(self, now_s: float) -> bool:
@@ -313,7 +313,8 @@ class SiteCalibrator:
         self._estimator.observe(later if found.frames else self._traffic.recent)
         self._calibrator.rename_frames()
         self._found, self._known = Calibration(), set()
-        self._grown_s, self._grown_share = math.inf, 0.0
+        # Whatever rush there is has had its chance, or the two would hand the map to and fro.
+        self._grown_share, self._rush_s = math.inf, (-math.inf, now_s)
         if is_quiet:
             self._calibrator.start_again(self._traffic.next_id)
 
