@@ -123,6 +123,7 @@ def run(folder, name, generator, case, seed, python):
     )
     return (
         f"{generator} {seed} {case}: {frames}; map {first_s:.0f} s; "
+        f"all ghosts {len(set(lines['event'][feed.located & verdicts.ghost]))}; "
         f"{onset(world, feed, verdicts, from_s, until_s)}{after}{time.monotonic() - began_s:.0f} s"
     )
 
