@@ -231,7 +231,7 @@ def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
 
 def _as_busy(calibration: Calibration, older: Calibration) -> Calibration:
     """Return a quiet site's calibration with the laws of an older epoch, if that was of a busy spell."""
-    busy = {frame.name for frame in older.frames if not frame.is_surveyed}
+    busy = {frame.name for frame in older.frames if not frame.by_receipts}
     if not any(frame.by_receipts and frame.name in busy for frame in calibration.frames):
         return calibration
     frames = tuple(
