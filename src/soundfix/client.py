@@ -44,6 +44,12 @@ _BACKOFF = 1.5  # Each further retry or hedge of a call waits so many times as l
 _HEDGES_PER_S = 0.5  # That is a few in a hundred of a busy gateway's requests.
 _HEDGE_BURST = 4  # That is enough to pass two lost nodes twice.
 _RETURN_S = 10.0  # A client that has left its first node asks about this often whether that is ready.
+_RETURNS_AFTER_LAG = 6  # It asks so many times more seldom if that lagged, so the load returns slowly.
+# A new stream costs a node far more than an open one. After two in a row that end sooner than this, a client
+# is twice as patient each time: with silences, with a node that does not answer, and before it asks at all.
+_BRIEF_STREAM_S = 10.0
+_MOST_PATIENCE = 16
+_SPREAD_S = 0.25
 _REPORTS, _FEED = "/v1/reports", "/v1/feed"
 _LAGGING_HEADER, _LAGGING_COMMENT = "Soundfix-Lagging", b": lagging\n\n"
 _CURSOR = re.compile(rb"(?:id:|: cursor) (\S+)")
@@ -215,20 +221,22 @@ class Client:
     ) -> AsyncGenerator[bytes | Lost, None]:
         """Like `follow`, but yield whole Server-Sent Events as they came, several at a time."""
         keepalive_s = min(max(_KEEPALIVE_S, self._options.silence_s / 3), 60.0)
-        lost = False
+        lost, num_brief = False, 0
         while True:
+            patience = min(2 ** max(num_brief - 1, 0), _MOST_PATIENCE)
+            await asyncio.sleep(random.uniform(0, patience - 1) * _SPREAD_S)
+            query = {**filters, "after": after, "keepalive": keepalive_s}
             try:
-                response = await self._ask(
-                    "GET", _FEED, {**filters, "after": after, "keepalive": keepalive_s}
-                )
+                response = await self._ask("GET", _FEED, query, patience=patience)
             except Unreachable as error:
                 if not lost:
                     yield Lost(str(error))
                 lost = True
                 continue
             lost, url, num_returns, held = False, self._urls[0], self._num_returns, b""
+            opened_s = time.monotonic()
             async with response:
-                async for events in _events(response, self._options.silence_s):
+                async for events in _events(response, self._options.silence_s, patience):
                     held += events
                     # The regions come before the stream's place, without which it could not be resumed.
                     if (after := _last_cursor(events) or after) is None:
@@ -239,10 +247,11 @@ class Client:
                         self._leave(url)
                         if url != self._urls[0]:
                             break
-                    if num_returns != self._num_returns:
+                    if num_returns != self._num_returns and url != self._urls[0]:
                         break
                 else:
                     self._urls.sort(key=url.__eq__)
+            num_brief = num_brief + 1 if time.monotonic() < opened_s + patience * _BRIEF_STREAM_S else 0
 
     async def event(self, event: str) -> Location:
         """Return an event's newest revision."""
@@ -278,7 +287,13 @@ class Client:
                 yield piece
 
     async def _ask(
-        self, method: str, path: str, params: Params, body: bytes | None = None, is_backlog: bool = False
+        self,
+        method: str,
+        path: str,
+        params: Params,
+        body: bytes | None = None,
+        is_backlog: bool = False,
+        patience: int = 1,
     ) -> aiohttp.ClientResponse:
         """Bring in one node after another, until any answers."""
         # Asked of two nodes at once, these would make two of a thing, or find the token already revoked.
@@ -289,7 +304,7 @@ class Client:
         query = {name: value for name, value in params.items() if value is not None}
         race = _Race(self._session, method, path, query, body, is_backlog)
         limit_s = options.give_up_s + options.working_s + num_bytes / _SLOWEST_BYTES_PER_S
-        patience_s = max(options.patience_s, _PATIENT_ANSWERS * self.usual_s(method))
+        patience_s = max(patience * options.patience_s, _PATIENT_ANSWERS * self.usual_s(method))
         try:
             await self._run(
                 race, alone, min(patience_s + num_bytes / _USUAL_BYTES_PER_S, limit_s / 2), limit_s
@@ -322,7 +337,7 @@ class Client:
             url = None if alone else next((url for url in self._urls if url not in race.causes), None)
             if url and (race.has_last_failed() or (now_s >= hedge_s and self._may_hedge(race, url, now_s))):
                 race.add(url)
-                patience_s *= _BACKOFF if race.has_reports and now_s >= hedge_s else 1.0
+                patience_s *= _BACKOFF if race.is_costly and now_s >= hedge_s else 1.0
                 hedge_s = now_s + patience_s
             elif now_s >= hedge_s:
                 hedge_s = now_s + patience_s
@@ -353,16 +368,17 @@ class Client:
 
     async def _return_home(self) -> None:
         """Otherwise the first node to start after a power cut would keep every client."""
+        lags = time.monotonic() < self._left_s.get(self._home, -math.inf) + _RETURN_S
         while self._urls[0] != self._home:
-            await asyncio.sleep(_RETURN_S * random.uniform(0.5, 1.5))
+            await asyncio.sleep(_RETURN_S * (_RETURNS_AFTER_LAG if lags else 1) * random.uniform(0.5, 1.5))
             with contextlib.suppress(*_NETWORK_ERRORS):
                 # A connection that has had this call would not serve reports by the node's cheapest way.
                 asking = self._session.get(
                     self._home + "/readyz", headers={"Connection": "close"}, allow_redirects=False
                 )
                 async with asyncio.timeout(_RETURN_S), asking as answer:
-                    is_well = answer.status == 200 and _LAGGING_HEADER not in answer.headers
-                    if is_well and self._urls[0] != self._home:
+                    lags = _LAGGING_HEADER in answer.headers
+                    if answer.status == 200 and not lags and self._urls[0] != self._home:
                         self._num_returns += 1
                         self._prefer(self._home)
 
@@ -381,6 +397,7 @@ class _Race:
     ) -> None:
         self._session, self._method, self._path, self._query, self._body = session, method, path, query, body
         self.has_reports, self.is_backlog = method != "GET" and path == _REPORTS, is_backlog
+        self.is_costly = self.has_reports or path == _FEED
         self._headers = {"Priority": "u=7"} if is_backlog else {}
         if method != "GET" and not self.has_reports:
             # With this, all the copies of a change act as one. Reports have identities of their own.
@@ -480,12 +497,15 @@ async def _cause(response: aiohttp.ClientResponse) -> str:
         return response.reason or "no cause given"
 
 
-async def _events(response: aiohttp.ClientResponse, silence_s: float) -> AsyncIterator[bytes]:
-    """Yield whole events, several at a time, until the stream ends, breaks or falls silent."""
-    rest = b""
+async def _events(response: aiohttp.ClientResponse, silence_s: float, patience: int) -> AsyncIterator[bytes]:
+    """Yield whole events, several at a time, until the stream ends, breaks or falls silent.
+
+    At first it may be silent for `patience` times as long.
+    """
+    rest, settled_s = b"", time.monotonic() + patience * _BRIEF_STREAM_S
     with contextlib.suppress(*_NETWORK_ERRORS):
         while len(rest) < _MAX_EVENT_BYTES:
-            async with asyncio.timeout(silence_s):
+            async with asyncio.timeout(silence_s * (patience if time.monotonic() < settled_s else 1)):
                 piece = await response.content.readany()
             if not piece:
                 return

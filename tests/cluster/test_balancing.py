@@ -121,7 +121,7 @@ def test_parts_leave_a_node_that_lags_but_is_never_silent(monkeypatch, tmp_path)
         run = Run(cluster, world)
         run.until(run.is_placed, 30)
         delay_log(cluster, slow := cluster.leader(), 0.18)
-        run.until(lambda: LEADER not in map(seat_kind, slow.service.seats) and cluster.leader(), 6)
+        run.until(lambda: LEADER not in map(seat_kind, slow.service.seats) and cluster.leader(), 15)
         states = {node.name: _state(asdict(node)) for node in cluster.leader().service.health()}
         assert states.pop(slow.name) == "lagging" and set(states.values()) == {"ready"}
 

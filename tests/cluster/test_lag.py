@@ -22,9 +22,8 @@ class Nodes:
         self._heard, self._sent = {}, {name: (0.0, 0.0, self._beat(name)) for name in self.lags}
 
     def _beat(self, name):
-        return Beat(
-            name, 0, 0, [], {}, 0, round_trip_s=self.lags[name].round_trip_s, lags=self.lags[name].lags
-        )
+        said = {field: getattr(self.lags[name], field) for field in ("round_trip_s", "lags", "pause_s")}
+        return Beat(name, 0, 0, [], {}, 0, **said)
 
     def run(self, duration_s, round_trip_s):
         """Return each change of the nodes that lag, with its time from now."""
@@ -51,17 +50,18 @@ def nodes():
     return nodes
 
 
-def test_a_slow_node_lags_within_five_round_trips_and_is_tried_again_after_it_has_been_prompt(nodes):
+def test_a_slow_node_lags_within_seconds_and_is_tried_again_after_it_has_been_prompt(nodes):
     ((began_s, lagging),) = nodes.run(60, lambda name: 0.4 if name == "n3" else PROMPT_S)
-    assert began_s < 2 and lagging == ["n3"] and nodes.lags["n3"].is_strained(nodes.now_s)
+    assert began_s < 4 and lagging == ["n3"] and nodes.lags["n3"].sheds_clients(nodes.now_s)
+    assert nodes.run(10, lambda _: PROMPT_S) == [] and not nodes.lags["n3"].sheds_clients(nodes.now_s)
     ((ended_s, lagging),) = nodes.run(60, lambda _: PROMPT_S)
-    assert 20 < ended_s < 22 and not lagging and not nodes.lags["n3"].is_strained(nodes.now_s)
+    assert 50 < ended_s < 56 and not lagging
 
 
 def test_a_node_that_is_prompt_only_while_it_is_relieved_is_tried_ever_more_seldom(nodes):
-    changes = nodes.run(1800, lambda name: 0.4 if name == "n0" and not nodes.lagging() else PROMPT_S)
+    changes = nodes.run(3000, lambda name: 0.4 if name == "n0" and not nodes.lagging() else PROMPT_S)
     tried_s = [time_s for time_s, lagging in changes if not lagging]
-    assert len(tried_s) <= 8 and tried_s[-1] - tried_s[-2] > 300
+    assert len(tried_s) <= 6 and tried_s[-1] - tried_s[-2] > 900
 
 
 @pytest.mark.parametrize("slow_s", [0.25, 0.6, 3.0])
@@ -75,15 +75,23 @@ def test_one_pause_is_no_lag(nodes):
     assert nodes.run(10, lambda name: next(times_s) if name == "n3" else PROMPT_S) == []
 
 
-def test_fewer_than_half_of_the_nodes_lag(nodes):
-    nodes.run(10, lambda name: 0.5 if name >= "n3" else PROMPT_S)
-    assert len(nodes.lagging()) == 2 and nodes.run(60, lambda name: 0.5 if name >= "n3" else PROMPT_S) == []
+def test_nobody_lags_while_two_nodes_are_late(nodes):
+    assert nodes.run(60, lambda name: 0.5 if name >= "n4" else PROMPT_S) == []
+    assert nodes.lags["n4"].is_strained(nodes.now_s)
 
 
-def test_a_relieved_node_takes_work_again_at_once_if_the_others_cannot_do_without_it(nodes):
+def test_nobody_lags_while_the_others_have_no_time_to_spare(nodes):
+    for lag in nodes.lags.values():
+        lag.pause_s = 0.02
+    assert nodes.run(60, lambda name: 0.5 if name == "n3" else PROMPT_S) == []
+
+
+def test_nothing_more_moves_when_the_nodes_that_took_the_work_are_late_in_turn(nodes):
     nodes.run(5, lambda name: 0.4 if name == "n3" else PROMPT_S)
-    ((ended_s, lagging),) = nodes.run(10, lambda name: PROMPT_S if name == "n3" else 0.4)
-    assert ended_s < 3 and not lagging
+    assert nodes.run(20, lambda name: 0.9 if name in ("n1", "n3") else PROMPT_S) == []
+    assert not any(lag.sheds_clients(nodes.now_s) for lag in nodes.lags.values())
+    for late in ("n1", "n2 n4", "n0 n1 n2 n4 n5"):
+        assert nodes.run(15, lambda name, late=late: 0.9 if name in late else PROMPT_S) == []
 
 
 def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, tmp_path):
@@ -91,5 +99,5 @@ def test_a_sole_part_leaves_a_leader_that_lags_but_is_never_silent(monkeypatch, 
         cluster.start()
         cluster.run(3)
         delay_log(cluster, slow := cluster.leader(), 0.18)
-        cluster.until(lambda: cluster.leader() not in (slow, None), limit_s=4)
+        cluster.until(lambda: cluster.leader() not in (slow, None), limit_s=6)
         assert [node.name for node in cluster.leader().service.health() if node.lagging] == [slow.name]

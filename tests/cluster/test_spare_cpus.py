@@ -18,10 +18,15 @@ def allowed(allowance, ran, waited, num_looks):
 
 def test_it_gives_up_one_processor_after_another_and_then_pauses():
     allowance = Allowance(4)
-    assert allowed(allowance, 1.5, 0.6, 5) == [3, 2, 1, 1, 1]
-    assert allowed(allowance, 1.5, 1.5, 2) == [0, 0]
-    assert allowed(allowance, 1.5, 0.2, 2) == [1, 1]
-    assert allowed(allowance, 1.5, 0.1, 45)[13::15] == [1, 2, 3] and allowance.num_cpus == 4
+    assert allowed(allowance, 0.54, 0.216, 5) == [3, 2, 1, 1, 1]
+    assert allowed(allowance, 0.54, 0.54, 2) == [0, 0]
+    assert allowed(allowance, 0.54, 0.072, 2) == [1, 1]
+    assert allowed(allowance, 0.54, 0.036, 45)[13::15] == [1, 2, 3] and allowance.num_cpus == 4
+
+
+def test_beside_busy_cores_it_has_only_what_they_leave_and_never_tries_more():
+    assert set(allowed(Allowance(4), 1.5, 0.0, 50)) == {1}
+    assert set(allowed(Allowance(8), 1.5, 0.0, 50)) == {4}
 
 
 def test_it_pauses_while_the_node_itself_is_behind():

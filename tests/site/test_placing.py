@@ -31,7 +31,7 @@ class Site:
         self.settle()
 
     def look(self, may_move=True):
-        self.placing = placed(self.placing, self.jobs, self.machines, may_move)
+        self.placing = placed(self.placing, self.jobs, self.machines, may_move, may_relieve=True)
 
     def settle(self):
         for _ in range(12):
@@ -200,12 +200,14 @@ def test_no_loss_leaves_one_of_five_nodes_with_three_of_nine_parts(seed):
         assert max(Counter(nodes[nodes[0] == lost] for nodes in site.placing.values()).values()) == 2
 
 
-def test_parts_leave_a_node_that_lags_at_once_for_their_standbys_and_no_others_move():
+def test_parts_leave_a_node_that_lags_one_by_one_for_their_standbys_and_no_others_move():
     site = Site([3.0] * 6, 8, 0)
     before = site.placing
     site.jobs = {seat: replace(job, stays=seat == "part/0") for seat, job in site.jobs.items()}
     site.machines[slow] = replace(site.machines[slow := before["part/0"][0]], lags=True)
-    site.look(may_move=False)
+    for count in range(1, 1 + list(site.holders("part").values()).count(slow)):
+        site.look(may_move=False)
+        assert sum(site.placing[seat] != before[seat] for seat in before) == count
     assert site.placing == {
         seat: nodes[::-1] if nodes[0] == slow else nodes for seat, nodes in before.items()
     }
@@ -232,12 +234,15 @@ def test_a_part_leaves_a_machine_of_many_slow_processors_only_if_one_is_too_litt
     assert "n0" not in site.holders("part").values()
 
 
-@pytest.mark.parametrize(("speed", "num_moved"), [(1.0, 0), (0.78, 1)])
-def test_a_late_part_goes_to_its_standby_only_if_that_is_much_quicker(speed, num_moved):
-    site = Site([3.0] * 6, 12, 0)
+@pytest.mark.parametrize(
+    ("speed", "late", "num_moved"), [(1.0, "n0", 0), (0.78, "n0", 1), (0.78, "n0 n5", 0)]
+)
+def test_a_late_part_goes_to_a_much_quicker_standby_unless_others_are_late_too(speed, late, num_moved):
+    site = Site([3.0] * 6, 10, 0)
     before = site.placing
-    site.machines["n0"] = replace(site.machines["n0"], speed=speed, has_late_part=True)
-    for _ in range(2):
-        site.look(may_move=False)
+    site.machines["n0"] = replace(site.machines["n0"], speed=speed)
+    for node in late.split():
+        site.machines[node] = replace(site.machines[node], has_late_part=True)
+    site.look(may_move=False)
     moved = [seat for seat in before if site.placing[seat] != before[seat]]
     assert len(moved) == num_moved and all(site.placing[seat] == before[seat][::-1] for seat in moved)

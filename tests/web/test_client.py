@@ -4,6 +4,7 @@ import itertools
 import json
 import pickle
 import socket
+from collections import Counter
 
 import pytest
 from click.testing import CliRunner
@@ -15,6 +16,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.store.settings import hash_token, new_token
+from soundfix.web.feed import HUB
 from tests.support.web.client import heartbeats
 from tests.support.web.scripted import DEADLINE_S, ROLES, region, wait_for
 
@@ -110,6 +112,17 @@ def test_the_feed_leaves_a_node_that_lags_with_no_gap_or_repeat(node, relay):
 
     options = ClientOptions(give_up_s=DEADLINE_S, patience_s=DEADLINE_S, silence_s=DEADLINE_S)
     assert run([relay.url, node.url], "viewer", listen, options) == (lines, relay.url)
+
+
+def test_a_node_that_lags_sends_its_feeds_away_a_few_at_a_time(node):
+    listeners = [node.follow(f"bbox={each},0,10,10") for each in range(7)] + [node.follow()]
+    streams = node.app[HUB].streams
+    wait_for(lambda: len(node.app[HUB]._live) == len(listeners))
+    node.lag()
+    wait_for(lambda: all(each.told_of_lag_s > 0 for each in streams))
+    told_s = Counter(each.told_of_lag_s for each in streams)
+    assert set(told_s.values()) == {2}
+    assert [each.told_of_lag_s for each in streams if not each.wanted.box] == [min(told_s)]
 
 
 def test_the_feed_says_when_it_is_lost(dead_url):

@@ -132,6 +132,26 @@ def test_a_gateway_whose_nodes_all_lag_does_not_keep_moving(monkeypatch):
     with_servers(2, test)
 
 
+def test_a_feed_whose_streams_keep_falling_silent_opens_ever_fewer(monkeypatch):
+    async def stream(request):
+        opened_s.append(time.monotonic())
+        await (response := web.StreamResponse()).prepare(request)
+        await response.write(b": cursor 1\n\n")
+        await asyncio.Event().wait()
+
+    async def test(urls, *_):
+        async with Client(urls, "viewer", ClientOptions(silence_s=0.02)) as viewer:
+            async for _ in viewer.follow_bytes():
+                if len(opened_s) == 7:
+                    break
+        assert opened_s[-1] - opened_s[-2] >= 16 * 0.02
+
+    opened_s = []
+    monkeypatch.setattr(Server, "answer", staticmethod(stream))
+    monkeypatch.setattr(client, "_SPREAD_S", 0.0)
+    with_servers(2, test)
+
+
 def test_a_busy_node_is_not_asked_again_before_its_time():
     async def test(urls, server):
         server.statuses, began_s = iter([429, 200]), time.monotonic()

@@ -134,6 +134,8 @@ class Beat(PlainBeat, tag=10, kw_only=True):
     """How many live reports it has lately taken in."""
     lags: bool = False
     """Whether it is so much slower than the other nodes that they should have its work."""
+    pause_s: float = 0.0
+    """How late its event loop has lately run timers."""
 
 
 class _ReportsFields(_Record):

@@ -9,6 +9,7 @@ bounded buffer and never a wait.
 import asyncio
 import functools
 import math
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -32,7 +33,9 @@ _BEHIND_BYTES = 128 << 10
 _CATCHING_UP_AT_ONCE = 8
 _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
-_LAG_TOLD_EVERY_S = 5.0  # A client that knows no other node stays, and must cost little.
+# A node that lags tells so many streams in each tick. Each that moves costs another node milliseconds.
+_TOLD_OF_LAG_A_TICK = 2
+_LAG_TOLD_EVERY_S = 30.0  # A client that knows no other node stays.
 
 _Sight = tuple[Role, tuple[Section, ...]]
 
@@ -258,12 +261,16 @@ class Hub:
                 self._offer(stream, b"event: marks\ndata: {}\n\n", cursor, now_s)
 
     def _tell_of_lag(self, cursor: int, now_s: float) -> None:
-        for stream in list(self.streams) if self._service.lag.lags else ():
-            is_due = now_s > stream.told_of_lag_s + _LAG_TOLD_EVERY_S
-            if is_due and stream in self._live.get(stream.wanted, ()):
-                stream.told_of_lag_s = now_s
-                events = stream.framing.keepalive(cursor) + stream.framing.comment(b"lagging")
-                self._offer(stream, events, cursor, now_s)
+        """Streams of the whole site are told first, since each costs as much as hundreds of an area."""
+        if not self._service.lag.sheds_clients(time.monotonic()):
+            return
+        live = (stream for streams in self._live.values() for stream in streams)
+        due = [stream for stream in live if now_s > stream.told_of_lag_s + _LAG_TOLD_EVERY_S]
+        due.sort(key=lambda stream: (stream.told_of_lag_s, bool(stream.wanted.box or stream.wanted.sections)))
+        for stream in due[:_TOLD_OF_LAG_A_TICK]:
+            stream.told_of_lag_s = now_s
+            events = stream.framing.keepalive(cursor) + stream.framing.comment(b"lagging")
+            self._offer(stream, events, cursor, now_s)
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""

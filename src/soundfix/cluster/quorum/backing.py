@@ -64,6 +64,7 @@ _PLACE_EVERY_S = 0.5
 _RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
 # Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
 _PLACE_REST_S = 5.0
+_SLOW_LEAD_S = 30.0  # A busy loop keeps the lead this long, or on full machines it would go round and round.
 _STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
 _logger = logging.getLogger(__name__)
@@ -430,9 +431,14 @@ class Replicated:
 
     async def _keep_placing(self, log: EtcdLog) -> None:
         """While this node's member leads etcd, looks for a replica that should do so instead."""
+        followed_s = time.monotonic()
         while True:
             await self.rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
-            if self._names.get(log.leader) == self._name and (own := self.progress().burden):
+            if self._names.get(log.leader) != self._name:
+                followed_s = time.monotonic() if log.leader else followed_s
+            elif own := self.progress().burden:
+                if time.monotonic() < followed_s + _SLOW_LEAD_S:
+                    own = Burden(own.sync_s, own.seats)
                 name = better_place(own, await self._burdens())
                 # Where the others are slow to answer, a handover holds writes up for seconds.
                 if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):

@@ -44,6 +44,7 @@ _ABLE_LASTS_S = 20.0  # A node that is unable for less than this, as while a cor
 _READY_WITHIN_S = 60.0
 # A holder's core is late once it has been so far behind for so long, which no single step explains.
 _LATE_S, _LATE_FOR_S = 0.4, 0.7
+_RELIEVE_EVERY_S = 6.0  # By then the times that are measured show the last part that was handed over.
 # A district that is making its first map takes all the time that it can get, and soon needs far less. So its
 # measured time counts only up to this many times what is expected.
 _MOST_SURPRISE = 1.5
@@ -79,7 +80,7 @@ class Placer:
             peers.is_awaited(node, time.monotonic()) for nodes in state.placing.values() for node in nodes
         ):
             await asyncio.sleep(_LOOK_EVERY_S)
-        moved_s, seen = time.monotonic(), None
+        moved_s, handed_s, seen = time.monotonic(), time.monotonic(), None
         self._able_s = {
             (node, seat_kind(seat)): moved_s for seat in state.placing for node in state.placing[seat]
         }
@@ -91,7 +92,9 @@ class Placer:
                 if may_move or not self._demands.keys() >= state.seats.keys():
                     await self._reckon_demands()
                 moved_s, seen = now_s if may_move else moved_s, standing
-                nodes = await self._placed(may_move)
+                nodes = await self._placed(may_move, now_s > handed_s + _RELIEVE_EVERY_S)
+            if any(nodes.get(seat, old)[0] != old[0] for seat, old in _of_parts(state.placing)):
+                handed_s = now_s
             if nodes != state.placing:
                 await tenure.commit(Placing(tenure.term, tenure.sequence, nodes))
             await self._replica.rest.sleep(_LOOK_EVERY_S, _MOVE_EVERY_S)
@@ -111,7 +114,7 @@ class Placer:
             beat.node: self._late_since_s.get(beat.node, now_s) for beat in beats if beat.core_lag_s > _LATE_S
         }
         nodes = [(beat.node, beat.able, beat.holds, beat.ready, beat.lags) for beat in beats]
-        return list(self._state.seats), nodes, self._with_late_parts()
+        return list(self._state.seats), nodes, self._with_late_parts(), now_s // _RELIEVE_EVERY_S
 
     def _with_late_parts(self) -> set[str]:
         since_s = time.monotonic() - _LATE_FOR_S
@@ -126,7 +129,7 @@ class Placer:
         except Unavailable:
             return  # Vacancies are filled even so, by the demands that are known.
 
-    async def _placed(self, may_move: bool) -> dict[SeatName, list[str]]:
+    async def _placed(self, may_move: bool, may_relieve: bool) -> dict[SeatName, list[str]]:
         now_s = time.monotonic()
         beats = self._presence.peers.beats(now_s)
         usages = {beat.node: self._usages.of(beat.node) for beat in beats}
@@ -153,7 +156,7 @@ class Placer:
         jobs = {seat: self._job(seat, able[seat_kind(seat)], beats) for seat in self._state.seats}
         for node, seat in self._overdue(jobs, now_s):
             jobs[seat] = replace(jobs[seat], able=set(jobs[seat].able) - {node} or jobs[seat].able)
-        return await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move)
+        return await asyncio.to_thread(placed, self._state.placing, jobs, machines, may_move, may_relieve)
 
     def _overdue(self, jobs: dict[SeatName, Job], now_s: float) -> list[tuple[str, SeatName]]:
         """Return the nodes to pass over for a part, each with its seat."""
@@ -192,6 +195,10 @@ class Placer:
             is_starting=self._is_starting(),
             stays=name in (LEADER, CALIBRATOR),
         )
+
+
+def _of_parts(placing: dict[SeatName, list[str]]) -> list[tuple[SeatName, list[str]]]:
+    return [(seat, nodes) for seat, nodes in placing.items() if nodes and seat_kind(seat) == LEADER]
 
 
 def _demands(archive: Archive, parts: Plan, loads_hz: Floats) -> dict[SeatName, Demand]:

@@ -27,6 +27,7 @@ _BUSY_CORES = 0.3  # Cores that take less than this are hardly delayed.
 # before it pauses, and if it is to get one back after some time.
 _CROWDED, _STARVED, _CALM = 0.25, 0.6, 0.12
 _CALM_S = 15.0
+_WORKING_CORES = 0.6  # Beside cores that take more, the background has only the processors that are to spare.
 _MAPPING_STARVED = 1.0  # Up to this share, districts that lack their first maps keep half of the processors.
 # A core that sleeps for over this share of its time, as in a cold start, is delayed only by milliseconds.
 _PRESSED_SHARE = 0.5
@@ -66,6 +67,9 @@ class Allowance:
             self.num_cpus = max(self.num_cpus, self._all // 2)
         if self._calm_s >= _CALM_S:
             self.num_cpus, self._calm_s = min(self.num_cpus + 1, self._all), 0.0
+        # The node's waits are not measured, and each try of one processor more would make some sounds late.
+        if ran_s > _WORKING_CORES * span_s and not is_mapping:
+            self.num_cpus = min(self.num_cpus, max(free, 1))
 
 
 class SpareCpus:

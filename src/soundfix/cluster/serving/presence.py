@@ -285,6 +285,7 @@ class Presence:
             round_trip_s=self.round_trip_s,
             reports_hz=self.reports_hz(),
             lags=self.lag.lags,
+            pause_s=self.lag.pause_s,
         )
 
     def _observe(self, record: Record, outcome: Outcome) -> None:

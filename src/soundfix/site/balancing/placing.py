@@ -35,6 +35,7 @@ _STAND_BY_UP_TO = 0.85
 _SLOW_SPEED = 0.75  # Of the median node's. Speeds are measured to about a tenth.
 # A part leaves such a node if it needs the first share of a processor there, and avoids one at the second.
 _TOO_BIG, _BIG = 0.8, 0.6
+_NODES_TO_A_LATE_ONE = 6
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,11 +75,18 @@ class Job:
 
 
 def placed(
-    before: Placing, jobs: Mapping[str, Job], machines: Mapping[str, Machine], may_move: bool
+    before: Placing,
+    jobs: Mapping[str, Job],
+    machines: Mapping[str, Machine],
+    may_move: bool,
+    may_relieve: bool = False,
 ) -> Placing:
-    """Return the placing that follows one. Unless work `may_move`, it only does what cannot wait."""
-    # The site's duties are no reason to keep a part on a node where it is late.
-    lagging = {node for node, machine in machines.items() if machine.lags or machine.has_late_part}
+    """Return the placing that follows one. Unless work `may_move`, it only fills what is vacant.
+
+    If it `may_relieve`, it also takes one part from a node that is slow for it, or where it is late.
+    """
+    # The site's duties are no reason to keep a part on a node that lags.
+    lagging = {node for node, machine in machines.items() if machine.lags}
     jobs = {
         seat: replace(job, stays=False) if job.is_part and job.holder in lagging else job
         for seat, job in jobs.items()
@@ -97,9 +105,8 @@ def placed(
         placer.find_holder(seat)
     for seat in parts:
         placer.find_standby(seat)
-    for seat in parts:
-        placer.relieve(seat)
-    placer.hasten(parts)
+    if may_relieve:
+        placer.relieve(parts)
     if may_move:
         placer.even_out(parts)
         placer.shed(parts)
@@ -164,31 +171,21 @@ class _Placer:
         if len(self.placing[seat]) == 1 and (node := self._least_strained(seat, 1)):
             self.put(seat, [*self.placing[seat], node])
 
-    def relieve(self, seat: str) -> None:
-        """Move a part off a slow holder: to its standby, which needs no time, or else to another node."""
-        job, nodes = self._jobs[seat], self.placing[seat]
-        if job.stays or nodes[:1] != [job.holder] or not self._is_slow(nodes[0], job, _TOO_BIG):
-            return
-        for node in filter(None, [*nodes[1:2], self._least_strained(seat, 0)]):
-            more_cores = job.cores - _cores(job, 1) * (node in nodes[1:2])
-            has_room = node in nodes or self._has_memory(node, job.memory_bytes)
-            if has_room and self._suits(node, job, more_cores):
-                self.put(seat, [node, *(each for each in nodes[1:] if each != node), nodes[0]])
+    def relieve(self, parts: list[str]) -> None:
+        """Hand one part that cannot wait to its standby, which needs no time, and no new process."""
+        late = [node for node, machine in self._machines.items() if machine.has_late_part]
+        if _NODES_TO_A_LATE_ONE * (len(late) - 1) >= len(self._machines):
+            return  # The whole site is short of time, and a handover takes some.
+        for seat in parts:
+            job, nodes = self._jobs[seat], self.placing[seat]
+            if job.stays or len(nodes) != 2 or nodes[0] != job.holder or nodes[1] not in job.ready:
+                continue
+            (holder, standby), more_cores = nodes, job.cores - _cores(job, 1)
+            is_quicker = self._pace(standby, job, more_cores) > _WORTH_A_MOVE * self._pace(holder, job)
+            is_needed = self._is_slow(holder, job, _TOO_BIG) or (holder in late and is_quicker)
+            if is_needed and standby not in late and self._suits(standby, job, more_cores):
+                self.put(seat, nodes[::-1])
                 return
-
-    def hasten(self, parts: list[str]) -> None:
-        """Give one part of each node that has a late one to a standby that would be much quicker with it."""
-        for node in (node for node, machine in self._machines.items() if machine.has_late_part):
-            own = [seat for seat in parts if self._jobs[seat].holder == node]
-            if any(self.placing[seat][:1] != [node] for seat in own):
-                continue  # One is leaving already.
-            for seat in own:
-                job, nodes = self._jobs[seat], self.placing[seat]
-                if len(nodes) == 2 and nodes[1] in job.ready and not job.stays:
-                    then = self._pace(nodes[1], job, job.cores - _cores(job, 1))
-                    if then > _WORTH_A_MOVE * self._pace(node, job) and not self._machines[nodes[1]].lags:
-                        self.put(seat, nodes[::-1])
-                        break
 
     def _pace(self, node: str, job: Job, more_cores: float = 0.0) -> float:
         """Return what a part would get done on a node, where it has one processor at most."""
@@ -237,8 +234,8 @@ class _Placer:
                     is_uneven = is_safer or (is_uneven and new <= max(_STAND_BY_UP_TO, old))
                 if self._is_slow(node, job):
                     is_uneven &= job.is_part and now > _SHED_ABOVE
-                elif rank and self._is_slow(nodes[1], job, _TOO_BIG):
-                    is_uneven |= self._strain_without(nodes[0], node, seat) <= _SHED_ABOVE
+                elif job.is_part and self._is_slow(nodes[rank], job, _TOO_BIG):
+                    is_uneven |= then <= _STAND_BY_UP_TO
                 if (is_full := not self._has_memory(nodes[rank], 0.0)) or is_uneven:
                     after = [*nodes[:rank], node, *nodes[rank + 1 :], nodes[rank]] if job.is_part else [node]
                     yield _Move(is_full, now, -then, seat, after)
