@@ -47,6 +47,8 @@ The wrong guess was that the machines idle because the cut is late. The cut came
 | Link the busy ground early, and keep those links | Not built. It could save about 4 of the linker's 9.4 s, which is a tenth of a first map. |
 | Link a node's districts in turn, so that the later ones have heard more | Not built. A link gains 3 to 5% of a district in 50 s, but earlier maps begin the locating that slows the rest. On paper the two cancel. |
 
+The linker's last three screens, for clocks that receipts do not centre and for arrays that are upside down, added at most 20 arrays to a district, for a fifth of its time. They are now tried on a sample first, which saves 2.5 s.
+
 ## Who gives way
 
 | Option | Why, or why not |

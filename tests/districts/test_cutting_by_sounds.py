@@ -10,12 +10,13 @@ import pytest
 
 from soundfix.districts.cutting import screening
 from soundfix.districts.cutting.graph import EDGE, NO_LABEL
+from soundfix.districts.cutting.layout import Layout
 from soundfix.districts.cutting.planner import SitePlanner
-from soundfix.districts.cutting.redrawing import are_alike
+from soundfix.districts.cutting.redrawing import are_alike, redrawn
 from soundfix.districts.cutting.screening import Screen, Span
 from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.options import DistrictOptions
-from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE
+from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
 from soundfix.model.calibration import Calibration, State
 from tests.support.districts.cutting_by_places import map_of
 from tests.support.districts.large_sites import judged, uneven_park
@@ -126,3 +127,13 @@ def test_carried_and_new_arrays_find_their_districts(park):
     away_m = np.linalg.norm(park.xy_m[now_at[sought], None] - np.delete(park.xy_m, sought, axis=0), axis=2)
     is_at_home = ((away_m < 700) & (last.home[sought, None] == np.delete(last.home, sought))).any(axis=1)
     assert is_at_home.mean() >= 0.9
+
+
+def test_a_border_that_only_a_later_screen_finds_gets_a_margin_while_the_site_starts():
+    home, count = np.repeat([1, 2, 3], 200), 600
+    edges, no_places = np.zeros(4, EDGE), np.full((count, 3), np.nan)
+    edges["first"], edges["second"] = [0, 1, 2, 3], [200, 201, 400, 401]
+    plan = Plan(home, {1: np.arange(300, 360), 2: np.arange(100, 160), 3: np.arange(200, 260)})
+    layout = Layout(no_places, np.ones(count, bool), edges, np.full(count, NO_LABEL), 1400.0)
+    margin = redrawn(plan, layout, np.zeros(count, bool), 200, iter([4]), is_starting=True).margins[1]
+    assert margin.tolist() == [*range(300, 360), 400, 401]

@@ -40,6 +40,8 @@ _SCREENS = (
 # if this share of them are linked. Otherwise its streams lack sounds, and are left to resection.
 _SAMPLE_PAIRS = 1_000_000
 _FRUITFUL_SHARE = 0.1
+# Once one cluster has so many streams, the others are nearly all just quiet, so a smaller sample is tried.
+_LARGE_CLUSTER_STREAMS, _LATE_SAMPLE_PAIRS = 1000, 200_000
 # Partners are fitted in these steps of rank. Each step skips the pairs that earlier ones have joined.
 _RANKS = (0, 2, 4, 8, 16, 32)
 # On a larger site more strangers outrank the weak pairs across a border. So once one cluster holds this
@@ -134,8 +136,9 @@ def _seek_if_fruitful(
     network: Network, nodes: Ints, association: RangeAndNoise, max_lag_s: float, partners: int
 ) -> RangeAndNoise:
     """Seek a sample of the nodes, and then the rest if enough of the sample have found company."""
-    sampled = np.arange(len(nodes)) % max(1, len(nodes) * len(network.picks) // _SAMPLE_PAIRS) == 0
     before = _cluster_sizes(network)
+    num_pairs = _LATE_SAMPLE_PAIRS if before.max() >= _LARGE_CLUSTER_STREAMS else _SAMPLE_PAIRS
+    sampled = np.arange(len(nodes)) % max(1, len(nodes) * len(network.picks) // num_pairs) == 0
     association = _seek(network, nodes[sampled], association, max_lag_s, partners)
     joined = (_cluster_sizes(network) > before)[nodes[sampled] // 2]
     if sampled.all() or joined.mean() < _FRUITFUL_SHARE:

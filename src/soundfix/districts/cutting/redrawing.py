@@ -21,7 +21,7 @@ _SPARED_UP_TO = 2.5
 _LEAST_FIRST_SIZE = 0.5
 _MERGE_BELOW = 0.4
 _FOUND_FROM = 0.1
-_AMPLE_MARGIN = 0.2  # of its own arrays; so many stitch a district to most of its neighbours
+_AMPLE_SHARED = 40  # So many of a neighbour's arrays stitch a district to it.
 _SMALLEST_ISLAND = 4  # Fewer arrays cannot map themselves.
 _WORTH_RECUTTING = 0.85  # A fresh cut must bring the arrays that districts read down to this share.
 # Districts touch within the first share of a margin's width, and a thin margin has the second.
@@ -59,12 +59,10 @@ def redrawn(
             home[own[(piece == NO_LABEL) & ~layout.known[own]]] = NO_DISTRICT
     margins = _margins(home, plan, layout)
     for district in spared & margins.keys():
-        # Each screen adds edges, by which a margin would grow until the district read twice its own arrays.
-        own, old = np.flatnonzero(home == district), plan.margins[district]
-        if len(old) >= _AMPLE_MARGIN * len(own) and not layout.is_mapped(own):
-            margins[district] = np.union1d(
-                np.setdiff1d(old, own), np.setdiff1d(layout.linked(own[plan.home_of(own) != district]), own)
-            )
+        if not layout.is_mapped(own := np.flatnonzero(home == district)):
+            gained = layout.linked(own[plan.home_of(own) != district])
+            kept = _with_new_borders(plan.margins[district], margins[district], home)
+            margins[district] = np.setdiff1d(np.append(kept, gained), own)
     _merge_small(home, margins, layout, own_arrays, spared)
     return Plan(home, margins)
 
@@ -139,6 +137,15 @@ def _margins(home: Ints, before: Plan, layout: Layout) -> dict[int, Ints]:
         district: layout.margin(own, before.margins.get(district, _NO_ARRAYS))
         for district, own in members(home).items()
     }
+
+
+def _with_new_borders(old: Ints, fresh: Ints, home: Ints) -> Ints:
+    """Return a starting district's margin, with the fresh one's arrays of neighbours of which it has few.
+
+    Each screen adds edges, by which a whole fresh margin would grow to more than the district's own arrays.
+    """
+    neighbours, counts = np.unique(home[old], return_counts=True)
+    return np.union1d(old, fresh[~np.isin(home[fresh], neighbours[counts >= _AMPLE_SHARED])])
 
 
 def _merge_small(
