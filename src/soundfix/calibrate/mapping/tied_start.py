@@ -80,6 +80,9 @@ class TiedStart:
         The rows are of arrays that have never had a place, and of those that have a clock.
         """
         arrays, intake = self._working_map.arrays, self._intake
+        # A first frame that was dropped whole had too few sounds, which says nothing against any one tie.
+        if not self._working_map.frames():
+            self._entered = self._entered[:0]
         if not len(wanting := self._wanting()):
             return np.zeros(0, LINKED), 0
         first_id = max(intake.first_id_after(now_s - _SPAN_S), int(arrays["since_id"][wanting].min()))
