@@ -100,6 +100,8 @@ Of its tests of behaviour, 54 failed on the estimator at first. Most were met by
 
 ## Still open
 
+The first two, the fourth and the birds have [since been taken up](young-maps.md).
+
 - A first shot can miss where the radio's delay grows by a second in each kilometre, and in a gale.
 - A seam of 35 m between two surveys, a slip along a single line of arrays, and a wrong tie at a corner.
 - Right arrays beyond a slipped run may be set aside until they hear a sound.

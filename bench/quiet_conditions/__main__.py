@@ -12,8 +12,9 @@ that onset counts. A shot counts if four arrays heard it, outside any spell of n
     no_line    At most 1% of shots get no line in an incident that still stands.
     unwarned   No shot is lost, as were most of the last five, while every region says `healthy`.
 
-"False alerts" are incidents of a gunshot or a saw that were neither. "Warned" is the share of shots at which
-some region was not healthy. Seeds below 100 are for tuning. The exit status is 1 if a limit is broken.
+"In 2 s" counts from a shot's third report. "False alerts" are incidents of a gunshot or a saw that were
+neither. "Warned" is the share of shots at which some region was not healthy. Seeds below 100 are for tuning.
+The exit status is 1 if a limit is broken.
 """
 
 import argparse
@@ -29,7 +30,8 @@ from bench.quiet_conditions.worlds import CONDITIONS, settled
 from bench.scenarios import markdown
 
 HEADINGS = (
-    *("Condition", "Calm days", "Shots", "located", "no line", "Ellipses", "missed", "major"),
+    *("Condition", "Calm days", "Shots", "located", "in 2 s", "no line"),
+    *("Ellipses", "missed", "first major", "last major"),
     *("Events", "ghosts", "False alerts", "Warned", "Breaks"),
 )
 
@@ -69,12 +71,10 @@ def run_world(parent, condition, calm_days, seed, args):
 def row(name, calm_days, tally):
     counts, num_shots = tally.counts, max(tally.counts["shots"], 1)
     cells = (
-        *(name, f"{calm_days:g}", counts["shots"], f"{counts['located'] / num_shots:.1%}", counts["no_line"]),
-        *(
-            counts["ellipses"],
-            f"{tally.share('missed'):.1%}",
-            f"{np.median(tally.majors_m or [np.nan]):.1f} m",
-        ),
+        *(name, f"{calm_days:g}", counts["shots"]),
+        *(f"{counts[each] / num_shots:.1%}" for each in ("located", "prompt")),
+        *(counts["no_line"], counts["ellipses"], f"{tally.share('missed'):.1%}"),
+        *(f"{np.median(each or [np.nan]):.1f} m" for each in (tally.first_majors_m, tally.majors_m)),
         *(counts["events"], counts["ghosts"], counts["false_alerts"], f"{counts['warned'] / num_shots:.0%}"),
         " ".join(tally.failures),
     )

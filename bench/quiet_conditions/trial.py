@@ -15,6 +15,7 @@ from soundfix.model.report import Names
 from soundfix.simulator.scoring.feed import RETRACTED, load_feed
 from soundfix.simulator.scoring.maps import load_maps
 from soundfix.simulator.scoring.verdicts import judge
+from soundfix.simulator.scoring.waits import PROMISE_S, first_seen_s, third_report_s
 from soundfix.simulator.world import NO_EVENT, load_world
 
 LEAST_HEARERS = 4
@@ -37,9 +38,12 @@ class Tally:
     counts: Counter = field(default_factory=Counter)
     majors_m: list[float] = field(default_factory=list)
     """The semi-major axes of the shots' last lines."""
+    first_majors_m: list[float] = field(default_factory=list)
+    """Those of their first lines that have a position."""
 
     def __add__(self, other):
-        return Tally(self.counts + other.counts, self.majors_m + other.majors_m)
+        majors_m = self.majors_m + other.majors_m, self.first_majors_m + other.first_majors_m
+        return Tally(self.counts + other.counts, *majors_m)
 
     def share(self, name):
         return self.counts[name] / max(self.counts[LIMITS[name][0]], 1)
@@ -95,8 +99,10 @@ def tally(folder, calm_days, is_locatable=True, is_mirrored=False):
     standing = lines["incident"][(feed.next_line == len(lines)) & (lines["status"] != RETRACTED)]
     is_told = is_found | np.isin(shots, told[np.isin(lines["incident"][telling], standing)])
     alerts = counted & np.isin(kinds[lines["kind"]], ALERT_KINDS)
+    waits_s = first_seen_s(world, feed, feed.located) - third_report_s(world)
     counts = {
         "shots": len(shots),
+        "prompt": (waits_s[shots] <= PROMISE_S).sum(),
         "located": is_found.sum(),
         "unlocated": (~(is_found if is_locatable else is_told)).sum(),
         "no_line": (~is_told).sum(),
@@ -113,7 +119,10 @@ def tally(folder, calm_days, is_locatable=True, is_mirrored=False):
     counts["unwarned"] = (is_healthy & _loses_most(events["time_s"][shots], is_found)).sum()
     counts["warned"] = (~is_healthy).sum()
     majors_m = lines["ellipse"][feed.final & np.isin(feed.true_event, shots), 0]
-    return Tally(Counter({name: int(count) for name, count in counts.items()}), majors_m.tolist())
+    of_shots = np.flatnonzero(feed.located & np.isin(feed.true_event, shots))
+    firsts_m = lines["ellipse"][of_shots[np.unique(feed.true_event[of_shots], return_index=True)[1]], 0]
+    counted = Counter({name: int(count) for name, count in counts.items()})
+    return Tally(counted, majors_m.tolist(), firsts_m.tolist())
 
 
 def _in_noise(world, time_s):

@@ -45,3 +45,5 @@ The one ghost of seed 8007 is probably not of birds. It is of kind `gunshot`, fr
 **Since.** A second look now reads the minute before, and seed 8013 has no such run. See [what else a line may be](../what-else-a-line-may-be.md).
 
 **Open again.** With [the estimator's map](../one-estimator.md), seed 8013 has two such lines. Slight changes to the map's sigmas make them come and go, so the guard is at its limit there.
+
+**Closed.** Those lines now [say that they may be noise](../young-maps.md#noise).

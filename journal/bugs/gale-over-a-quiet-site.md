@@ -11,3 +11,4 @@
   A sound's fit overstates the variance of its wind about twice, so a gale is believed late.
 - **Tried and left out.** Taking each sound's wind as 2.5 times as precise, with shares of 0.7, 0.2 and 0.1 for the strengths. Seeds 3200 to 3209, which it was tuned on, went from 5.3% to 2.3%,
   but eight new ones only from 2.7% to 2.2%. Fair weather grew by 1 to 3%, and windy weeks that had no misses grew from 14.2 to 16.7 m.
+- **Closed** by [an allowance that sounds do not lower](../young-maps.md#wind).

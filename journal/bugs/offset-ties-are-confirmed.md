@@ -24,3 +24,5 @@
 - **What lost.** A limit of 8 nats, in place of 12, left 14 misses where 12 leaves 17, in four worlds at 35 m. But a link whose delay follows the day gave 10 nats, and a false reason for 12 hours.
   Steady links, slopes, wind, rain, blunders and loose ties gave at most 4.
 - **Test.** `tests/calibrate/test_seams.py`.
+
+**Since.** The estimator has [its own test of seams](../young-maps.md#seams). One seed of three is still an expected failure.

@@ -26,3 +26,4 @@
 - **Open.** A quiet site that is rehung 30 m one way before its first shot is not widened. In one world 28 of 30 ellipses missed, and they shrank to 9 m.
   `tests/calibrate/test_rehung_side.py` has the expected failure.
 - **Since closed** for a crew that [reboots arrays in turn](../covering-the-untested.md).
+- **A limit** if all are switched on together: [the reports are those of a power cut](../young-maps.md#what-no-answer-can-tell).

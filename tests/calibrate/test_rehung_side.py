@@ -58,6 +58,18 @@ def test_a_power_cut_before_the_first_shot_is_no_crew():
     assert not woods.wait(2 * HOUR_S).last.frames[0].unconfirmed
 
 
+def test_a_site_that_is_rehung_alike_before_its_first_shot_sends_what_one_after_a_power_cut_does():
+    logs = []
+    for shift_m in (0, 30):
+        woods = Woods(3).wait(3 * HOUR_S)
+        woods.put(list(woods.places), [place + shift_m for place in woods.places.values()])
+        for place in (100j, -300, 250 - 400j):
+            woods.wait(HOUR_S).fire(place + shift_m)
+        logs.append(np.concatenate(woods.log))
+    for name in ("array", "boot", "array_time_s", "received_s", "doa"):
+        assert np.allclose(logs[0][name], logs[1][name], rtol=0, atol=1e-6)
+
+
 @open_bug("journal/bugs/rehung-on-nearby-trees.md")
 def test_ellipses_allow_for_all_arrays_having_been_rehung_30_m_east_and_switched_on_together():
     woods = Woods(3).wait(3 * HOUR_S)

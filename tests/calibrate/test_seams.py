@@ -1,7 +1,9 @@
 """A seam between two crews' ties is found and kept on a site of any size, and nothing else passes for one."""
 
+import pytest
+
 from tests.support.calibrate.woods import HOUR_S, Woods
-from tests.support.open_bugs import open_bug
+from tests.support.open_bugs import open_case
 
 COLUMNS = 30
 
@@ -35,8 +37,8 @@ def test_a_slower_gateway_is_no_seam():
         assert len(woods.fire()) and not woods.last.frames[0].unconfirmed
 
 
-@open_bug("journal/bugs/offset-ties-are-confirmed.md")
-def test_ellipses_cover_a_slight_shared_offset_from_the_first_shots():
-    wrong_m = {array: 35j for array, place in Woods(2).places.items() if place.real < 0}
-    errors_m, majors_m = Woods(2, wrong_m=wrong_m).wait(3 * HOUR_S).volley(12).T
-    assert (errors_m > majors_m).sum() <= 1
+@pytest.mark.parametrize("seed", [open_case(2, reason="journal/bugs/offset-ties-are-confirmed.md"), 3, 4])
+def test_ellipses_cover_a_slight_shared_offset_from_the_first_shots(seed):
+    wrong_m = {array: 35j for array, place in Woods(seed).places.items() if place.real < 0}
+    errors_m, majors_m = (woods := Woods(seed, wrong_m=wrong_m)).wait(3 * HOUR_S).volley(12).T
+    assert (errors_m > majors_m).sum() <= 1 and majors_m[-1] < 70 and woods.last.frames[0].unconfirmed

@@ -60,6 +60,14 @@ def test_arrays_that_changed_spots_at_a_brief_reboot_are_set_aside_and_found_aga
     assert_found_again(woods, west, aside_m)
 
 
+@pytest.mark.parametrize("seed", [3, 6])
+def test_ellipses_hold_while_a_few_shots_draw_arrays_off_the_spots_that_they_were_taken_to_have(seed):
+    swap_the_west(woods := taught(seed), 130.0)
+    places = (-400 + 100j, -400 - 200j, -300, -500 + 200j, -500 - 300j, -200 + 300j)
+    errors_m, majors_m = np.concatenate([woods.fire(place) for place in places]).T
+    assert len(errors_m) >= 4 and (errors_m < majors_m).all() and woods.last.frames[0].unconfirmed
+
+
 def test_an_array_that_was_carried_out_of_earshot_is_set_aside():
     array = middlemost(woods := taught(5))
     woods.put([array], [9000 + 0j])

@@ -92,10 +92,16 @@ def test_a_first_volley_on_flat_arrays_teaches_no_false_lags(tmp_path):
     assert tally.share("missed") <= 0.05 and np.median(tally.majors_m) < 40
 
 
-@pytest.mark.xfail(strict=True, reason="One sound cannot tell a lag that grows steadily from another place.")
-def test_the_very_first_shot_holds_where_lags_grow_across_the_site():
-    lines = with_far_radios(1).fire(0j)
-    assert len(lines) and not num_missed(lines)
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_very_first_shot_holds_where_lags_grow_across_the_site(seed):
+    woods = with_far_radios(seed)
+    assert len(lines := woods.fire(0j)) and not num_missed(lines)
+    assert not num_missed(lines := woods.fire()) and lines[-1, 1] < 80
+
+
+def test_a_first_shot_whose_times_show_no_such_lag_is_not_widened_for_it():
+    lines = np.array([Woods(seed).wait(6 * HOUR_S).fire(0j)[0] for seed in (1, 2, 3)])
+    assert not num_missed(lines) and np.median(lines[:, 1]) < 105
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -4,7 +4,6 @@ import numpy as np
 
 from tests.support.calibrate.plain import GUNSHOT, SPEED_MPS
 from tests.support.calibrate.woods import HOUR_S, Woods
-from tests.support.open_bugs import open_bug
 
 
 class Windy(Woods):
@@ -37,7 +36,6 @@ def test_two_shots_show_a_gale_and_it_is_forgotten_in_days():
     assert woods.wait(30 * HOUR_S, 3 * HOUR_S).wind_error()[0] < 3
 
 
-@open_bug("journal/bugs/gale-over-a-quiet-site.md")
 def test_the_first_shot_in_a_gale_lies_in_its_ellipse():
     woods = Windy(2).wait(6 * HOUR_S)
     woods.volley(20)

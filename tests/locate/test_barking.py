@@ -6,7 +6,6 @@ import pytest
 from soundfix.model.report import OTHER_KIND
 from tests.support.locate.coincidences import NEW, QUIET
 from tests.support.locate.forest import hear
-from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats
 
 
@@ -26,9 +25,7 @@ def shot_lines(calibration, *reports):
 @pytest.mark.parametrize("levels_db", [(90.0, 55.0), (np.nan, np.nan)], ids=["levels", "no levels"])
 @pytest.mark.parametrize("from_s", [60.0, 54.0], ids=["after", "throughout"])
 @pytest.mark.parametrize("seed", range(3))
-def test_a_shot_stands_among_barks(request, seed, from_s, levels_db):
-    if (seed, from_s) == (2, 54.0) and np.isnan(levels_db[0]):
-        request.applymarker(open_bug("With no levels, barks pass for a volley and widen the ellipse"))
+def test_a_shot_stands_among_barks(seed, from_s, levels_db):
     rng, (x_m, y_m) = np.random.default_rng(seed), SPOTS_M[seed]
     shot, dog = (
         hear(GROVE, x_m, y_m, 60.0, 16),

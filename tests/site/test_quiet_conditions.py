@@ -3,7 +3,6 @@
 import pytest
 
 from bench.quiet_conditions.trial import Tally, run_trial
-from tests.support.open_bugs import open_bug
 from tests.support.site.doubts import ghost_doubts, lines_of
 
 SAMPLE = {"fair": 1, "saw": 3, "drifting-storm": 1, "rifles": 1}
@@ -25,6 +24,11 @@ def test_every_shot_gets_a_line_and_nothing_else_brings_an_alert(tallies, name):
 
 def test_the_sample_as_a_whole_keeps_every_limit(tallies):
     assert sum(tallies.values(), Tally()).failures == []
+
+
+def test_the_shots_of_a_young_map_s_volleys_are_located_within_2_s_of_their_third_reports(tmp_path):
+    counts = run_trial(tmp_path, "fair", 1, 0, 3).counts
+    assert counts["prompt"] >= 0.95 * counts["shots"] > 20
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/chance-bangs-on-vague-clocks.md")
@@ -51,7 +55,6 @@ def test_few_lines_mix_the_first_saws_of_a_new_site_and_most_of_those_say_so(dou
     assert all(doubts) and len(doubts) <= 10 and doubts.count("several") >= len(doubts) / 2
 
 
-@open_bug("journal/bugs/ghosts-in-drizzle-and-among-saws.md")
 def test_every_line_that_mixes_them_says_so(doubts_of_mixed_saws):
     assert set(doubts_of_mixed_saws) <= {"several"}
 

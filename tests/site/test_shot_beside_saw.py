@@ -18,7 +18,7 @@ from soundfix.site.recording import Recording
 from soundfix.site.replay import Inline, replay
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import hear
-from tests.support.open_bugs import open_bug, open_case
+from tests.support.open_bugs import open_bug
 from tests.support.site.stage import GROVE, Stage, heartbeats
 from tests.support.site.unplaced import stage_of
 
@@ -65,9 +65,7 @@ def test_if_its_directions_are_noisy_too_such_a_line_may_be_noise_and_a_real_sho
         assert {line.may_be for line in stage.standing("delayed") if line.kind == "gunshot"} == {doubt}
 
 
-@pytest.mark.parametrize(
-    "has_saw", [False, open_case(True, reason="With no headings, a saw's reports hide a shot's times.")]
-)
+@pytest.mark.parametrize("has_saw", [False, True])
 def test_a_shot_that_seven_arrays_hear_is_located_on_a_new_map(has_saw):
     saws = [saw(1)] if has_saw else []
     shot = hear(GROVE, 150.0, 50.0, SAW_S + 20, 7)

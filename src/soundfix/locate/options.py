@@ -67,6 +67,8 @@ class LocatorOptions:
     """It waits no longer than this."""
     patient_odds: float = 5.0
     """Until then it also waits if a known shot's cracks, or a far front, are less than this far behind."""
+    gather_s: float = 1.2
+    """Where clocks rest on receipts, a wide first line waits so long for more reports, as alerts carry it."""
     first_rifle_share: float = 0.02
     """The chance that a sound is a rifle's on a site that has had none. With 0 its cracks are not weighed."""
     aircraft_odds: float = 2.0

@@ -45,12 +45,11 @@ from soundfix.locate.state.scene import Scene
 
 PAIR_WAIT_S = 0.9
 """In a degraded region, two reports wait this long for a third before they are published with no fix."""
-GATHER_S = 1.5
-"""Where clocks rest on receipts, a wide first line waits this long for more reports, as alerts carry it."""
 # A track of two must still be open when its wait for a third is over.
 _LEAST_LIFE_S = PAIR_WAIT_S + 0.2
 _CLOSING_SLACK_S = 0.3  # The last fit of a track may put its close this much later.
 _SHARP_SIGMA_M = 6.0  # It need not wait once its ellipse is within this sigma, which is a semi-major of 15 m.
+_MOST_BY_CHANCE = 12  # So many of a shower's first drops may fit a place, though badly.
 # Among this few reports a stranger counts. One is listed only if its gain reaches these, in an event's first
 # line and in later ones.
 _FEW, _SURE_AT_FIRST, _SURE_LATER = 8, 5.0, 3.5
@@ -72,6 +71,20 @@ def closing_s(memory: Memory, track: Record) -> float:
     """Return when a track is closed, since nearly all its reports have come."""
     heard_s = max(heard_out_s(track, LAST_HEARD), proof_s(memory, track)) + memory.scratch["usual_delay_s"]
     return float(min(max(heard_s, track["born_s"] + _LEAST_LIFE_S), track["born_s"] + RETENTION_S / 2))
+
+
+@kernel
+def gathered_s(scene: Scene, memory: Memory, track: Record) -> float:
+    """Return until when a quiet site's first line may wait for more reports.
+
+    The wait counts from the third member's receipt, since on vague clocks a track is often born later.
+    """
+    first_s = second_s = third_s = track["born_s"]
+    for k in range(track["count"]):
+        received_s = at(memory.reports, track["members"][k])["received_s"]
+        third_s = min(third_s, max(second_s, received_s))
+        first_s, second_s = min(first_s, received_s), min(second_s, max(first_s, received_s))
+    return float(third_s + scene.options["gather_s"])
 
 
 @kernel
@@ -118,11 +131,11 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
     if shown < 3 or _shift(track, event) > options["revise_shift"]:
         return True
     shrunk = (track["covariance"][0, 0] + track["covariance"][1, 1]) / event["spread"]
+    if fading and _has_shed_doubts(scene, memory, track, event):
+        return True
     if fading and scene.regions[track["region"]]["by_receipts"]:
         # Each report sharpens so vague a fix, and a quiet site has room for the revisions.
         return bool(count > shown and (shown <= _FEW or shrunk < _VAGUE_SHRINK))
-    if fading and count > shown and _has_shed_doubts(scene, memory, track, event):
-        return True
     if fading:
         return bool(prompted and count > shown and shrunk < options["final_shrink"])
     return bool(prompted and count >= 2 * shown and shrunk < options["revise_shrink"])
@@ -130,12 +143,16 @@ def deserves_revision(scene: Scene, memory: Memory, track: Record, prompted: boo
 
 @kernel
 def _has_shed_doubts(scene: Scene, memory: Memory, track: Record, event: Record) -> bool:
-    """Return whether a fix on times alone was widened, as for echoes, and further reports have undone that.
+    """Return whether a fix on times alone, or on a quiet site, was widened for a doubt that has now gone.
 
     The nearest arrays give most of the fit's own precision, so that alone would never call for a revision.
     """
     shown_m2 = event["xx"] + event["yy"]
-    if count_aimed(memory, track) >= FEWEST_AIMED or shown_m2 < _DOUBTFUL_WIDENING * event["spread"]:
+    if shown_m2 < _DOUBTFUL_WIDENING * event["spread"]:
+        return False
+    if not is_on_quiet_site(track) and (
+        track["count"] <= event["count"] or count_aimed(memory, track) >= FEWEST_AIMED
+    ):
         return False
     xx, _, yy = published_covariance(scene, memory, track)
     return bool(xx + yy < scene.options["revise_shrink"] * shown_m2)
@@ -216,12 +233,13 @@ def _is_gathering(scene: Scene, memory: Memory, track: Record) -> bool:
     """Return whether a first line should wait, since vague clocks leave it wide and more reports are due."""
     if not is_on_quiet_site(track):
         return False
-    if memory.scratch["now_s"] < closing_s(memory, track) - _CLOSING_SLACK_S and (
-        may_be_front(memory, track)
-        or _major_sigma_m(allow_for_misplacement(scene, memory, track, (0.0, 0.0, 0.0))) > VAGUE_SIGMA_M
-    ):
-        return True
-    if memory.scratch["now_s"] >= track["born_s"] + GATHER_S:
+    if memory.scratch["now_s"] < closing_s(memory, track) - _CLOSING_SLACK_S:
+        if may_be_front(memory, track):
+            return True
+        misplaced = allow_for_misplacement(scene, memory, track, (0.0, 0.0, 0.0))
+        if track["count"] <= _MOST_BY_CHANCE and _major_sigma_m(misplaced) > VAGUE_SIGMA_M:
+            return True
+    if memory.scratch["now_s"] >= gathered_s(scene, memory, track):
         return False
     sigma_m = _major_sigma_m(honest_covariance(scene, memory, track))
     return bool(sigma_m > _SHARP_SIGMA_M or track["count"] <= _FEW)

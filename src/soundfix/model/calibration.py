@@ -118,6 +118,9 @@ ARRAY = np.dtype(
     align=True,
 )
 
+SHIFT_BY_SLOPE = 2.7e5
+"""This times `lag_slope_sigma_s_per_m` is the sigma in metres of a fix that does not test that slope."""
+
 # A stretch of time in which one array keeps its position and orientation.
 PLACEMENT = np.dtype(
     [
@@ -135,6 +138,7 @@ PLACEMENT = np.dtype(
         # Horizontal error that it shares with them: the map's bending and the ties, with their margin.
         # A fix made here inherits it whole, however many reports it has. `Frame.stretch_sigma` adds to it.
         ("shared_covariance_m2", "f4", (2, 2)),
+        ("lag_slope_sigma_s_per_m", "f4"),  # how fast their clocks' errors may grow along each axis, besides
         ("direction_scale", "f4"),  # this array's direction errors over the site's, at equal reliability
         ("range_scale", "f4"),  # how far it hears, over the site's range
         ("clutter_hz", "f4"),  # its reports that belong to no located sound

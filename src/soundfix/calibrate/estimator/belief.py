@@ -56,6 +56,9 @@ PLACED = np.dtype(
         ("variance", "f8", TERMS),
         ("own_variance", "f8", TERMS),  # against its neighbours
         ("shared_m2", "f8", (2, 2)),  # what a fix beside it inherits beyond the arrays' own variances
+        ("slope_variance", "f8"),  # of the lags' gradient along one axis there, which that leaves out
+        ("seam_chance", "f8"),  # that some of the ties in its patch share an offset,
+        ("seam_m", "f8", 2),  # and that offset
         ("disputed_m", "f8", 2),  # how far a layout that sounds have yet to refute would move such a fix
         ("sighted_array_time_s", "f8"),  # of its newest direct report, or NaN
         ("sighted_boot", "i8"),
@@ -193,6 +196,15 @@ class Belief:
         by_array = np.full(max(int(owners.max(initial=0)), int(arrays.max(initial=0))) + 1, NO_ROW)
         by_array[owners] = rows
         return np.asarray(by_array[arrays])
+
+    def num_reported(self) -> Ints:
+        """Return how many kept sounds each placement has an unexpected report beside, direct or not."""
+        counts = np.zeros(len(self.placements) + 1, np.int64)
+        for sound in self.sounds:
+            counts[
+                self.rows_at(sound.candidates["array"][sound.candidates["log_gain"] > 0], sound.time_s)
+            ] += 1
+        return counts[:-1]
 
     def add(self, placements: Table) -> None:
         self.placements = joined(self.placements, placements)

@@ -25,10 +25,10 @@ _NEIGHBOURS = 15
 _FIRST_NEIGHBOURS = 3.0  # So many neighbours that have not changed are added to each share.
 
 
-def nearest(placements: Table, count: int) -> Ints:
-    """Return (n, k): the rows that are nearest to each, with itself first."""
+def nearest(placements: Table, count: int, chosen: Ints | slice = slice(None)) -> Ints:
+    """Return (n, k): the rows that are nearest to each, or to each chosen one, with itself first."""
     places_m = placements["state"][:, :2]
-    return np.asarray(KDTree(places_m).query(places_m, range(1, min(count, len(places_m)) + 1))[1])
+    return np.asarray(KDTree(places_m).query(places_m[chosen], range(1, min(count, len(places_m)) + 1))[1])
 
 
 def sighted_s(placements: Table) -> Floats:
@@ -68,15 +68,18 @@ def are_visited(belief: Belief, reboots: Table) -> Mask:
     is_rare = (newest["on_s"] - newest["off_s"] < _BRIEF_S) & ~(before_s > newest["on_s"] - _HABIT_S)
     if is_rare.sum() < _SHORTEST_ROUTE:
         return visited
-    boots_s, near = np.where(is_rare, newest["on_s"], np.nan), nearest(own, _AROUND)
-    gaps_s = boots_s[near] - boots_s[:, None]
+    boots_s, rare = np.where(is_rare, newest["on_s"], np.nan), np.flatnonzero(is_rare)
+    near = nearest(own, _AROUND, rare)
+    gaps_s = boots_s[near] - boots_s[rare, None]
     later_s = np.where(gaps_s > 0, gaps_s, np.inf)
     rank, walk_s = later_s.argmin(axis=1), later_s.min(axis=1)
     left = np.flatnonzero((rank <= _NEXT) & (_WALK_S[0] < walk_s) & (walk_s < _WALK_S[1]))
-    walks = sparse.coo_array((np.ones(len(left)), (left, near[left, rank[left]])), (len(rows), len(rows)))
+    walks = sparse.coo_array(
+        (np.ones(len(left)), (rare[left], near[left, rank[left]])), (len(rows), len(rows))
+    )
     route = connected_components(walks, directed=False)[1]
     on_route = np.bincount(route)[route] >= _SHORTEST_ROUTE
-    visited[rows] = (on_route[near] & (np.abs(gaps_s) < _WORKING_DAY_S)).any(axis=1)
+    visited[rows[rare]] = (on_route[near] & (np.abs(gaps_s) < _WORKING_DAY_S)).any(axis=1)
     return np.asarray(visited & ~np.isnan(untested_reboots(belief, reboots)["on_s"]))
 
 

@@ -35,7 +35,15 @@ _ON_TIE_M = 30.0  # By chance, about one place in twenty is this near to a tie.
 _NEXT_SPOTS = 9
 _SPACING_RANK = 4  # Counting a tie itself, the next of its line is about this one in order of distance.
 _ALIKE_SHARE = 0.4  # The arrays at the ends of the survey's lines have slipped another way.
+_SEAM_CHANCES = (
+    0.03,
+    0.12,
+)  # A 95% ellipse may leave out a seam with the first, and covers one with the second.
 _LINE_TIES, _LINE_SLIP_ROWS = 9, 2
+_FEWEST_STRAYED = 4  # of a fix's hearers; fewer are outvoted
+_USUAL_SIGMAS = 1.7
+# The fewer sightings a rehung array has, the less of its way a fit has drawn it, hence these factors.
+_SIGHTINGS, _STRAYED_FACTORS = (2, 4, 7), (6.0, 1.5, 0.0)
 _SETTLED_SHARE = 0.25  # of the variance of a crew's shift; with less left, something has shown it
 
 
@@ -57,25 +65,42 @@ def doubts_of(
             _survey_shifts_m(belief, stays, origin, now_s) + slips_m,
             strain_shifts_m(belief, rows),
             _line_slips_m(belief),
+            placements["seam_m"]
+            * np.sqrt(np.interp(placements["seam_chance"], _SEAM_CHANCES, (0, 1)))[:, None],
         ]
     )
     shifts_m = rivals_m[np.vecdot(rivals_m, rivals_m).argmax(axis=0), np.arange(len(placements))]
     round_m2 = (adrift_m**2 + _ACROSS_SHARE**2 * np.vecdot(shifts_m, shifts_m)) / _COVERED_SIGMAS**2
-    unconfirmed = bool(round_m2.any() or belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
+    unconfirmed = bool(adrift_m.any() or rivals_m[:-1].any() or (placements["seam_chance"] > 1 / 2).any())
+    unconfirmed |= bool(belief.learned.shares.get("ties", (1, 0))[1] > 1 / 2)
     if len(rows) and (visited | are_rehung(belief)).any():
         hearers = rows[nearest(placements[rows], _NEIGHBOURS)]
         is_untested, is_rehung = (
             each[hearers].mean(axis=1) > 1 / 2 for each in (visited, are_rehung(belief))
         )
-        round_m2[rows] += is_untested * SHARED_MOVE_SIGMA_M**2
+        strayed_m2 = np.sort(_strayed_m2(belief)[hearers])[:, -min(_FEWEST_STRAYED, hearers.shape[1])]
+        round_m2[rows] += is_untested * SHARED_MOVE_SIGMA_M**2 + strayed_m2
         left_m2 = np.linalg.eigvalsh(placements["shared_m2"][rows])[:, 0]
         is_open = is_rehung & (left_m2 > _SETTLED_SHARE * belief.options.priors.crew_shift_sigma_m**2)
-        unconfirmed |= bool((is_untested | is_open).any())
+        unconfirmed |= bool((is_untested | is_open | (strayed_m2 > 0)).any())
     # The fit's own error may cover part of such a shift.
     covariance_m2 = positive_part(_covering_m2(shifts_m) - placements["shared_m2"]) + np.multiply.outer(
         round_m2, np.eye(2)
     )
     return Doubts(covariance_m2, unconfirmed)
+
+
+def _strayed_m2(belief: Belief) -> Floats:
+    """Return the square of how far each rehung array may be from its spot, beyond a move to the next tree.
+
+    Few sounds fit many layouts, and a fit that starts from the wrong spots stops at the nearest of those. It
+    then draws some arrays far from their spots, and leaves out the reports of others.
+    """
+    own, usual_m = belief.placements, _USUAL_SIGMAS * belief.options.priors.rehung_sigma_m
+    drawn_m2 = (np.square(own["state"][:, :2] - own["prior_m"][:, :2]).sum(axis=1) - usual_m**2).clip(0)
+    drawn_m2 *= np.interp(own["num_direct"], _SIGHTINGS, _STRAYED_FACTORS)
+    drawn_m2[belief.num_reported() > 2 * own["num_direct"]] = np.inf
+    return np.asarray(are_rehung(belief) * drawn_m2.clip(max=belief.options.groups.shuffled_m**2 / 2))
 
 
 def disputes_m2(belief: Belief, suspects: Ints) -> Floats:

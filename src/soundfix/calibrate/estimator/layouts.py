@@ -5,7 +5,6 @@ array's likelihood is then that of its silences, its times, and the agreement of
 """
 
 import numpy as np
-from scipy.special import logsumexp
 
 from soundfix.calibrate.estimator import grid
 from soundfix.calibrate.estimator.belief import LAG, Belief
@@ -20,6 +19,9 @@ _STRAY_HZ = 2e-3
 _UNPLACED_SHARE, _UNPLACED_SPAN_S = 0.3, 2.5  # An array with no place hears so many, at any time within that.
 _EARLIEST_S = 4.0
 _GATE_SIGMAS, _FARTHEST_HALF_RANGES = 2.0, 1.5
+
+_Key = tuple[int, bytes]
+"""A burst's column, and some arrays' places at its time."""
 
 
 class Layouts:
@@ -55,33 +57,39 @@ class Layouts:
             [belief.placements["state"][np.isin(belief.placements["array"], arrays), :2], ties_m]
         )
         self._cells_m = grid.lattice_m(places_m, self._options.cell_m, belief.options.search.beyond_m)
+        # Rival layouts mostly agree on a burst's hearers, and often on all the arrays.
+        self._scans, self._fixes = dict[_Key, tuple[Floats, Floats]](), dict[_Key, Floats]()
 
     def locate(self, layout_m: Floats, effort: Effort) -> Floats:
         """Return (bursts, 3): the likeliest x, y and time of each."""
-        fixes = np.zeros((len(self.times_s), 3))
-        for column, time_s in enumerate(self.times_s.tolist()):
-            places_m, heard_s = layout_m[:, column], self._heard_s[:, column]
-            is_placed = ~np.isnan(places_m[:, 0])
-            has_heard = is_placed & ~np.isnan(heard_s)
+        for column, places_m in enumerate(by_burst_m := layout_m.swapaxes(0, 1)):
+            if (key := (column, places_m.tobytes())) not in self._fixes:
+                tried, scores = self._scanned(places_m, column, effort)
+                is_working = ~np.isnan(places_m[:, 0]) & (self._is_listening | self.heard)[:, column]
+                silences = grid.log_silence(tried, places_m[is_working], self._air.half_range_m)
+                # Silences favour cells beyond the arrays, whatever misfits. So the best by times competes.
+                rivals = tried[np.unique([0, np.argmax(scores + silences)])[::-1]]
+                self._fixes[key] = max(rivals, key=lambda fix: self._log_likelihood(places_m, fix, column))
+        return np.array([self._fixes[column, each.tobytes()] for column, each in enumerate(by_burst_m)])
+
+    def _scanned(self, places_m: Floats, column: int, effort: Effort) -> tuple[Floats, Floats]:
+        """Return the x, y and time of the cells that fit one burst's times best, and their scores."""
+        has_heard, time_s = ~np.isnan(places_m[:, 0]) & self.heard[:, column], self.times_s[column]
+        if (key := (column, places_m[self.heard[:, column]].tobytes())) not in self._scans:
             arrivals = np.zeros(has_heard.sum(), grid.ARRIVAL)
             arrivals["array"], arrivals["position_m"][:, :2] = self.arrays[has_heard], places_m[has_heard]
-            arrivals["time_s"], arrivals["sigma_s"] = heard_s[has_heard], self._sigmas_s[has_heard, column]
+            arrivals["time_s"], arrivals["sigma_s"] = (
+                each[has_heard, column] for each in (self._heard_s, self._sigmas_s)
+            )
             arrivals["bearing_variance"], arrivals["gain_s"] = np.inf, self._options.search_gain_s
             cells_m = self._cells_among_m(places_m[has_heard])
             origins_s, scores = grid.scan(
                 cells_m, arrivals, self._air, time_s - _EARLIEST_S, time_s, self._belief.options.search.step_s
             )
             tried = np.argsort(-scores)[: self._options.tried_cells]
-            working_m = places_m[is_placed & (self._is_listening[:, column] | has_heard)]
-            silences = grid.log_silence(cells_m[tried], working_m, self._air.half_range_m)
-            # Silences favour cells beyond the arrays, whatever misfits there. So the best by times competes.
-            best = tried[[int(np.argmax(scores[tried] + silences)), 0]]
-            rivals = np.column_stack([cells_m[best, :2], origins_s[best]])
-            fixes[column] = rivals[
-                np.argmax([self._log_likelihood(places_m, each, column) for each in rivals])
-            ]
+            self._scans[key] = np.column_stack([cells_m[tried, :2], origins_s[tried]]), scores[tried]
             effort.spend(Task.SEARCH_PAIR, len(cells_m) * len(arrivals))
-        return fixes
+        return self._scans[key]
 
     def _log_likelihood(self, places_m: Floats, fix: Floats, column: int) -> float:
         """Return that of one burst's times and silences."""
@@ -140,7 +148,6 @@ class Layouts:
         for era in (is_later, ~is_later):
             anchors = era & ~np.isnan(headings_rad)
             anchors = np.where(anchors.any(axis=1, keepdims=True), anchors, True)
-            totals += logsumexp(
-                np.vecdot(logs, era[:, None]), axis=1, b=anchors / anchors.sum(axis=1, keepdims=True)
-            )
+            by_anchor = np.where(anchors, np.vecdot(logs, era[:, None]), -np.inf)
+            totals += np.logaddexp.reduce(by_anchor, axis=1) - np.log(anchors.sum(axis=1))
         return totals

@@ -14,6 +14,7 @@ from soundfix.calibrate.estimator.gaussians import positive_part
 from soundfix.calibrate.estimator.laws import USUAL_SPEED_MPS
 from soundfix.calibrate.estimator.observations import report_noise
 from soundfix.calibrate.estimator.prediction import predict
+from soundfix.calibrate.estimator.seams import find_seam
 from soundfix.model.arrays import Floats, Ints
 
 _SOUND_SIGMA_M = 4.0  # The other arrays leave a sound's place about so uncertain.
@@ -40,7 +41,8 @@ def summarise(patch: Belief, fit: Fit) -> None:
         block = slice(term, TERMS * count, TERMS)
         own[:, term] = np.vecdot(against @ fit.covariance[block, block], against).clip(0)
     placements["own_variance"] = own
-    placements["shared_m2"] = _inherited_m2(patch, fit, neighbours)
+    placements["shared_m2"], placements["slope_variance"] = _inherited_m2(patch, fit, neighbours)
+    placements["seam_chance"], placements["seam_m"] = find_seam(patch, fit)
     observed, rows = fit.observations.candidates, fit.observations.placement
     placements["num_direct"] = np.bincount(rows, observed["chance"] > 0.5, count)
     placements["num_aimed"] = np.bincount(rows, observed["aimed"] > 0.5, count)
@@ -87,8 +89,12 @@ def _note_offsets(patch: Belief, fit: Fit, against: Floats) -> None:
     )
 
 
-def _inherited_m2(patch: Belief, fit: Fit, neighbours: Ints) -> Floats:
-    """Return (n, 2, 2): the error that the map gives a fix by each placement, less that of own variances."""
+def _inherited_m2(patch: Belief, fit: Fit, neighbours: Ints) -> tuple[Floats, Floats]:
+    """Return (n, 2, 2): the error that the map gives a fix by each placement, less that of own variances.
+
+    What a gradient of the lags gives is left out too, since a sound's own times test that. Its variance
+    comes second.
+    """
     placements, (count, width) = patch.placements, neighbours.shape
     states, own = placements["state"], placements["own_variance"][neighbours]
     outward_m = states[:, :2] - states[neighbours, :2].mean(axis=1)
@@ -109,4 +115,18 @@ def _inherited_m2(patch: Belief, fit: Fit, neighbours: Ints) -> Floats:
     )
     index = (TERMS * neighbours[:, :, None] + np.arange(TERMS)).reshape(count, -1)
     joint_m2 = slopes @ fit.covariance[index[:, :, None], index[:, None]] @ slopes.mT
-    return positive_part(joint_m2 - slopes * own.reshape(count, 1, -1) @ slopes.mT)
+    shared_m2 = positive_part(joint_m2 - slopes * own.reshape(count, 1, -1) @ slopes.mT)
+    arms_m, lags = (
+        states[neighbours, :2] - states[neighbours, :2].mean(axis=1, keepdims=True),
+        index[:, LAG::TERMS],
+    )
+    # Arrays in a line show no gradient across it, so each axis counts by its arms.
+    spreads_m2 = arms_m.mT @ arms_m
+    tilts = arms_m.mT @ fit.covariance[lags[:, :, None], lags[:, None]] @ arms_m
+    excess = np.trace(tilts, 0, 1, 2) - np.vecdot(own[:, :, LAG], np.vecdot(arms_m, arms_m))
+    variances = excess.clip(0) / (np.square(spreads_m2).sum(axis=(1, 2)) + 1)
+    shifts = slopes[:, :, LAG::TERMS] @ arms_m
+    sloping_m2 = shifts @ shifts.mT
+    # Sounds may have tied the gradient to other errors that cancel it.
+    variances = np.minimum(variances, np.trace(shared_m2, 0, 1, 2) / (np.trace(sloping_m2, 0, 1, 2) + 1))
+    return positive_part(shared_m2 - variances[:, None, None] * sloping_m2), variances

@@ -10,7 +10,10 @@ from scipy.spatial import KDTree
 from soundfix.calibrate.estimator.belief import HEIGHT, LAG, Belief
 from soundfix.model.calibration import NO_ROW
 
-_BORROWED = ("variance", "own_variance", "shared_m2", "lag_offset_covariance_s2", "tested_sigma_m")
+_BORROWED = (
+    *("variance", "own_variance", "shared_m2", "slope_variance"),
+    *("lag_offset_covariance_s2", "tested_sigma_m"),
+)
 
 
 def lend_marginals(belief: Belief) -> None:

@@ -62,6 +62,12 @@ class PriorOptions:
     strain_field: tuple[float, float] = (40.0, 500.0)
     strain_share: float = 2e-4
     """In so few surveys, whole groups of ties are out alike, as when one crew used another datum."""
+    seam_sigma_m: float = 35.0
+    seam_log_odds: float = -3.9
+    fewest_beside_seam: int = 6
+    """That the ties on one side of a straight line share an offset of that size. Fewer are outvoted."""
+    least_seam_m: float = 12.0
+    """Paths that are longer than they seem can bend a map by up to this, however fine its ties are."""
     rehung_sigma_m: float = 15.0
     crew_shift_sigma_m: float = 16.0
     """A rehung array is first taken to be so far from where it was, and all of one round to be so far one
@@ -86,10 +92,14 @@ class PriorOptions:
     own_lag_share: float = 0.7
     own_lag_log_sigma: float = 0.6
     """The likeliest of those is that share of what receipts suggest, give or take this logarithm."""
-    lag_field_sigmas_s: tuple[tuple[float, float], ...] = ((0, 0), (0.05, 0.05), (0.1, 0.15), (0.3, 0.55))
-    """A radio's lag may grow with the distance from its gateway. Each pair is over `lag_field_scales_m`."""
-    lag_field_scales_m: tuple[float, float] = (450.0, 900.0)
-    lag_field_shares: tuple[float, ...] = (0.3, 0.4, 0.24, 0.06)
+    lag_field_sigmas_s: tuple[tuple[float, float, float], ...] = (
+        *((0, 0, 0), (0.05, 0.05, 0), (0.1, 0.15, 0)),
+        *((0.3, 0.55, 0), (0.02, 0, 1.35)),
+    )
+    """A radio's lag may grow with the distance from its gateway, in steps or smoothly. Each row is over
+    `lag_field_scales_m`."""
+    lag_field_scales_m: tuple[float, float, float] = (450.0, 900.0, 1500.0)
+    lag_field_shares: tuple[float, ...] = (0.3, 0.4, 0.24, 0.02, 0.04)
     true_lag_sigma_s: float = 0.002
     """Detectors with true clocks still differ in how soon they notice an onset."""
     speed_swing_mps: float = 1.5
@@ -103,6 +113,8 @@ class PriorOptions:
     gale_share: float = 0.02
     gale_s: float = 3 * 3600.0
     """On a site with any of those winds, a gale may have risen within about this time."""
+    wind_sharpness: float = 2.0
+    """Times fit with about half the variance that their laws give, which would pass for proof of a calm."""
     free_place_sigma_m: float = 500.0
     free_time_sigma_s: float = 3.0
     """These two only keep a sound's fit solvable. Its odds are corrected for them."""

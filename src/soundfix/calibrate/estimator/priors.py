@@ -43,6 +43,8 @@ class _Block(NamedTuple):
     covariances: list[Floats]
     name: str = ""
     shares: tuple[float, ...] = (1.0,)
+    sharpness: float = 1.0
+    """A factor on the precision of the reports, where they weigh the sizes."""
 
 
 class Prior:
@@ -98,6 +100,7 @@ class Prior:
             if len(block.shares) > 1:
                 posterior = inverse(covariance[np.ix_(block.unknowns, block.unknowns)])
                 data, pull = posterior - prior, posterior @ (state - self._mean)[block.unknowns]
+                data, pull = block.sharpness * data, block.sharpness * pull
                 sizes = np.array(block.covariances)
                 spreads = np.eye(len(pull)) + sizes @ data
                 fits = np.linalg.solve(spreads, (sizes @ pull)[..., None])[..., 0] @ pull
@@ -105,6 +108,17 @@ class Prior:
                     np.log(block.shares) + (fits - np.linalg.slogdet(spreads)[1]) / 2
                 )
         return shares
+
+    def place_scores(self, state: Floats, covariance: Floats) -> tuple[Floats, Floats]:
+        """Return the (n, 2) slope of the log evidence by each tie's place, and its (2, 2, n, n) curvature."""
+        (unknowns, mean_m, *_), prior, count = (
+            self._blocks[0],
+            self._informations[0],
+            len(self._patch.placements),
+        )
+        information = prior - prior @ covariance[np.ix_(unknowns, unknowns)] @ prior
+        scores = prior @ (state[unknowns] - mean_m)
+        return scores.reshape(2, count).T, information.reshape(2, count, 2, count).transpose(0, 2, 1, 3)
 
     def _precisions(self, misses: Floats, sigmas: Floats) -> Floats:
         """Return the weights of a survey's readings that miss by so much, under their heavy tails."""
@@ -166,11 +180,14 @@ class Prior:
         own = np.equal.outer(placements["link"], placements["link"]) + _SAME_LINK_SHARE * np.eye(len(index))
         if self._patch.true_clocks:
             return _Block(index, mean_s, [options.true_lag_sigma_s**2 * own])
-        near, far = (correlation(placements["prior_m"][:, :2], scale) for scale in options.lag_field_scales_m)
-        covariances = [
-            own_s**2 * own + near_s**2 * near + far_s**2 * far
-            for own_s, (near_s, far_s) in product(options.own_lag_sigmas_s, options.lag_field_sigmas_s)
-        ]
+        fields = np.array(
+            [correlation(placements["prior_m"][:, :2], each) for each in options.lag_field_scales_m]
+        )
+        # No report shows a lag that all share, and the widest field would date every sound by a wild guess.
+        centred = np.eye(len(index)) - 1 / len(index)
+        fields[-1] = centred @ fields[-1] @ centred
+        fields_s2 = np.tensordot(np.square(options.lag_field_sigmas_s), fields, 1)
+        covariances = [own_s**2 * own + each for own_s, each in product(options.own_lag_sigmas_s, fields_s2)]
         misfits = np.log(np.divide(options.own_lag_sigmas_s, options.own_lag_share * self._patch.lag_sigma_s))
         shares = np.outer(
             softmax(-((misfits / options.own_lag_log_sigma) ** 2) / 2), options.lag_field_shares
@@ -188,6 +205,5 @@ class Prior:
         times_s = self._sound_states()[:, ORIGIN]
         winds, shares = wind_priors(options, times_s, float(times_s.max()))
         unknowns = np.append(index + WIND_X, index + WIND_Y)
-        yield _Block(
-            unknowns, np.zeros(len(unknowns)), [block_diag(each, each) for each in winds], "wind", shares
-        )
+        winds = [block_diag(each, each) for each in winds]
+        yield _Block(unknowns, np.zeros(len(unknowns)), winds, "wind", shares, options.wind_sharpness)

@@ -54,6 +54,7 @@ def placements_of(belief: Belief, regions: Ints) -> Table:
     bending_m2 = belief.options.patch.shared_margin * positive_part(own["shared_m2"] - bias_m2)
     bending_m2 += positive_part(belief.options.reports.detour_sigma_m**2 * np.eye(2) - bias_m2 - bending_m2)
     placements["bending_covariance_m2"], placements["shared_covariance_m2"] = bending_m2, bending_m2 + bias_m2
+    placements["lag_slope_sigma_s_per_m"] = np.sqrt(own["slope_variance"])
     placements["provisional"], placements["num_observations"] = (
         _are_untested(own, _TESTING),
         own["num_aimed"],
@@ -139,7 +140,6 @@ def _are_unconfirmed(belief: Belief) -> Mask:
     """
     placements = belief.placements
     is_surveyed = belief.true_clocks & (placements["tie"] != NO_ROW)
-    if (is_unproven := is_surveyed & (placements["num_direct"] == 0)).any() and belief.sounds:
-        reporting = [each.candidates["array"][each.candidates["log_gain"] > 0] for each in belief.sounds]
-        is_surveyed &= ~(is_unproven & np.isin(placements["array"], np.concatenate(reporting)))
+    if (is_unproven := is_surveyed & (placements["num_direct"] == 0)).any():
+        is_surveyed &= ~(is_unproven & (belief.num_reported() > 0))
     return np.asarray(_are_untested(placements, _CONFIRMING) & ~is_surveyed)

@@ -34,10 +34,10 @@ from soundfix.locate.kernels.ahead import TRACK_LINES, fetch_expected, fetch_mem
 from soundfix.locate.kernels.cache import fetch
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.locate.publish import (
-    GATHER_S,
     can_be_located,
     closing_s,
     deserves_revision,
+    gathered_s,
     heard_out_s,
     may_be_no_bang,
     publish,
@@ -304,8 +304,8 @@ def check(scene: Scene, memory: Memory, track: Record) -> None:
             dissolve(memory, track)
         # Each wait is as long as all those before it.
         close_s = min(close_s, scratch["now_s"] + max(age_s, FIRST_CHECK_S))
-        if is_on_quiet_site(track) and scratch["now_s"] < track["born_s"] + GATHER_S:
-            close_s = min(close_s, track["born_s"] + GATHER_S)
+        if is_on_quiet_site(track) and scratch["now_s"] < gathered_s(scene, memory, track):
+            close_s = min(close_s, gathered_s(scene, memory, track))
     if track["serial"] == NOBODY:
         return
     if not closing:

@@ -6,8 +6,10 @@ the air, which all the members share, and the error of the map at that place.
 
 from soundfix.locate.associate.crowds import crowding
 from soundfix.locate.associate.receipt_clocks import handling_factor
+from soundfix.locate.associate.volleys import is_on_quiet_site
 from soundfix.locate.clutter.songs import song_doubts
 from soundfix.locate.fit.measure import compare, pull, robust_weights
+from soundfix.locate.fit.sloping import slope_covariance
 from soundfix.locate.fit.strangers import stranger_covariance
 from soundfix.locate.fit.strokes import stroke_var
 from soundfix.locate.kernels.kernel import Record, kernel
@@ -20,6 +22,8 @@ _TAIL_EXCESS = 2.1
 # A clock is tracked against sounds that the map located, so it takes on the map's error and then confirms it.
 # That grows with what the tracker is left to follow, which its own variance shows, up to this sigma.
 _CLOCK_MARGIN, _MOST_FOLLOWED_S = 12.0, 0.008
+# On vague clocks a sound shows its wind only to about this, so no rare sounds rule out a rising gale.
+_UNSEEN_WIND_MPS = 3.0
 
 
 @kernel
@@ -56,10 +60,13 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         for cause in range(3):
             air_shift[cause, 0] += precision * by_air[cause] * x
             air_shift[cause, 1] += precision * by_air[cause] * y
+    wind_var = track["wind_var"] + is_on_quiet_site(track) * _UNSEEN_WIND_MPS**2
     for cause in range(3):
-        variance = track["speed_var"] if cause == 2 else track["wind_var"]
+        variance = track["speed_var"] if cause == 2 else wind_var
         x, y = air_shift[cause, 0], air_shift[cause, 1]
         xx, xy, yy = xx + variance * x * x, xy + variance * x * y, yy + variance * y * y
+    sloped = slope_covariance(scene, memory, track)
+    xx, xy, yy = xx + sloped[0], xy + sloped[1], yy + sloped[2]
     map_xx, map_xy, map_yy = map_covariance(scene, track)
     extent_var = stroke_var(scene, memory, track)
     return xx + map_xx + extent_var, xy + map_xy, yy + map_yy + extent_var

@@ -29,6 +29,7 @@ from soundfix.locate.sustained.listen import NEVER, listen
 from soundfix.locate.sustained.volley import volley_odds
 from soundfix.locate.sustained.workspace import ALOFT, LAG_S, MOVING, ON_TRIAL, STILL
 from soundfix.model.arrays import Floats, Table
+from soundfix.model.calibration import SHIFT_BY_SLOPE
 from soundfix.model.location import MayBe
 from soundfix.model.report import OTHER_KIND
 
@@ -331,7 +332,9 @@ def _covariance(
     xy = factor * xy + motion_s2 * state[3] * state[4]
     yy = factor * yy + motion_s2 * state[4] ** 2 + round_m2
     map_xx, map_xy, map_yy = map_covariance(scene, line)
-    return margin * xx + map_xx, margin * xy + map_xy, margin * yy + map_yy
+    # The headings were learned from bangs, which any slope of the lags has moved.
+    sloping_m2 = (SHIFT_BY_SLOPE * scene.placements[line["placement"]]["lag_slope_sigma_s_per_m"]) ** 2
+    return margin * xx + map_xx + sloping_m2, margin * xy + map_xy, margin * yy + map_yy + sloping_m2
 
 
 @kernel

@@ -7,7 +7,7 @@ import numpy as np
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.state.working_map import site_time_s
 from soundfix.model.arrays import Ints, Table
-from soundfix.model.calibration import NO_ROW, Reason
+from soundfix.model.calibration import NO_ROW, SHIFT_BY_SLOPE, Reason
 from soundfix.model.report import REPORT
 from soundfix.model.tables import counterparts, joined, recast, rows_of
 from soundfix.site.backfill.past_calibration import reading_error_s
@@ -89,7 +89,8 @@ def _straightened(earlier: Epoch, epoch: Epoch) -> Ints:
     for grade, placements in zip(
         grades, (each.calibration.placements for each in (earlier, epoch)), strict=True
     ):
-        bent_m = np.sqrt(np.trace(placements["bending_covariance_m2"], axis1=1, axis2=2))
+        sloping_m2 = 2 * (SHIFT_BY_SLOPE * placements["lag_slope_sigma_s_per_m"]) ** 2
+        bent_m = np.sqrt(np.trace(placements["bending_covariance_m2"], axis1=1, axis2=2) + sloping_m2)
         grade[placements["array"]] = np.searchsorted(_BENT_M, bent_m)
     return np.flatnonzero(grades[1] < grades[0])
 

@@ -67,14 +67,17 @@ def _arrays_of(past: Past, sounds: list[Proposal]) -> set[int]:
 
 
 def _judged_in_noise(past: Past, sound: Proposal, storms: Storms) -> Proposal | None:
-    """Now and then a dozen strays of a noise fit some far place by their times. Their labels differ."""
+    """Now and then a dozen strays of a noise fit some far place by their times. Their labels differ.
+
+    The birds of a chorus that perch near one spot make a run, and no report tells them from an engine.
+    """
+    is_named = sound.kind in (GUNSHOT_KIND, CHAINSAW_KIND)
     if sound.sort != Sort.BANG or sound.fix is None:
-        return sound
+        return sound if is_named or sound.may_be == MayBe.SEVERAL else replace(sound, may_be=MayBe.NOISE)
     own = past.reports.compress(np.isin(past.ids, sound.report_ids))
     is_vague = Ellipse.from_covariance(*sound.fix.covariance_m2).semi_major_m > VAGUE_M
     if is_vague and np.mean(own["kind"] == sound.kind) < _ONE_LABEL_SHARE:
         return None
-    is_named = sound.kind in (GUNSHOT_KIND, CHAINSAW_KIND)
     if storms.may_be_thunder(sound.time_s, own["array"].tolist(), is_named=is_named):
         return replace(sound, may_be=MayBe.THUNDER)
     return replace(sound, may_be=MayBe.NOISE) if is_vague else sound
