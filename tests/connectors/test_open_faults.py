@@ -62,4 +62,7 @@ def test_a_move_is_a_problem_when_it_is_found_however_late(days):
     changes["what"], changes["time_s"] = Reason.MOVED, START_S
     found = replace(GROVE, changes=changes, moves_found_s=moves_found_s(changes, GROVE, service.now_s()))
     epochs = Overview.of(1, GROVE), Overview.of(2, found)
-    assert [[sign.key for sign in problems._of_arrays(service, each)] for each in epochs] == [[], ["moved"]]
+    assert [[sign.key for sign in problems._of_arrays(service, each, [])] for each in epochs] == [
+        [],
+        ["moved"],
+    ]
