@@ -1,5 +1,6 @@
 """Reports as the log holds them, and as the ledger applies them on a large site."""
 
+import itertools
 import math
 import random
 
@@ -121,6 +122,24 @@ def test_marks_and_hints_that_are_stored_in_slices_outlast_any_restart(store, mo
             heard_s[name] for name in roster.arrays.names
         ]
     assert store.archive.marks()[0] > len(sent) - 200 and len(store.archive.hints()) < 30
+
+
+def test_a_roster_that_is_read_during_writes_has_no_gateway_of_an_unnamed_array(store, monkeypatch):
+    """The planner crashed on such a roster."""
+    steps, unseal_all = itertools.count(), store.archive._unseal_all
+
+    def read_then_write(*arguments):
+        read, step = unseal_all(*arguments), next(steps)
+        record = store.record_of([report(f"a{step}", seq=0, time=START_S)], START_S)
+        record.hints = DeviceHints({0: "g"})
+        store.apply(record)
+        store.flush()
+        return read
+
+    monkeypatch.setattr(store.archive, "_unseal_all", read_then_write)
+    store.archive.roster()
+    roster = store.archive.roster()
+    assert roster.gateways and max(roster.gateways) < len(roster.arrays)
 
 
 def test_the_copies_of_many_senders_share_blocks_and_are_read_by_owner(store):

@@ -125,10 +125,10 @@ class Archive(Database):
     def roster(self) -> Roster:
         """Return the names of the arrays and kinds, and the arrays' gateways."""
         roster = Roster()
+        for hints in self.hints():  # First, so that a write in between leaves none for an unnamed array.
+            roster.gateways.update(hints.gateway)
         for arrays, kinds in self._unseal_all("names", tuple[list[str], list[str]]):
             extend_roster(roster, arrays, kinds)
-        for hints in self.hints():
-            roster.gateways.update(hints.gateway)
         return roster
 
     def hints(self) -> list[DeviceHints]:
