@@ -88,6 +88,13 @@ def test_a_holder_that_is_starved_of_cpu_time_gives_way_and_refuses_no_reports(c
     cluster.until(lambda: slow.service._core.ready(LEADER), limit_s=40)
 
 
+def test_a_starved_holder_on_a_slow_machine_gives_way_before_its_sounds_are_late(cluster, world):
+    slow, radio = cluster.nodes[1], Radio(cluster, world)
+    slow.service.lag.pause_s, slow.service.lag.note_pause = 0.03, lambda _: None
+    slow.cores["part/1"]._host._hear = lambda: None
+    cluster.until(lambda: radio.step() or holders(cluster) == HOLDERS | {"part/1": "n3"}, limit_s=1.6)
+
+
 def test_a_holder_that_falls_behind_on_a_whole_processor_keeps_its_part(cluster, world):
     cluster.cpu_share, radio, until_s = 1.0, Radio(cluster, world), cluster.now_s + 10
     cluster.nodes[1].cores["part/1"]._host._hear = lambda: None

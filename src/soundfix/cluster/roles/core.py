@@ -44,7 +44,7 @@ from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.feed.following import Follower
 from soundfix.store.fix_sets import TIES
 from soundfix.store.ledger import Outcome
-from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Feed, SeatName, seat_number
+from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Beat, Feed, SeatName, seat_number
 from soundfix.store.state import NOBODY
 from soundfix.store.tail import Tail
 
@@ -72,6 +72,7 @@ _SHED_S = 30.0
 # A holder that is this far behind gives way to a standby that is ready, and is not ready itself for a while.
 # It does so only if it gets less than this share of a processor. Otherwise the next holder would be as late.
 _LATE_S = 2.0
+_SOON_LATE_S = 0.7  # This is enough if its whole machine is plainly slower than the standby's.
 _STARVED_SHARE = 0.4
 _YIELD_S = 30.0
 # Batches that wait longer than this are given up, which also bounds their memory.
@@ -194,7 +195,7 @@ class Core:
         if self._worker.is_still or silent_s >= _VERY_SLOW_S:
             return False
         is_slow = silent_s >= _SLOW_S or self._is_unusually_silent()
-        return not is_slow or (self._term is not None and not self._has_ready_standby())
+        return not is_slow or (self._term is not None and not self._ready_standbys())
 
     def _is_unusually_silent(self) -> bool:
         """The first steps of a term have more to do than others."""
@@ -328,7 +329,7 @@ class Core:
         self._told_s = -math.inf if status.resting else time.monotonic()
         if not status.resting:
             self._asked_s = min(self._asked_s, time.monotonic())
-        if self._term is not None and self.lag_s > _LATE_S:
+        if self._term is not None and self.lag_s > _SOON_LATE_S:
             self._changed.set()
 
     def _is_archived(self) -> bool:
@@ -358,11 +359,14 @@ class Core:
         if self._term is not None and self.lag_s > _STRAINED_S and self._cpu_share < _STRAINED_SHARE:
             self._node.strained_s = self._pulsed_s
 
-    def _has_ready_standby(self) -> bool:
-        return any(self.seat in beat.ready for beat in self._node.presence.peers.beats(time.monotonic()))
+    def _ready_standbys(self) -> list[Beat]:
+        return [beat for beat in self._node.presence.peers.beats(time.monotonic()) if self.seat in beat.ready]
 
     def _yield_if_late(self) -> None:
-        if self.lag_s > _LATE_S and self._cpu_share < _STARVED_SHARE and self._has_ready_standby():
+        if self.lag_s <= _SOON_LATE_S or self._cpu_share >= _STARVED_SHARE:
+            return
+        lag = self._node.presence.lag
+        if any(self.lag_s > _LATE_S or lag.is_outdone_by(beat) for beat in self._ready_standbys()):
             self._yielded_s = time.monotonic()
             raise SeatLost("its core is short of CPU time and has fallen behind, and another node's has not")
 

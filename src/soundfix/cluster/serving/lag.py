@@ -64,6 +64,11 @@ class Lag:
         """Return whether its machine's background work should wait, however the other nodes are doing."""
         return self.is_strained(now_s) or self.pause_s > 2 * _CALM_PAUSE_S
 
+    def is_outdone_by(self, other: Beat) -> bool:
+        """Return whether another node's machine has time to spare, and this one is plainly slower."""
+        is_calm = other.pause_s < _CALM_PAUSE_S and not other.lags
+        return is_calm and self.pause_s > _CALM_PAUSE_S / 2 + _LATE_RATIO * other.pause_s
+
     def sheds_clients(self, now_s: float) -> bool:
         """Return whether feeds should move too. That costs far more than moving gateways does."""
         return self.lags and self._may_shed and self.is_strained(now_s)

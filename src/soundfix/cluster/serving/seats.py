@@ -243,7 +243,7 @@ class Seats:
             self._ready_since_s = {name: self._ready_since_s.get(name, now_s) for name in beat.ready}
             for name, since_s in self._ready_since_s.items():
                 is_meant = self._state.placing.get(name, [])[:1] == [beat.node] and name in self._signs
-                is_meant &= not beat.lags
+                is_meant &= not self._presence.lag.is_strained(now_s)
                 if is_meant and now_s - since_s >= _STEADY_S and self._damping.may_take_back(name, now_s):
                     self._offered[name] = self._signs[name].term
         elif not beat.able:
