@@ -120,7 +120,7 @@ def install(folder):
                 before, began_s = cpu_s(), time.time()
                 time.sleep(max(start_s + number * TURN_S + SETTLING_S - time.time(), 0))
                 times_s.clear()
-                time.sleep(start_s + (number + 1) * TURN_S - 0.2 - time.time())
+                time.sleep(max(start_s + (number + 1) * TURN_S - 0.2 - time.time(), 0))
                 found = {stage: times_s[stage][:: 1 + len(times_s[stage]) // 1000] for stage in STAGES}
                 used = {
                     role: (each - before[role]) / (time.time() - began_s) for role, each in cpu_s().items()
