@@ -4,8 +4,72 @@
 
 Benchmarks of one core showed half of what a live province's cores cost. They had no other parts, no epochs and warm caches. So `bench.core_tape`
 records what each core of a live site receives, and plays that to one core again. It empties the processor's caches between steps.
-The tapes here are of 24,000 arrays in four parts (`province`, seed 31). A holder that took 75 µs for each report that it read took 56 to 83 in the replay,
-by the machine's load, and its standby took 23 and 18 to 25. Versions therefore ran at once on one processor, and only figures of one row compare.
+The tapes here are of 24,000 arrays in four parts (`province`, seed 31), each of which reads 5,800 reports a second. A holder that took 75 µs for each report
+took 56 to 83 in the replay, by the machine's load. Its standby took 23, and 18 to 25. With margins, that is the province's 117.
+Versions ran at once on one processor, and only figures of one row compare.
+
+| µs for each report read, before | Holder | Standby |
+|---|---|---|
+| The locator's kernels | 30 | 9 |
+| Lines: writing, dating, packing and settling them; or decoding and following them | 19 | 6 |
+| Chores, with one long pause | 7 | 3 |
+| Epochs | 1.8 | 1.5 |
+| The rest of each step | 2 | 1 |
+
+**Epochs and far lines were not the cost.** An older profile gave them 26%. Routine versions now wait 40 s for an epoch, a core composes only its own districts, and its node
+sends it only the lines of its ground. On six machines, making epochs ready was 1.7% of the cores' time. What still grows with the site is the ledger's state, which a core
+unpacks to learn of checkpoints and regions. The garbage collector takes 0.3 µs a report.
+
+**No function of the line's path is over 1.5 µs a report.** Each is about three times as slow as in a tight loop, since half a gigabyte is read at random, and the locator empties the caches.
+
+## What each change gained
+
+| Change | Gain |
+|---|---|
+| Huge pages for the process's memory | Holder 67.0 to 61.9 µs, and standby 18.0 to 16.3. Only 140 of 650 MB had them before. |
+| A batch's reports are looked up once, and not by each rule that needs a line's arrays | About 1 µs, by the profile |
+| Compiled choice of a step's reports; no median of all arrays for each pulse; a standby unpacks the state every 5 s | About 2% of the holder and 1% of the standby, together |
+| One chore a step | No CPU. With the rows above, the slowest 1% of steps fell from 46 to 28 ms. |
+| A part's standby is woken every 0.2 s | 8 steps a second for 13. By a regression on the steps that is 0.6 µs, and it was not timed. |
+| A new standby reads no events before it is told its ground | 0.5 s of its start on this site, where it had sifted every part's |
+| All but the last two rows | In three runs, the holder went from 72, 74 and 79 µs to 66, 66 and 70, and the standby from 21, 21 and 24 to 18, 19 and 21. The aim was 0.6, and this is 0.89. |
+
+## What failed, or was not built
+
+| Tried, on an uneven park of 5,000 arrays (44) | The locator's time | Why not |
+|---|---|---|
+| No wild directions in the search from a likely echo, or no search from pairs | 0.95 to 0.97 | The same setting twice may differ by as much. |
+| No search from a likely echo | 0.96 | Waits over 200 ms rose from 0.6% to 2.7%. |
+| No search from a report that a sure track wants at log odds of 2, and not 5 | 0.95 | The slowest 1% wait 143 ms, and not 121. |
+| No test for an unknown aircraft; no readings as a first rifle's cracks | 0.95; 0.93 | These keep rare worlds right. They also hold back few sounds: the slowest 1% wait 113 and 120 ms without them. |
+
+**A standby that keeps only packed lines** would save about 4 µs, and one that also rests its locator about 10. By reckoning, each adds 0.1 to 0.2 s to a takeover, whose stall is already near its limit of 1 s.
+
+**Lines from tables, with no objects,** would save about 12 µs in the holder and 4 in the standby. The arbiter, the doubts, the repeats and the backfill all read the view as objects,
+so either all must move, or each rule is written twice. It remains the largest gain that is known.
+
+**A new process takes 3 s of CPU time to load:** 1.8 s for imports, and 1.1 s for compiled code. Turning the garbage collector off meanwhile gained nothing. Forking spares from one loaded process was not tried.
+
+### Fewer revisions, which were not shipped
+
+An event had 2.7 lines. The second came with the eighth report, and the third 0.35 s later. Each costs a fit, a line in the holder, the standby and every node, and bytes to every client.
+These are the locator alone, on `fernmoor` with 1,500 arrays (41).
+
+| A shrinking ellipse is worth a revision | Lines an event | Final error over the oracle's | Final area over the oracle's |
+|---|---|---|---|
+| As before | 2.72 | 1.10 | 1.48 |
+| Only once the sound has gone 0.7 half ranges | 2.49 | 1.10 | 1.47 |
+| And only at 0.65 of the variance; at 0.5 | 2.19; 1.91 | 1.13; 1.19 | 1.59; 1.89 |
+| Only from 0.85 half ranges | 2.07 | 1.08 | 1.44 |
+| Only from 1.1 half ranges, for sounds of seven reports | 1.91 | 1.20 | 2.13 |
+
+A fix that has moved is still revised at once. Applied everywhere, the rule raised the slowest 1% of waits in the second generator's `camps` from 547 to 848 ms, and twins in its `rifles` from 0.5% to 0.7%.
+The likely cause is that a revision is also when a track is searched for a second sound, and for cracks. So it does not apply in crowds, or once bullets have been found.
+Going by the prior chance of rifles failed: a new locator then revised more than an old one, and parts gave 1 to 8% more lines than a whole site.
+
+[That patch](not-shipped/fewer-revisions.patch) took 14% of the lines from the tape, but only 2% of the holder's time. Its saving in standbys and nodes was not measured.
+Four changes of plan in a minute then gave 1.4% more lines than one part did, where `tests/site/test_parts.py` allows 0.5%. A new owner's locator times its one revision differently,
+and the backfill revises more sounds whose last line had only three reports. Without the patch too, about one sound in twenty keeps such a line, though its other reports would halve the ellipse.
 
 ## Cores that fell silent after a peak
 
@@ -18,3 +82,5 @@ A live site of 24,000 arrays did, with a dump of each core's stack after a secon
 | Asking which reports have events loaded minutes of the feed in one step: 1.4 s here. | It reads in the backfill's small steps. |
 | The size of those steps followed the feed's present pace, which had fallen to nothing. | A busy pace is remembered for minutes. |
 | After a change of ground, a peal of thunder read 80 s of the feed again: 0.6 to 1.1 s. | The past of newly read arrays is not needed for that. |
+
+In the same live run afterwards, no holder lost its seat, and the longest step after the peak took 0.3 s of CPU time. That peal was false: the world has no thunder, and 66 of 61,000 lines were marked.

@@ -53,7 +53,7 @@ class Beside(Executor):
     def submit(self, work, *arguments):
         began_s, future = time.thread_time(), Future()
         future.set_result(work(*arguments))
-        self.took_s, self.count = self.took_s + time.thread_time() - began_s, self.count + bool(arguments)
+        self.took_s, self.count = self.took_s + time.thread_time() - began_s, self.count + 1
         return future
 
 
@@ -120,7 +120,7 @@ def play(path, folder, duration_s, around_step):
     writer.execute("PRAGMA synchronous = OFF")
     now_s, stored, host, warm_s = steps[0][0], None, None, np.inf
     totals, pauses_s, read_rows = Counter(), [], ground.rows_between
-    others = np.zeros(OTHERS_BYTES, np.uint8)
+    others, paged_s = np.zeros(OTHERS_BYTES, np.uint8), -np.inf
 
     def rows_stored(archive, since_s, until_s):
         is_ahead = since_s > stored.published_s
@@ -144,6 +144,8 @@ def play(path, folder, duration_s, around_step):
             count = sum(len(each.rows) for each in heard) // REPORT.itemsize
             if any((np.frombuffer(each.rows, REPORT)["kind"] != HEARTBEAT_KIND).any() for each in heard):
                 warm_s = min(warm_s, now_s + WARM_S)
+            if host.is_steadily_busy and now_s >= paged_s + core_process._HUGE_PAGES_S:
+                paged_s, _ = now_s, core_process.use_huge_pages()
             others += 1
             began_s, beside.took_s, beside.count = time.thread_time(), 0.0, 0
             replies = around_step(host.step, messages) if is_counted else host.step(messages)

@@ -75,3 +75,14 @@ def test_a_heavy_part_does_one_chore_a_step_and_each_every_second(world, monkeyp
     times_s, names = zip(*done, strict=True)
     assert np.diff(times_s).min() > 0
     assert len(Counter(names)) == len(chores) and min(Counter(names).values()) >= 9
+
+
+def test_a_new_standby_reads_no_events_until_it_has_been_told_whose_lines_it_follows(world, monkeypatch):
+    run = begun(world)
+    run.until(20)
+    run.leaders.clear()
+    monkeypatch.setattr(run.history, "news", lambda *_: None)
+    counts = counting(run, monkeypatch, "events_between", lambda _: 1)
+    run.stand_by(0)
+    run.until(23)
+    assert run.standbys[0]._tracks.recent and not counts

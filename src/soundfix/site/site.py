@@ -524,7 +524,7 @@ class Site:
                 self._reachability.verdicts(judged_id),
             )
             self._leader.do_chores(reached_s, own, states, verdicts, self.next_report_id)
-        else:
+        elif self._published.has_begun:  # Until then it would read the whole site's past, and not its part's.
             self._published.age(self._heard_s)
             if self._tracks.recent or self.is_cold:
                 self._published.recall(self._heard_s, thoroughly=False)

@@ -3,6 +3,7 @@
 import gc
 import logging
 import math
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
@@ -83,7 +84,6 @@ class CoreHost:
         self._term: int | None = None
         self._unheard, self._site_heard_s = bytearray(), -math.inf
         self._heard_s = self._pulsed_s = -_QUIET_S
-        self._paged_s = -math.inf
         self.has_failed = False
         self._is_awaited, self._is_ready = begin.is_awaited, False
         self._take(begin.exclude)
@@ -97,6 +97,11 @@ class CoreHost:
     def reads_all(self) -> bool:
         """Whether its part is the whole site."""
         return self._site.ground.is_whole
+
+    @property
+    def is_steadily_busy(self) -> bool:
+        """Whether it has a heavy load, and has caught up with that."""
+        return self._site.is_heavy and self._is_ready
 
     @property
     def wait_s(self) -> float:
@@ -146,9 +151,6 @@ class CoreHost:
             replies.append(
                 Pulse(site.located_id, site.take_ignored(), site.is_cold, self._is_ready, time.process_time())
             )
-        if self._site.is_heavy and started_s - self._paged_s >= _HUGE_PAGES_S:
-            self._paged_s = started_s
-            self._threads.submit(use_huge_pages)
         return replies
 
     def _now_s(self) -> float:
@@ -237,7 +239,7 @@ def _run(
 ) -> list[Message]:
     """Work until the host has failed, and return the messages that it has not been given."""
     gc.collect()  # That frees a host which has failed.
-    collect_s = math.inf
+    collect_s, paged_s = math.inf, -math.inf
     while not host.has_failed:
         if not (backfill.is_of_part or host.reads_all):
             backfill.is_of_part = True
@@ -252,6 +254,9 @@ def _run(
             collect_s = min(collect_s, time.monotonic() + _COLLECT_AFTER_S * (not host.reads_all))
         if time.monotonic() >= collect_s and not host.leading:
             collect_s, _ = math.inf, gc.collect()
+        if host.is_steadily_busy and time.monotonic() >= paged_s + _HUGE_PAGES_S:
+            paged_s = time.monotonic()
+            threading.Thread(target=use_huge_pages, daemon=True).start()
         messages = parent.receive(host.wait_s)
     return messages
 

@@ -1,5 +1,6 @@
 """A numbered calibration, with the look-ups that turn its rows into published fields."""
 
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -62,14 +63,18 @@ class Epoch:
         """The rows of `ground_m` for the present placements of `placed`."""
         return np.asarray(self.ground_m[self.calibration.arrays["placement"][self.placed]])
 
-    def doubts_ties(self, arrays: Ints) -> bool:
+    def doubts_ties(self, arrays: Sequence[int]) -> bool:
         """Return whether sounds have yet to bear out most of these arrays of a map from ties."""
+        return 2 * sum(map(self._doubted.__getitem__, arrays)) > len(arrays)
+
+    @cached_property
+    def _doubted(self) -> bytes:
         found = self.calibration
-        doubted = found.arrays["state"][arrays] != State.CALIBRATED
+        doubted = found.arrays["state"] != State.CALIBRATED
         # With true clocks, a surveyed array is called calibrated before any sound has tested it.
         if not found.frames[0].by_receipts:
-            doubted |= found.placements["provisional"][found.arrays["placement"][arrays]]
-        return bool(2 * doubted.sum() > len(arrays))
+            doubted |= found.placements["provisional"][found.arrays["placement"]]
+        return bytes(doubted)
 
     def has_set_aside(self, arrays: Ints) -> bool:
         """Return whether a map from ties has taken any of these arrays out of use, as being elsewhere."""

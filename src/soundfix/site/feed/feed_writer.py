@@ -149,7 +149,7 @@ class FeedWriter:
             frame.ties_unchecked
             or is_wide
             or reason in _DOUBTING_REASONS
-            or (frame.is_surveyed and solved.doubts_ties(self.labels.reports(ids)["array"]))
+            or (frame.is_surveyed and solved.doubts_ties(self.labels.local_arrays(ids)))
         )
         location = Location(
             event=event,

@@ -115,7 +115,7 @@ class Repeats:
         # A sound whose copies have been merged already lacks some of its arrays, as if it had another.
         if not (others and len(others) == len(names) and _may_be_one(new, others[0])):
             return False
-        return all(self._arrays(new).isdisjoint(self._arrays(other)) for other in others)
+        return all(map(self._arrays(new).isdisjoint, map(self._arrays, others)))
 
     def _may_be_retriggers(self, new: Revision) -> bool:
         """A quiet site's arrays have had no time to show their habits, so each pair of events is judged."""

@@ -7,7 +7,6 @@ The other sounds are located as usual and in time, so the region is not degraded
 import math
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -31,7 +30,7 @@ _Square = tuple[str, float, float]
 """Its frame's name, its column and its row."""
 
 
-class _Sound(NamedTuple):
+class _Sound(msgspec.Struct, frozen=True, gc=False):
     decided_s: float
     region: str
     square: _Square
@@ -76,8 +75,9 @@ class Crowding:
         ]
 
     def _forget(self, track: int) -> None:
-        _, region, square = self._sounds.pop(track)
-        regions = self._counts[square]
+        sound = self._sounds.pop(track)
+        regions = self._counts[square := sound.square]
+        region = sound.region
         regions[region] -= 1
         if not regions[region]:
             del regions[region]

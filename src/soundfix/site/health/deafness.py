@@ -18,7 +18,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.model.tables import find_rows, joined, widened
+from soundfix.model.tables import joined, widened
 from soundfix.site.epochs.epoch import Epoch
 
 # A region is deafened by more false reports than true ones, over its usual clutter. Within these bounds, in
@@ -68,7 +68,7 @@ class Deafness:
         self._reports: list[Table] = []
         self._listed_ids: list[int] = []
         self._senders: deque[Ints] = deque(maxlen=_LISTING_LOOKS)
-        """For each recent look, the ids of its reports and their arrays, as (2, n)."""
+        """For each recent look, the rising ids of its reports and their arrays, as (2, n)."""
         self._judged_s = math.nan
 
     def hear(self, reports: Table) -> None:
@@ -142,10 +142,10 @@ class Deafness:
         """Return how often each placed array's reports were listed, be the sound in its region or another."""
         self._senders.append(np.array([reports["id"], reports["array"]], np.int64))
         ids, arrays = np.concatenate(self._senders, axis=1)
-        rows = find_rows(ids, np.array(self._listed_ids, np.int64))
-        return np.bincount(arrays[rows[rows != NO_ROW]], minlength=len(epoch.calibration.arrays))[
-            epoch.placed
-        ]
+        listed = np.sort(np.array(self._listed_ids, np.int64))
+        rows = ids.searchsorted(listed)
+        rows = rows[np.append(ids, -1)[rows] == listed]
+        return np.bincount(arrays[rows], minlength=len(epoch.calibration.arrays))[epoch.placed]
 
     def _count_aligned(self, reports: Table, kept: float, epoch: Epoch) -> Floats:
         """Return, by placed array, about how many of its reports come from a source that its neighbours hear.
