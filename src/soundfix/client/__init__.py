@@ -19,7 +19,6 @@ import re
 import ssl
 import statistics
 import time
-import uuid
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -28,6 +27,7 @@ from typing import Any, Self
 import aiohttp
 import msgspec
 
+from soundfix.client.race import BACKOFF, FEED, NETWORK_ERRORS, REPORTS, Race
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import Rejection, Report
 
@@ -38,19 +38,15 @@ _BATCH_REPORTS = 2000
 # A node that has not answered may still be receiving the body, so it is given the time for that at this rate.
 _SLOWEST_BYTES_PER_S = 16_000
 _USUAL_BYTES_PER_S = 1e6  # A hedge waits for the body at this rate, which a busy node still reads.
-_RETRY_S = 0.1  # This is the first wait after a failure, which may only be an election.
-_LONGEST_RETRY_S = 1.0  # That is the service's `Retry-After`.
-_BACKOFF = 1.5  # Each further retry or hedge of a call waits so many times as long.
 _HEDGES_PER_S = 0.5  # That is a few in a hundred of a busy gateway's requests.
 _HEDGE_BURST = 4  # That is enough to pass two lost nodes twice.
 _RETURN_S = 10.0  # A client that has left its first node asks about this often whether that is ready.
 _RETURNS_AFTER_LAG = 6  # It asks so many times more seldom if that lagged, so the load returns slowly.
-# A new stream costs a node far more than an open one. After two in a row that end sooner than this, a client
+# A new stream costs a node far more than an open one. After two in a row that fail sooner than this, a client
 # is twice as patient each time: with silences, with a node that does not answer, and before it asks at all.
 _BRIEF_STREAM_S = 10.0
 _MOST_PATIENCE = 16
 _SPREAD_S = 0.25
-_REPORTS, _FEED = "/v1/reports", "/v1/feed"
 _LAGGING_HEADER, _LAGGING_COMMENT = "Soundfix-Lagging", b": lagging\n\n"
 _CURSOR = re.compile(rb"(?:id:|: cursor) (\S+)")
 _KEEPALIVE_S = 0.2
@@ -58,7 +54,6 @@ _READ_TIMEOUT_S = 30.0
 _MAX_EVENT_BYTES = 1 << 22
 _PATIENT_ANSWERS = 3.0  # A hedge waits for so many median answers. About one answer in a hundred is slower.
 _TIMED_ANSWERS = 15  # The median is that of so many, which the few that one stall holds up do not move.
-_NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 _logger = logging.getLogger(__name__)
 
@@ -177,7 +172,7 @@ class Client:
 
     async def post(self, lines: bytes, *, is_backlog: bool = False) -> Any:
         """Offer reports as JSON Lines, and return the receipt. A backlog lets all live reports go first."""
-        response = await self._ask("POST", _REPORTS, {}, lines, is_backlog)
+        response = await self._ask("POST", REPORTS, {}, lines, is_backlog)
         return msgspec.json.decode(b"".join([piece async for piece in _pieces(response)]))
 
     async def send(self, reports: Sequence[Report]) -> list[Rejection]:
@@ -227,7 +222,7 @@ class Client:
             await asyncio.sleep(random.uniform(0, patience - 1) * _SPREAD_S)
             query = {**filters, "after": after, "keepalive": keepalive_s}
             try:
-                response = await self._ask("GET", _FEED, query, patience=patience)
+                response = await self._ask("GET", FEED, query, patience=patience)
             except Unreachable as error:
                 if not lost:
                     yield Lost(str(error))
@@ -251,7 +246,8 @@ class Client:
                         break
                 else:
                     self._urls.sort(key=url.__eq__)
-            num_brief = num_brief + 1 if time.monotonic() < opened_s + patience * _BRIEF_STREAM_S else 0
+                    num_brief += 1
+            num_brief *= time.monotonic() < opened_s + patience * _BRIEF_STREAM_S
 
     async def event(self, event: str) -> Location:
         """Return an event's newest revision."""
@@ -302,7 +298,7 @@ class Client:
             (await self._ask("GET", "/readyz", {})).release()
         options, num_bytes = self._options, len(body or b"")
         query = {name: value for name, value in params.items() if value is not None}
-        race = _Race(self._session, method, path, query, body, is_backlog)
+        race = Race(self._session, method, path, query, body, is_backlog)
         limit_s = options.give_up_s + options.working_s + num_bytes / _SLOWEST_BYTES_PER_S
         patience_s = max(patience * options.patience_s, _PATIENT_ANSWERS * self.usual_s(method))
         try:
@@ -321,13 +317,13 @@ class Client:
             # The client may have gone home while the node that it asked first was answering.
             self._prefer(self._urls[0] if url == next(iter(race.causes)) else url)
         # A stream says so itself.
-        if _LAGGING_HEADER in response.headers and path != _FEED:
+        if _LAGGING_HEADER in response.headers and path != FEED:
             self._leave(url)
         if response.status >= 300:
             raise Refused(response.status, race.causes[url])
         return response
 
-    async def _run(self, race: "_Race", alone: bool, patience_s: float, limit_s: float) -> None:
+    async def _run(self, race: Race, alone: bool, patience_s: float, limit_s: float) -> None:
         """Return once the race is won, or has lasted too long."""
         began_s = now_s = time.monotonic()
         race.add(self._urls[0])
@@ -337,14 +333,14 @@ class Client:
             url = None if alone else next((url for url in self._urls if url not in race.causes), None)
             if url and (race.has_last_failed() or (now_s >= hedge_s and self._may_hedge(race, url, now_s))):
                 race.add(url)
-                patience_s *= _BACKOFF if race.is_costly and now_s >= hedge_s else 1.0
+                patience_s *= BACKOFF if race.is_costly and now_s >= hedge_s else 1.0
                 hedge_s = now_s + patience_s
             elif now_s >= hedge_s:
                 hedge_s = now_s + patience_s
             await race.until_news(min(hedge_s if url else math.inf, end_s) - now_s)
             now_s = time.monotonic()
 
-    def _may_hedge(self, race: "_Race", url: str, now_s: float) -> bool:
+    def _may_hedge(self, race: Race, url: str, now_s: float) -> bool:
         """Take a hedge from the budget. It costs nothing if another call has since moved to that node."""
         if not race.has_reports or url == self._urls[0]:
             return True
@@ -371,7 +367,7 @@ class Client:
         lags = time.monotonic() < self._left_s.get(self._home, -math.inf) + _RETURN_S
         while self._urls[0] != self._home:
             await asyncio.sleep(_RETURN_S * (_RETURNS_AFTER_LAG if lags else 1) * random.uniform(0.5, 1.5))
-            with contextlib.suppress(*_NETWORK_ERRORS):
+            with contextlib.suppress(*NETWORK_ERRORS):
                 # A connection that has had this call would not serve reports by the node's cheapest way.
                 asking = self._session.get(
                     self._home + "/readyz", headers={"Connection": "close"}, allow_redirects=False
@@ -383,118 +379,13 @@ class Client:
                         self._prefer(self._home)
 
 
-class _Race:
-    """One request, put to several nodes. The first final answer wins."""
-
-    def __init__(
-        self,
-        session: aiohttp.ClientSession,
-        method: str,
-        path: str,
-        query: Mapping[str, str | float],
-        body: bytes | None,
-        is_backlog: bool,
-    ) -> None:
-        self._session, self._method, self._path, self._query, self._body = session, method, path, query, body
-        self.has_reports, self.is_backlog = method != "GET" and path == _REPORTS, is_backlog
-        self.is_costly = self.has_reports or path == _FEED
-        self._headers = {"Priority": "u=7"} if is_backlog else {}
-        if method != "GET" and not self.has_reports:
-            # With this, all the copies of a change act as one. Reports have identities of their own.
-            self._headers["Idempotency-Key"] = str(uuid.uuid4())
-        self.winner: tuple[str, aiohttp.ClientResponse] | None = None
-        self.causes: dict[str, str] = {}
-        """For each node that has been asked: why it has not served the request."""
-        self.silent: set[str] = set()
-        """The nodes that have been asked, and have neither answered nor refused the connection."""
-        self.took_s = 0.0
-        """How long the winning request took."""
-        self._failed: set[str] = set()
-        self._stirred = asyncio.Event()
-        self._asking: list[asyncio.Task[None]] = []
-
-    def add(self, url: str) -> None:
-        """Ask one more node."""
-        self.causes[url] = "no answer"
-        self.silent.add(url)
-        self._asking.append(asyncio.create_task(self._keep_asking(url)))
-
-    def has_last_failed(self) -> bool:
-        """Return whether the node that was asked last cannot serve. One that is only busy has not failed."""
-        return next(reversed(self.causes)) in self._failed
-
-    async def until_news(self, longest_s: float) -> None:
-        """Return once any node answers or fails, or after so long."""
-        self._stirred.clear()
-        timer = asyncio.get_running_loop().call_later(longest_s, self._stirred.set)
-        try:
-            await self._stirred.wait()
-        finally:
-            timer.cancel()
-
-    def end(self) -> None:
-        """Hang up on the nodes that have not answered."""
-        for task in self._asking:
-            task.cancel()
-
-    async def _keep_asking(self, url: str) -> None:
-        """Ask one node again and again. The waits are drawn at random, so that clients do not keep step."""
-        backoff_s = _RETRY_S
-        while True:
-            busy_s = None
-            try:
-                busy_s = await self._ask_once(url)
-            except _NETWORK_ERRORS as error:
-                self.causes[url] = str(error) or "no answer"
-                if isinstance(error, aiohttp.ClientConnectorError):
-                    self.silent.discard(url)
-            self._stirred.set()
-            if self.winner:
-                return
-            if busy_s is None:
-                self._failed.add(url)
-            await asyncio.sleep((busy_s or 0.0) + backoff_s * random.uniform(0.5, 1.5))
-            backoff_s = min(_BACKOFF * backoff_s, _LONGEST_RETRY_S)
-
-    async def _ask_once(self, url: str) -> float | None:
-        """Return how long to wait, if the node says that it is busy."""
-        asked_s = time.monotonic()
-        response = await self._session.request(
-            self._method,
-            url + self._path,
-            params=self._query,
-            data=self._body,
-            headers=self._headers,
-            allow_redirects=False,
-        )
-        if response.status != 408:
-            self.silent.discard(url)
-        if response.status >= 300:
-            self.causes[url] = await _cause(response)
-        if response.status == 429:
-            wait = response.headers.get("Retry-After", "")
-            return float(wait) if wait.isdecimal() else _LONGEST_RETRY_S
-        if self.winner:
-            response.close()
-        elif response.status < 500 and response.status != 408:
-            self.winner, self.took_s = (url, response), time.monotonic() - asked_s
-        return None
-
-
 async def _pieces(response: aiohttp.ClientResponse) -> AsyncGenerator[bytes, None]:
     try:
         async with response:
             async for piece in response.content.iter_any():
                 yield piece
-    except _NETWORK_ERRORS as error:
+    except NETWORK_ERRORS as error:
         raise Unreachable(f"the answer was cut short: {error}") from error
-
-
-async def _cause(response: aiohttp.ClientResponse) -> str:
-    try:
-        return msgspec.json.decode(await response.read(), type=dict[str, str])["error"]
-    except (msgspec.DecodeError, KeyError):
-        return response.reason or "no cause given"
 
 
 async def _events(response: aiohttp.ClientResponse, silence_s: float, patience: int) -> AsyncIterator[bytes]:
@@ -503,7 +394,7 @@ async def _events(response: aiohttp.ClientResponse, silence_s: float, patience: 
     At first it may be silent for `patience` times as long.
     """
     rest, settled_s = b"", time.monotonic() + patience * _BRIEF_STREAM_S
-    with contextlib.suppress(*_NETWORK_ERRORS):
+    with contextlib.suppress(*NETWORK_ERRORS):
         while len(rest) < _MAX_EVENT_BYTES:
             async with asyncio.timeout(silence_s * (patience if time.monotonic() < settled_s else 1)):
                 piece = await response.content.readany()
