@@ -6,7 +6,7 @@ import pytest
 from soundfix.calibrate.mapping import initializer
 from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.tied.plan import is_from_ties
-from soundfix.model.calibration import MIRROR, ClockIndex, Reason
+from soundfix.model.calibration import MIRROR, ClockIndex, Reason, has_heading
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tie import Tie
 from tests.support.calibrate.driving import calibrated
@@ -141,3 +141,12 @@ def test_a_busy_map_is_given_time_to_place_arrays_that_are_switched_on():
     woods.sounds(100, 160, _PEAK_HZ)
     assert not any(is_from_ties(woods.wait(2, 2).last) for _ in range(30))
     assert len(calibrated(woods.last)) >= 0.9 * NUM_ARRAYS
+
+
+def test_a_shower_after_a_spell_does_not_cost_the_estimator_its_sightings():
+    woods = turned_busy(4).wait(100, 2)
+    woods.false_reports(woods.now_s, woods.now_s + 180, 1.0)
+    assert not is_from_ties(woods.wait(190, 10).last)
+    while not is_from_ties(woods.wait(300).last):
+        assert woods.now_s < 6 * HOUR_S
+    assert has_heading(woods.last.placements).all() and len(calibrated(woods.last)) >= 0.9 * NUM_ARRAYS

@@ -310,6 +310,22 @@ def test_a_vague_clock_is_not_given_the_older_line_from_the_other_side_of_its_st
     assert (clocks["drift_sigma"][:49] == 0).all()
 
 
+@pytest.mark.parametrize("was_quiet", [False, True])
+def test_the_past_keeps_its_own_rates_when_a_site_has_turned_busy_or_quiet_since(was_quiet):
+    frames, noise = (
+        (replace(GROVE.frames[0], by_receipts=True),),
+        replace(GROVE.noise, sounds_hz_per_km2=2e-4),
+    )
+    quiet = replace(GROVE, frames=frames, noise=noise)
+    then, today = (quiet, GROVE) if was_quiet else (GROVE, quiet)
+    stage = Stage(shots(20), calibration=then)
+    stage.until(200)
+    stage.adopt(today)
+    stage.until(201)
+    found = as_of(stage.history, today, START_S + 20)
+    assert found.frames == then.frames and found.noise.sounds_hz_per_km2 == then.noise.sounds_hz_per_km2
+
+
 def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():
     first, second = (hear(GROVE, *SPOTS_M[3], time_s, 18) for time_s in (20, 20.5))
     second["sender"] = 1

@@ -68,6 +68,11 @@ class Crowds:
         self.calibration, self.lessons = Calibration(), list[Lesson]()
         self._options, self._arrays = options, np.zeros(0, _ARRAY)
 
+    @property
+    def last_rest_s(self) -> float:
+        """When the rest of the newest crowded ground ends, or 0 if none has been crowded."""
+        return float(self._arrays["until_s"].max(initial=0.0))
+
     def are_resting(self, arrays: Ints, now_s: float) -> Mask:
         """Return the arrays whose reports are passed over for now."""
         return np.asarray(self._of(arrays)["until_s"] > now_s)

@@ -96,6 +96,10 @@ class EstimatedMap:
         """The arrays that have a present place."""
         return np.flatnonzero(self._last.arrays["placement"] != NO_ROW)
 
+    def has_had_crowds(self, since_s: float) -> bool:
+        """Return whether the locator has told many sounds apart on some ground since about this time."""
+        return self._estimator.crowds.last_rest_s > since_s
+
     def set_ties(self, ties: Sequence[Tie]) -> None:
         """Replace the ties."""
         self._survey.set_ties(self._hand.read_ties(ties))

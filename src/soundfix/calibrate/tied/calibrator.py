@@ -143,13 +143,12 @@ class SiteCalibrator:
             self._legacy = Legacy(self._published, now_s, is_from_ties(self._published))
         elif not self._estimator and ((is_quiet := self._is_quiet_again(now_s)) or self._lacks(tied, now_s)):
             self._hand_back(is_quiet, now_s, effort)
-        if self._estimator and is_swamped:
-            hurried = with_busy_rates(self._published)
-            calibration = (
-                hurried if hurried.noise.sounds_hz_per_km2 > self._published.noise.sounds_hz_per_km2 else None
-            )
-        elif self._estimator:
-            calibration = self._estimator.update(now_s, effort)
+        if self._estimator:
+            calibration = None if is_swamped else self._estimator.update(now_s, effort)
+            if is_swamped or self._is_swamped(now_s):
+                newest = with_busy_rates(calibration or self._published)
+                is_news = newest.noise.sounds_hz_per_km2 > self._published.noise.sounds_hz_per_km2
+                calibration = newest if calibration or is_news else None
         elif calibration:
             calibration = self._legacy.added_to(calibration)
             if self._options.true_clocks:
@@ -244,7 +243,9 @@ class SiteCalibrator:
         """Return whether the estimator should leave a rush to the two steps, as it covers a patch a round."""
         if not (self._estimator and is_from_ties(self._published)) or self._options.true_clocks:
             return False
-        return len(self._estimator.placed) > _MOST_KEEPING_UP and self._has_rush(now_s)
+        # Birds make neighbours report together too, and a peak's rates would make ghosts of them.
+        has_rush = len(self._estimator.placed) > _MOST_KEEPING_UP and self._has_rush(now_s)
+        return has_rush and self._estimator.has_had_crowds(self._rush_s[0] - _PAUSE_S)
 
     def _has_rush(self, now_s: float) -> bool:
         """Return whether sounds have lately begun to overlap on nearly all the ground, and may give a map."""

@@ -45,7 +45,7 @@ def as_of(history: History, calibration: Calibration, time_s: float) -> Calibrat
                 _sharpened(calibration, clocks, older, time_s),
                 _aired(calibration, older, time_s),
             )
-            calibration = _as_busy(replace(calibration, clocks=clocks, regions=regions), older)
+            calibration = _with_laws(replace(calibration, clocks=clocks, regions=regions), older)
     return calibration
 
 
@@ -229,15 +229,21 @@ def _bridged(before: Table, after: Table, shown_s: Floats) -> Table:
     return bridged
 
 
-def _as_busy(calibration: Calibration, older: Calibration) -> Calibration:
-    """Return a quiet site's calibration with the laws of an older epoch, if that was of a busy spell."""
-    busy = {frame.name for frame in older.frames if not frame.by_receipts}
-    if not any(frame.by_receipts and frame.name in busy for frame in calibration.frames):
-        return calibration
+def _with_laws(calibration: Calibration, older: Calibration) -> Calibration:
+    """Return a calibration with an older epoch's laws, if the site has turned busy or quiet since.
+
+    A peak's rates would make ghosts of birdsong, and a quiet site's would take a peak for noise.
+    """
+    then = {frame.name: frame.by_receipts for frame in older.frames if not frame.surveyed_regions}
     frames = tuple(
-        replace(each, by_receipts=each.by_receipts and each.name not in busy) for each in calibration.frames
+        each if each.surveyed_regions else replace(each, by_receipts=then.get(each.name, each.by_receipts))
+        for each in calibration.frames
     )
-    return replace(calibration, frames=frames, noise=older.noise)
+    return (
+        calibration
+        if frames == calibration.frames
+        else replace(calibration, frames=frames, noise=older.noise)
+    )
 
 
 def _aired(calibration: Calibration, older: Calibration, time_s: float) -> Table:
