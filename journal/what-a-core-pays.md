@@ -34,6 +34,9 @@ unpacks to learn of checkpoints and regions. The garbage collector takes 0.3 µs
 | A new standby reads no events before it is told its ground | 0.5 s of its start on this site, where it had sifted every part's |
 | All but the last two rows | In three runs, the holder went from 72, 74 and 79 µs to 66, 66 and 70, and the standby from 21, 21 and 24 to 18, 19 and 21. The aim was 0.6, and this is 0.89. |
 
+Each chore now takes 2 to 9 ms in the mean, and entering an epoch 23 ms. The longest step is still 90 ms, with an epoch and a full load of reports.
+With a leader lost from the live site of these tapes, ground stalled for 0.6 to 0.7 s. No live run was quiet enough to compare CPU time.
+
 ## What failed, or was not built
 
 | Tried, on an uneven park of 5,000 arrays (44) | The locator's time | Why not |

@@ -98,7 +98,7 @@ def _straightened(earlier: Epoch, epoch: Epoch) -> Ints:
 def _unchecked(earlier: Epoch, epoch: Epoch, since_id: int, stop_id: int) -> list[Invalidated]:
     """Return the recent changes of arrays that have got their clocks back, and can now refute events."""
     changes = epoch.calibration.changes
-    back = np.setdiff1d(np.flatnonzero(epoch.clocked), np.flatnonzero(earlier.clocked))
+    back = np.setdiff1d(np.flatnonzero(epoch.clocked), np.flatnonzero(earlier.clocked), assume_unique=True)
     changes = changes[np.isin(changes["array"], back) & (changes["first_id"] >= since_id)]
     return _after_changes(changes, stop_id)
 

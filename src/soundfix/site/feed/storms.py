@@ -254,11 +254,10 @@ def _cells_of(epoch: Epoch, num_arrays: int) -> Ints:
 
 def _peaks(counts: Ints, sizes: Ints) -> list[tuple[int, int]]:
     """Return the row and the cell of each peal that begins and ends within (steps, cells) of hearers."""
-    peaks = []
-    for step, cell in np.argwhere(counts[:-1] >= _least_hearers(sizes)).tolist():
-        before, after = counts[max(step - _FLANK_STEPS, 0) : step], counts[step + 1 : step + 1 + _FLANK_STEPS]
-        if len(before) == _FLANK_STEPS and counts[step, cell] >= _LEAST_RISE * max(
-            np.median(before[:, cell]), after[:, cell].min()
-        ):
-            peaks.append((step, cell))
+    peaks, are_many = [], counts >= _least_hearers(sizes)
+    for step in (_FLANK_STEPS + np.flatnonzero(are_many[_FLANK_STEPS:-1].any(axis=1))).tolist():
+        before, after = counts[step - _FLANK_STEPS : step], counts[step + 1 : step + 1 + _FLANK_STEPS]
+        flanks = np.maximum(np.median(before, axis=0), after.min(axis=0))
+        is_peak = are_many[step] & (counts[step] >= _LEAST_RISE * flanks)
+        peaks += [(step, cell) for cell in np.flatnonzero(is_peak).tolist()]
     return peaks
