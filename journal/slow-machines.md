@@ -50,6 +50,7 @@ They were made together, so what each gains is not known. The price is that two 
 
 A machine's capacity was its cores times their speed. But a part has one processor, so a machine of four at half speed seemed to have room for a part that it could never keep up with. The placing now knows the
 speed of one processor, less what the host takes, and keeps large parts off machines that are under three quarters of the median.
+Stolen time was first taken over 10 s. In a cold start one machine lost 4%, then 29% and then 12%, and was dealt two districts where others got nine. It is now the median of two minutes.
 
 A slow machine's core falls behind before its node does. In three local runs the node took 10 to 20 s to lag. The holder gave way sooner, but only once it was 2 s behind, so 2 to 4% of that half minute's sounds were late.
 It now gives way at 0.7 s, if its machine is plainly slower than its standby's.

@@ -212,12 +212,15 @@ def test_a_machine_offers_only_the_time_that_its_host_leaves_it(monkeypatch, tmp
     monkeypatch.setattr(usage, "_CGROUP", tmp_path)
     monkeypatch.setattr(usage.os, "sched_getaffinity", lambda _: range(4))
     machine = usage.ThisMachine(runs_etcd=False)
-    for ticks in range(0, 5000, 1000):
+    for ticks in range(0, 20_000, 1000):
         usage._STAT.write_text(
             "".join(f"cpu{n} {2 * ticks} 0 0 {ticks} 0 0 0 {ticks} 0 0\n" for n in range(4))
         )
         found = machine()
     assert 0.2 < found.stolen_share < 0.5 and found.cores <= 4 * (1 - found.stolen_share)
+    for burst in range(1, 6):
+        usage._STAT.write_text(f"cpu0 {8 * ticks} 0 0 {4 * ticks} 0 0 0 {10**6 * burst} 0 0\n")
+        assert machine().stolen_share < 0.5
 
 
 def test_status_says_whether_the_site_would_survive_a_loss(monkeypatch, tmp_path):

@@ -77,6 +77,7 @@ class ThisMachine:
         whole_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         self._memory_bytes = min(whole_bytes, _cgroup_limit("memory.max"))
         self._probes_s = deque[float](maxlen=_PROBES)
+        self._stolen_shares = deque[float](maxlen=_PROBES)
         self._own = Rates()
 
     def __call__(self) -> Usage:
@@ -92,7 +93,9 @@ class ThisMachine:
         rates = self._own.look(time.monotonic(), cpu_s)
         # Only a processor that has work can lose time. One that seldom has any loses much to waking up.
         stolen_cores = rates.get("stolen", 0.0)
-        stolen_share = stolen_cores / max(stolen_cores + rates.get("busy", 0.0), 1.0)
+        self._stolen_shares.append(stolen_cores / max(stolen_cores + rates.get("busy", 0.0), 1.0))
+        # A host's other work comes and goes within a minute, and a district stays where it is first put.
+        stolen_share = statistics.median_low(self._stolen_shares)
         usual = {"node": _NODE_CORES, "etcd": _ETCD_CORES * self._runs_etcd}
         serving_cores = (1 + _KERNEL_SHARE) * sum(rates.get(name, usual[name]) for name in usual)
         spare_bytes = self._memory_bytes - _NODE_BYTES - _ETCD_BYTES * self._runs_etcd
