@@ -73,7 +73,7 @@ def test_a_diverted_request_gets_the_answer_that_the_node_gives(node, served):
         for count in (1, 100, 3):
             body = b"\n".join(line(1000 * count + seq) for seq in range(count))
             assert json.loads(link.ask(request(body))[2]) == {"accepted": count, "rejected": []}
-        assert len(served) == before
+        assert len(served) == before and node.sample("soundfix_front_connections", {}) == 1
         diverted(link, served)
         node.lag()
         assert diverted(link, served)[1].items() >= lean.LAGGING_HEADERS.items()

@@ -8,6 +8,8 @@ import functools
 import time
 from collections.abc import Callable
 
+from prometheus_client import Gauge
+
 from soundfix.cluster.front.lender import Lender, Settle, refer_all
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.plain_uploads import Bundle
@@ -31,6 +33,8 @@ class Diverter:
         self._used, self._told_s = set[bytes](), time.monotonic()
         self._num_requests = self._num_busy_looks = 0
         self._looked_s, self._cpu_s = time.monotonic(), time.thread_time()
+        lent = Gauge("soundfix_front_connections", "Served by the front process", registry=service.registry)
+        lent.set_function(lender.lent.__len__)
         lender.take_bodies, service.intake.plain.collect = self._take, lender.read_bodies
 
     def close(self) -> None:

@@ -276,18 +276,15 @@ class Hub:
         """End the streams of revoked tokens, also while nothing is written."""
         while True:
             await self._service.rest.sleep(_TOKEN_CHECK_S)
-            self._end_revoked()
+            self.check_tokens()
 
     def check_tokens(self) -> None:
         """End the streams of revoked tokens. Call it before writing, so that they get nothing later."""
         if self._num_token_changes != self._service.num_token_changes:
             self._num_token_changes = self._service.num_token_changes
-            self._end_revoked()
-
-    def _end_revoked(self) -> None:
-        secrets = {stream.secret for stream in self.streams}
-        revoked = {secret for secret in secrets if self._service.token_of(secret) is None}
-        self._end(stream for stream in self.streams if stream.secret in revoked)
+            secrets = {stream.secret for stream in self.streams}
+            revoked = {secret for secret in secrets if self._service.token_of(secret) is None}
+            self._end(stream for stream in self.streams if stream.secret in revoked)
 
     def _end(self, streams: Iterable[Stream]) -> None:
         for stream in streams:
