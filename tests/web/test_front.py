@@ -15,6 +15,7 @@ from soundfix.cluster import children, connections
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.tls import client_context, server_context
 from soundfix.cluster.front import lender
+from soundfix.cluster.serving import archive_work
 from soundfix.web import diverting, lean
 from tests.support.connectors.certificates import issue
 from tests.support.web.lean_path import Link, line, request
@@ -248,6 +249,15 @@ def test_a_busy_node_starts_its_front_and_moves_gateways_there_over_tls(tmp_path
             with contextlib.suppress(ConnectionResetError):
                 assert b"HTTP" not in stranger.recv(100)
         wait_for(lambda: not node.lender.lent)
+
+
+def test_a_large_site_starts_its_front_and_its_archivist_with_no_load(tmp_path, monkeypatch):
+    for module in (diverting, archive_work):
+        monkeypatch.setattr(module, "EARLY_HELPERS_ARRAYS", 1)
+    with fronted(tmp_path, is_wanted=False) as node:
+        node.ask("POST", "/v1/reports", line(0) + b"\n" + line(0, "elm"))
+        assert node.ask("GET", "/v1/reports").status == 200
+        wait_for(lambda: node.lender.is_up and node.service._archiver._writer.connection._helper)
 
 
 def test_a_small_site_starts_no_front(tmp_path, monkeypatch):

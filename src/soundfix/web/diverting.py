@@ -12,6 +12,7 @@ from prometheus_client import Gauge
 
 from soundfix.cluster.front.lender import Lender, Settle, refer_all
 from soundfix.cluster.service import Service
+from soundfix.cluster.serving.archive_work import EARLY_HELPERS_ARRAYS
 from soundfix.cluster.serving.plain_uploads import Bundle
 
 # The front is started once a loop has been so busy for so many looks in a row, with so many plain requests.
@@ -36,6 +37,12 @@ class Diverter:
         lent = Gauge("soundfix_front_connections", "Served by the front process", registry=service.registry)
         lent.set_function(lender.lent.__len__)
         lender.take_bodies, service.intake.plain.collect = self._take, lender.read_bodies
+        self.note_connection()
+
+    def note_connection(self) -> None:
+        """Start the front ahead of the load, if the site is large."""
+        if len(self._service.roster.arrays) > EARLY_HELPERS_ARRAYS:
+            self._lender.wanted.set()
 
     def close(self) -> None:
         """Take no more bodies."""

@@ -117,10 +117,10 @@ async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hu
         if stream.cursor == service.cursor:
             hub.go_live(stream)
             await stream.left.wait()
-        elif stream.wanted.box or stream.wanted.sections:
-            await _catch_up_by_area(stream, service, hub, index)
         else:
-            await _catch_up(stream, service, hub, index)
+            stream.is_waiting, is_of_area = True, stream.wanted.box or stream.wanted.sections
+            await (_catch_up_by_area if is_of_area else _catch_up)(stream, service, hub, index)
+            stream.is_waiting = False
         async with while_client_reads(stream.transport):
             await request.writer.drain()
 
@@ -130,8 +130,7 @@ async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterInd
 
     Each is twice as long as the feed grew during the last, or the client of a busy site would never gain.
     """
-    async with hub.turns:
-        await asyncio.sleep(0)  # Live clients come first.
+    async with hub.catching_up.step():
         newest = service.cursor
         lines = await service.lines_after(
             stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
@@ -149,8 +148,7 @@ async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: F
     """
     is_far = service.cursor - stream.cursor > _FAR_PAGE_LINES
     page = await service.page_around(stream.cursor, _FAR_PAGE_LINES) if is_far else None
-    async with hub.turns:
-        await asyncio.sleep(0)  # Live clients come first.
+    async with hub.catching_up.step():
         num_sent = 0
         for _ in range(1 if page else 2 * _FAR_PAGE_LINES // _NEAR_PAGE_LINES):
             lines = page or await service.page_around(stream.cursor, _NEAR_PAGE_LINES)
@@ -161,18 +159,19 @@ async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: F
 
 async def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> int:
     """Send a stream its share of those lines that follow its cursor, and return how many that was."""
-    after, stream.cursor = stream.cursor, lines.last_cursor if lines else service.cursor
-    first = stream.cursor + 1 - len(lines)
+    after, last = stream.cursor, lines.last_cursor if lines else service.cursor
+    first = last + 1 - len(lines)
     rows = [row for row in index.shares(lines).get(stream.wanted, ()) if first + row > after]
     # Restating more at once could leave the stream silent for longer than its client waits.
     if len(rows) > (most := BATCH_LINES if stream.own_sections else _MOST_SENT_LINES):
-        stream.cursor, rows = first + rows[most - 1], rows[:most]
+        last, rows = first + rows[most - 1], rows[:most]
     published = lines.lines.take(rows).locations() if rows and stream.own_sections else ()
     placed = await with_latitudes(service, published)
     hub.check_tokens()
     if stream.ended:
         return 0
     hub.tell_regions(stream)
+    stream.cursor = last
     events, now_s = (
         b"".join(location_events(lines, rows, *stream.sight, placed)) if rows else b"",
         asyncio.get_running_loop().time(),

@@ -8,6 +8,7 @@ bounded buffer and never a wait.
 
 import asyncio
 import functools
+import itertools
 import math
 import time
 from collections import defaultdict
@@ -22,6 +23,7 @@ from soundfix.model.location import Location, RegionState
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.rest import LOOK_S
 from soundfix.store.settings import Role
+from soundfix.web.catching_up import CatchingUp
 from soundfix.web.filters import FeedFilter, FilterIndex
 from soundfix.web.sections import stand_in
 
@@ -29,8 +31,6 @@ MIN_KEEPALIVE_S = 0.2
 BATCH_LINES = 200
 # A live client with this much unsent goes back to catching up, at its own pace.
 _BEHIND_BYTES = 128 << 10
-# Each turn of the event loop sends at most this many batches of past lines, however many clients are behind.
-_CATCHING_UP_AT_ONCE = 8
 _TICK_S = 0.1
 _TOKEN_CHECK_S = 0.25
 # A node that lags tells so many streams in each tick. Each that moves costs another node milliseconds.
@@ -85,7 +85,8 @@ class Stream:
         self.wants_far_regions = True
         self.wrote_s = 0.0
         self.told_of_lag_s = -math.inf
-        self.ended = False
+        self.is_waiting = self.ended = False
+        """The first is whether it is behind, and waits for the node and not for its client."""
         self.left = asyncio.Event()
         """Set when it stops being live."""
 
@@ -165,11 +166,13 @@ class Hub:
         self.streams: set[Stream] = set()
         self.joined = asyncio.Event()
         """Set by whoever adds a stream."""
-        self.turns = asyncio.Semaphore(_CATCHING_UP_AT_ONCE)
+        self.catching_up = CatchingUp()
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
         self._num_token_changes = 0
+        self._region_events: dict[str, bytes] = {}
+        """What a new stream is told of each region."""
         self.regions(service.regions)
 
     def lines(self, lines: Stretch) -> None:
@@ -196,6 +199,10 @@ class Hub:
         self.check_tokens()
         before, self.region_states = self.region_states, {region.region: region for region in regions}
         news, now_s = region_news(before, self.region_states), self._loop.time()
+        self._region_events = {
+            name: self._region_events[name] if before.get(name) is region else _region_event(region)
+            for name, region in self.region_states.items()
+        }
         for stream in (each for each in self.streams if not each.ended):
             live = stream in self._live.get(stream.wanted, ())
             stream.region_bytes += len(events := stream.share_of(news))
@@ -207,8 +214,15 @@ class Hub:
         """Send what a stream has not heard of the regions: all at first, then what it had no room for."""
         stream.region_bytes = 0
         if stream.regions is not self.region_states:
-            stream.write(stream.share_of(region_news(stream.regions, self.region_states)), self._loop.time())
+            stream.write(self._unheard_regions(stream), self._loop.time())
             stream.regions = self.region_states
+
+    def _unheard_regions(self, stream: Stream) -> bytes:
+        if stream.regions:
+            return stream.share_of(region_news(stream.regions, self.region_states))
+        events = self._region_events.values()
+        are_near = map(stream.wanted.covers, self.region_states.values())
+        return b"".join(events if stream.wants_far_regions else itertools.compress(events, are_near))
 
     def cut_off(self) -> None:
         """End every stream, so that its client moves to another node."""
@@ -251,6 +265,9 @@ class Hub:
                     self._end([stream])
                 elif stream in self._live.get(stream.wanted, ()):
                     self._offer(stream, stream.framing.keepalive(cursor), cursor, now_s)
+                elif stream.is_waiting and not stream.transport.get_write_buffer_size():
+                    # In silence its client would leave, and begin again on a node that is just as busy.
+                    stream.write(stream.framing.keepalive(stream.cursor), now_s)
 
     def _tell_of_marks(self, cursor: int, now_s: float) -> None:
         """A stream that is catching up hears of them once it is live."""

@@ -127,6 +127,8 @@ class LeanPath:
         return b"%b%bContent-Length: %d\r\n\r\n%b" % (start, extra, len(body), body)
 
     def _connect(self, server: web.Server, tell_busy: Callable[[bool], None], /) -> asyncio.Protocol:
+        if self.diverter:
+            self.diverter.note_connection()
         return _Connection(self, server, tell_busy)
 
     def read_head(self, head: bytes) -> _Head | None:

@@ -23,11 +23,14 @@ from soundfix.cluster.front.wire import (
     Settlement,
 )
 
+_ECHO_EVERY_S = 0.25
+# All connections read into this. Otherwise TLS would map and unmap 256 KiB for each read.
+_buffer = memoryview(bytearray(256 << 10))
 _decode_diversion = msgspec.msgpack.Decoder(Diversion).decode
 _decode_settlement = msgspec.msgpack.Decoder(Settlement).decode
 
 
-class _Client(asyncio.Protocol):
+class _Client(asyncio.BufferedProtocol):
     """One connection. It has at most one diverted request at a time, and then nothing else with the node."""
 
     transport: asyncio.Transport
@@ -59,8 +62,11 @@ class _Client(asyncio.Protocol):
         self._is_blocked = False
         self._line.send(Says.UNBLOCKED, self._number)
 
-    def data_received(self, data: bytes) -> None:
-        self._unread = data = self._unread + data
+    def get_buffer(self, _: int) -> memoryview:
+        return _buffer
+
+    def buffer_updated(self, num_bytes: int) -> None:
+        self._unread = data = self._unread + _buffer[:num_bytes]
         if self._diverted_bytes:
             return self.read_if_free()
         span = (head := self._head) and wire.find_body(data, head.before_length, head.after_length)
@@ -138,6 +144,7 @@ class _Front:
         self._loop = asyncio.get_running_loop()
         self._opening: set[asyncio.Task[None]] = set()
         self._diverted: list[bytes] = []
+        self._echoed_s = 0.0
 
     async def run(self, line: socket.socket, sockets: socket.socket, bodies: socket.socket) -> None:
         await self._loop.create_unix_connection(lambda: self.line, sock=line)
@@ -169,6 +176,10 @@ class _Front:
             self.line.send(Says.LOST, number)
 
     def _take(self, messages: list[Message]) -> None:
+        # The node's own echo may wait behind megabytes for clients.
+        if (now_s := self._loop.time()) > self._echoed_s + _ECHO_EVERY_S:
+            self._echoed_s = now_s
+            self.line.send(Says.ECHO)
         for says, number, data in messages:
             if says == Says.SETTLED:
                 self._settle(_decode_settlement(data))

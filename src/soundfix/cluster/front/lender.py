@@ -19,8 +19,8 @@ from soundfix.cluster.vitals import Vitals
 
 MODULE = "front_process"
 
-# A front that owes an answer is ended once five looks find it still, and otherwise after so many.
-_LOOK_EVERY_S, _MOST_LOOKS, _MOST_STARTING_LOOKS = 0.2, 25, 150
+# A front that is silent is ended once five looks find it still. One that runs is given a minute.
+_LOOK_EVERY_S, _MOST_LOOKS = 0.2, 300
 _FIRST_RESTART_S, _LAST_RESTART_S = 1.0, 60.0
 _BUNDLE_BYTES = 32 << 10  # That is about 200 reports, a fifth of a full record.
 _LONGEST_UNREAD_S = 0.05  # If no record is made for so long, the bodies are read all the same.
@@ -74,7 +74,7 @@ class Lender:
     async def run(self) -> NoReturn:
         """Keep a front running, from when it is wanted until cancelled."""
         await self.wanted.wait()
-        _logger.info("the event loop is busy, so a front process will serve new connections")
+        _logger.info("a front process will serve new connections")
         wait_s = _FIRST_RESTART_S
         while True:
             began_s = time.monotonic()
@@ -116,7 +116,7 @@ class Lender:
                 await children.until_exit(child)
 
     async def _watch(self, line: Line, pid: int) -> str:
-        self._num_silent_looks, vitals = _MOST_LOOKS - _MOST_STARTING_LOOKS, Vitals(pid)
+        self._num_silent_looks, vitals = 0, Vitals(pid)
         while self._num_silent_looks < _MOST_LOOKS:
             self._num_silent_looks += 1
             line.send(Says.ECHO)

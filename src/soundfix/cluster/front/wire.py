@@ -119,7 +119,9 @@ class Line(asyncio.Protocol):
 
 
 async def open_connection(
-    link: socket.socket, protocol: Callable[[], asyncio.Protocol], tls: Callable[[], ssl.SSLContext] | None
+    link: socket.socket,
+    protocol: Callable[[], asyncio.BaseProtocol],
+    tls: Callable[[], ssl.SSLContext] | None,
 ) -> bool:
     """Give an accepted socket to a protocol. Return false if the client has gone, or does not speak TLS."""
     try:

@@ -20,6 +20,8 @@ from soundfix.store.state import Changes
 
 CLIENT_PATIENCE_S = 3.0
 """How long a client's read waits for one segment to be fetched. It then gets 503."""
+EARLY_HELPERS_ARRAYS = 30_000
+"""With more arrays than this, the archivist and the front start at once. A peak is no time to load code."""
 
 # These two come after live reports, and before the backfill.
 _HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)

@@ -248,6 +248,8 @@ class Archiver:
             tell()
 
     async def _try_writing(self, changes: Changes) -> None:
+        if len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS:
+            self._writer.connection.keep_helper()
         # Only the position can show whether a lost process has done a write.
         if changes.state.position > self.stored.position:
             await self._writer.call(archive_work.write_once, changes, self.cells, may_move=True)

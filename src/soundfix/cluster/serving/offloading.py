@@ -55,7 +55,7 @@ class Offloaded(Generic[_Resource]):
         self._start, self._terms = (opener, warm_up), terms
         self._spent_s, self._counted_s = 0.0, time.monotonic()
         self._helper: Helper | None = None
-        self._helper_is_up = False
+        self._helper_is_up = self._is_kept = False
         _all.add(self)
 
     def here(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
@@ -82,6 +82,11 @@ class Offloaded(Generic[_Resource]):
                 helper.pipe.poll(_STARTING_S)
         return self.anywhere(work, *arguments)
 
+    def keep_helper(self) -> None:
+        """Have the next work start a process, and keep it. Any thread may call this."""
+        if not self._is_kept:
+            self._is_kept, self._spent_s = True, self._terms.worth_s
+
     def close(self) -> None:
         """End the process, and release the resource."""
         self._end_helper()
@@ -91,7 +96,7 @@ class Offloaded(Generic[_Resource]):
         terms, now_s = self._terms, time.monotonic()
         spent_s += self._spent_s - terms.free_cores * (now_s - self._counted_s)
         self._spent_s, self._counted_s = min(max(spent_s, 0.0), terms.worth_s), now_s
-        if spent_s < 0:
+        if spent_s < 0 and not self._is_kept:
             self._end_helper()
 
     def _ask_helper(self, *question: object) -> tuple[Any, float] | None:

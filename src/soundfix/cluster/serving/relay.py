@@ -69,9 +69,10 @@ class Relay:
             await socket.prepare(request)
         except ConnectionError:
             return web.Response()  # The sender has turned to a new leader meanwhile.
-        async for message in socket:
-            if message.type == aiohttp.WSMsgType.BINARY and self.deliver is not None:
-                self.deliver(message.data)
+        with contextlib.suppress(ConnectionError):  # The sender has left before its ping was answered.
+            async for message in socket:
+                if message.type == aiohttp.WSMsgType.BINARY and self.deliver is not None:
+                    self.deliver(message.data)
         return socket
 
     async def _carry(self, url: str) -> None:

@@ -1,0 +1,51 @@
+"""Clients that come back in a crowd cost a node little, wait for its other work, and do not leave again."""
+
+import asyncio
+import time
+
+from soundfix.web import hub
+from soundfix.web.catching_up import CatchingUp
+from soundfix.web.feed import HUB
+from tests.support.web.scripted import cursors, region
+
+
+def test_a_region_is_written_out_once_for_any_number_of_new_streams(node, monkeypatch):
+    regions = [region(f"r{x}", box_m=(x, 0, x + 900, 900)) for x in range(0, 9000, 1000)]
+    (last,) = node.publish(node.line(), regions=regions)
+    monkeypatch.setattr(hub, "_region_event", None)
+    for query, count in (("", 9), ("regions=near&frame=f1&bbox=1100,100,2100,200", 2)):
+        feed = node.follow(query)
+        assert [feed.event().get("event") for _ in range(count + 1)] == ["region"] * count + [None]
+        assert feed.cursors_until(last) == []
+
+
+def test_a_client_that_waits_its_turn_hears_its_own_place_and_then_every_line(node):
+    first, *later = node.publish(*(node.line() for _ in range(5)))
+    turn = node.app[HUB].catching_up._next
+    asyncio.run_coroutine_threadsafe(turn.acquire(), node._loop).result()
+    feed = node.follow(f"after={first.cursor}&keepalive=0.2")
+    assert [feed.event() for _ in range(3)] == [{"": f"cursor {first.cursor}"}] * 3
+    node.on_loop(turn.release)
+    assert feed.cursors_until(later[-1]) == cursors(later)
+
+
+def test_a_crowd_gets_a_fifth_of_a_busy_loop_and_all_of_an_idle_one(monkeypatch):
+    now_s = 0.0
+
+    async def catch_up(catching_up):
+        nonlocal now_s
+        async with catching_up.step():
+            now_s += 0.004
+
+    async def took_s(work_s):
+        nonlocal now_s
+        began_s, catching_up = now_s, CatchingUp()
+        crowd = asyncio.gather(*(catch_up(catching_up) for _ in range(500)))
+        while not crowd.done():
+            now_s += work_s
+            await asyncio.sleep(0)
+        return now_s - began_s
+
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    assert 0.1 < 500 * 0.004 / asyncio.run(took_s(0.001)) <= 0.2
+    assert asyncio.run(took_s(0.0)) < 1.01 * 500 * 0.004
