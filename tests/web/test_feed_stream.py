@@ -244,7 +244,7 @@ def test_lines_that_wait_to_be_handed_on_reach_every_stream_once(node):
     with contextlib.closing((live := node.follow()).response):
         node.service._replica.cadence.tellers.remove(node.service._feed.tell_lines)
         node.decide(waiting := [node.line() for _ in range(3)])
-        wait_for(lambda: node.service._state.cursor == node.cursor)
+        wait_for(lambda: node.service._state.cursor == node.cursor and node.service._feed._untold)
         assert node.service.cursor == int(before[-1].cursor)
         resumed = node.follow(f"after={waiting[1].cursor}")
         assert resumed.cursors_until(waiting[-1]) == cursors(waiting[2:])
