@@ -34,10 +34,11 @@ class Legacy:
 
     def added_to(self, found: Calibration) -> Calibration:
         """Return a calibration with the legacy, or as it is if none of its frames has the site's axes."""
-        found = _with_changes(found, self._earlier.changes)
         names = [frame.name for frame in found.frames]
         if self._frame and self._heir not in names:
             self._find_heir(found)
+        # The changes that a refuted survey seemed to show never happened.
+        found = _with_changes(found, self._earlier.changes) if self._heir else found
         if self._frame is None:
             return found
         row, last = names.index(self._heir), self._last
