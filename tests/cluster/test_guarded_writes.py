@@ -65,6 +65,19 @@ def test_a_node_that_has_missed_a_revocation_does_not_answer_its_token(cluster, 
     assert isinstance(task.exception(), Revoked)
 
 
+def test_a_node_that_has_missed_a_renewal_does_not_call_the_token_expired(cluster, monkeypatch):
+    node, other = bystander(cluster)
+    token, secret = issue(cluster, "device", expires=other.service.now_s() + 0.4)
+    with monkeypatch.context() as lagging:
+        lagging.setattr(node.log, "poll", lambda: None)
+        renewed = cluster.call(other, other.service.limit_token(token.id, expires=None))
+        cluster.until(lambda: node.service.token_of(secret) is None)
+        task = node.loop.create_task(node.service.authenticate(secret))
+        cluster.run(0.2)
+    cluster.until(task.done)
+    assert renewed and task.result() == renewed
+
+
 CHANGES = {
     "token": lambda service, caller: service.issue_token("admin", "second", caller),
     "mark": lambda service, caller: service.marks.add(MARK, caller),

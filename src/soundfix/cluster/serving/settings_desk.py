@@ -68,14 +68,20 @@ class SettingsDesk:
         """Return the token as this node knows it, or None if it is unknown, expired or revoked.
 
         A known one costs no round trip. To be sure that it is still in force, ask again after `catch_up`.
+        An expired one costs what an unknown one does, since this node may have missed its renewal.
         """
-        key = TOKEN_PREFIX + hash_token(secret)
-        if key not in self._replica.ledger.settings:
-            await asyncio.sleep(_STRANGERS_EVERY_S - time.monotonic() % _STRANGERS_EVERY_S)
-            await self._replica.barrier()
-            if key not in self._replica.ledger.settings and not self._presence.ready:
-                raise Unavailable("this node is not ready")
-        return self.token_of(secret)
+        digest = hash_token(secret)
+        if (token := self.token_with(digest)) or self._is_revoked(digest):
+            return token
+        await asyncio.sleep(_STRANGERS_EVERY_S - time.monotonic() % _STRANGERS_EVERY_S)
+        await self._replica.barrier()
+        if not ((token := self.token_with(digest)) or self._is_revoked(digest) or self._presence.ready):
+            raise Unavailable("this node is not ready")
+        return token
+
+    def _is_revoked(self, digest: str) -> bool:
+        setting = self.settings.get(TOKEN_PREFIX + digest)
+        return setting is not None and setting.value is None
 
     def token_of(self, secret: str) -> Token | None:
         """Return the token, if it is in force by the records that this node has applied."""
