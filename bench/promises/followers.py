@@ -34,7 +34,10 @@ _pack_delivery = struct.Struct("qqd").pack
 
 def open_session() -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(limit=0, socket_factory=_probing_socket)
-    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+    session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+    # Or it would send a PUT again when its connection breaks, and the record would show one request for two.
+    session._retry_connection = False
+    return session
 
 
 def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
