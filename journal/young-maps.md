@@ -4,6 +4,23 @@
 Unless a table says otherwise, figures are from `bench.quiet_conditions` on seeds 1 to 8, with no calm days. Those seeds guided the work. Misses come
 in clumps, since a volley's lines share one error.
 
+## Fresh seeds
+
+These are seeds 61200 to 61202, with about 95 shots a row, and 61300 and 61301 after a calm week, with 73. Every shot was located, and there were no ghosts. Each cell has 02bb380f, and then this work.
+Other changes landed between the two. The [last change for wind](#wind) came later.
+
+| Condition | Within 2 s | Missed | Last semi-major, m |
+|---|---|---|---|
+| `fair` | 89.5%, 94.7% | 0, 0 | 17.1, 16.9 |
+| `wind` | 90.5%, 96.8% | 11.5%, 5.8% | 18.3, 19.1 |
+| `far-rim` | 92.6%, 94.7% | 3.6%, 2.3% | 17.1, 17.4 |
+| `swapped` | 82.1%, 89.5% | 1.2%, 1.5% | 18.7, 20.6 |
+| `slow-radio` | 85.1%, 91.5% | 0.4%, 0.7% | 21.9, 20.4 |
+| `drizzle` | 89.4%, 96.8% | 1.5%, 0.4% | 16.9, 17.5 |
+| `fair`, after a week | not counted, 100% | 0, 0 | 13.9, 14.9 |
+| `wind`, after a week | not counted, 100% | 0, 0 | 16.5, 17.3 |
+| A day of 800 arrays, on a seed that guided the work | 90.3%, 96.8% | 1.5%, 1.2% | 23.8, 23.8 |
+
 ## A lag that grows across the site
 
 **Problem.** A slope of a second a kilometre moves a fix by about 150 m. Every first ellipse had 125 to 145 m for that, and the steepest worlds still missed.
@@ -51,6 +68,9 @@ A steady wind is exactly a slope of lags, and does no harm. Its changes should s
 | The same with 3.5 m/s | 3.2% | 0.3% | 18.3 m |
 
 Testing the gale by the sound itself lost, since one sound shows its wind only to about 3 m/s. The allowance costs fair weather a twelfth of its ellipse.
+
+The fresh seeds still missed 5.8%, mostly by under 4 m. So the variance that sounds have shown now counts twice as well. That left 3.2% there, and cost `fair` 0.3 m.
+Six further seeds, 61400 to 61405, miss 0.2% with 19.1 m.
 
 ## Seams
 
@@ -118,4 +138,5 @@ to be off their ties. They now vote again. None of eight seeds links blind, and 
 ## Cost
 
 A quiet day of 800 arrays spent 21 of its 88 s on rival layouts. They mostly agree on a burst's hearers, so each search is now made once, which leaves 10 s. The rest is flat:
-clocks take 12 s, joint fits 15, the site's chores and second looks 18, and nothing else over 6. The target of 60 s is still missed.
+clocks take 12 s, joint fits 15, the site's chores and second looks 18, and nothing else over 6. The whole day gained little: side by side, it took 76 s at 02bb380f and 74 s now. We did not trace where the
+rest of the gain went. The target of 60 s is still missed.

@@ -23,6 +23,7 @@ _TAIL_EXCESS = 2.1
 # That grows with what the tracker is left to follow, which its own variance shows, up to this sigma.
 _CLOCK_MARGIN, _MOST_FOLLOWED_S = 12.0, 0.008
 # On vague clocks a sound shows its wind only to about this, so no rare sounds rule out a rising gale.
+# They also understate a windy site's changes, so the variance that they show counts twice.
 _UNSEEN_WIND_MPS = 3.0
 
 
@@ -60,7 +61,7 @@ def honest_covariance(scene: Scene, memory: Memory, track: Record) -> tuple[floa
         for cause in range(3):
             air_shift[cause, 0] += precision * by_air[cause] * x
             air_shift[cause, 1] += precision * by_air[cause] * y
-    wind_var = track["wind_var"] + is_on_quiet_site(track) * _UNSEEN_WIND_MPS**2
+    wind_var = track["wind_var"] + is_on_quiet_site(track) * (track["wind_var"] + _UNSEEN_WIND_MPS**2)
     for cause in range(3):
         variance = track["speed_var"] if cause == 2 else wind_var
         x, y = air_shift[cause, 0], air_shift[cause, 1]
