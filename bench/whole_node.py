@@ -220,7 +220,10 @@ async def use(options, settings, port, start_s):
 
 
 class InOrder:
-    """Stands for the log. The scripted lines are all one seat's, so no entry may overtake another."""
+    """Stands for the log. The scripted lines are all one seat's, so no entry may overtake another.
+
+    Unlike a real gatherer it thus falls behind if a write takes longer than the gap between entries.
+    """
 
     def __init__(self, log):
         self._log, self._turn = log, asyncio.Lock()

@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from unittest import mock
 
+from soundfix.cluster.serving.replica import Replica
 from soundfix.web import hub
 from soundfix.web.catching_up import CatchingUp
 from soundfix.web.feed import HUB
@@ -49,3 +51,27 @@ def test_a_crowd_gets_a_fifth_of_a_busy_loop_and_all_of_an_idle_one(monkeypatch)
     monkeypatch.setattr(time, "monotonic", lambda: now_s)
     assert 0.1 < 500 * 0.004 / asyncio.run(took_s(0.001)) <= 0.2
     assert asyncio.run(took_s(0.0)) < 1.01 * 500 * 0.004
+
+
+def test_a_node_that_is_behind_gives_applying_most_of_a_crowded_loop(monkeypatch):
+    now_s = 0.0
+
+    def apply(*_):
+        nonlocal now_s
+        now_s += 0.004
+
+    async def follow(_):
+        yield [(position, b"") for position in range(500)]
+
+    async def took_s():
+        nonlocal now_s
+        replica = Replica("n1", mock.Mock(follow=follow), None, None, mock.Mock(), mock.AsyncMock(), None)
+        replica._apply = apply
+        applying = asyncio.create_task(replica.run())
+        while not applying.done():
+            now_s += 0.015
+            await asyncio.sleep(0)
+        return now_s
+
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    assert 0.7 < 500 * 0.004 / asyncio.run(took_s()) < 0.8

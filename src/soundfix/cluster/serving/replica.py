@@ -29,8 +29,9 @@ from soundfix.store.state import fingerprint
 _TIMEOUT_S = 5.0
 _LONGEST_TIMEOUT_S = 10.0
 _RETRY_S = 0.5  # This is for a write that is not given up.
-# While catching up, the event loop gets a turn this often.
-_SLICE_S = 0.002
+# While catching up, the event loop gets a turn this often. If its last turn was long, as when many clients
+# connect, applying goes on for so many times as long, up to a limit. All else waits for the log anyway.
+_SLICE_S, _SLICE_TURNS, _LONGEST_SLICE_S = 0.002, 3.0, 0.06
 # The kinds that are frequent enough to be worth sharing an entry. A change of seats relies on no other node.
 _RELAYED = (PackedReports, Feed, Beat, DistrictPart)
 # A relayed record that is not back by then is appended directly, and so are those of the next while.
@@ -83,7 +84,8 @@ class Replica:
         """Apply the log until cancelled. Raises `Trimmed` if the archive is too far behind it."""
         async with contextlib.aclosing(self.log.follow(self.ledger.state.position)) as batches:
             async for batch in batches:
-                rested_s = self._applied_s = time.monotonic()
+                self._applied_s = time.monotonic()
+                until_s = self._applied_s + _SLICE_S
                 for position, data in batch:
                     await self.archiver.until_room()
                     try:
@@ -91,9 +93,10 @@ class Replica:
                     except Exception as error:
                         self.ledger.failure = error
                         raise
-                    if time.monotonic() > rested_s + _SLICE_S:
+                    if (paused_s := time.monotonic()) > until_s:
                         await asyncio.sleep(0)
-                        rested_s = time.monotonic()
+                        turn_s = (now_s := time.monotonic()) - paused_s
+                        until_s = now_s + min(max(_SLICE_TURNS * turn_s, _SLICE_S), _LONGEST_SLICE_S)
                 self._advanced.set()
                 self._advanced.clear()
 
