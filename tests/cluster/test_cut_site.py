@@ -9,6 +9,7 @@ import pytest
 from soundfix.calibrate.stage_options import STAGES
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.cluster.errors import Unavailable
+from soundfix.cluster.roles import calibrator
 from soundfix.cluster.roles.calibrator import DISTRICTS
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.district import District
@@ -89,6 +90,14 @@ def until_epoch(cluster, condition, limit_s=20.0):
         cluster.until(lambda last=last: cluster.state.stored_epoch > last, end_s - cluster.now_s)
         if condition(found := newest(cluster)):
             return found
+
+
+def test_a_large_site_loads_its_districts_code_while_it_waits_for_its_first_cut(monkeypatch, tmp_path, world):
+    monkeypatch.setattr(calibrator, "LARGE_ARRAYS", 90)
+    with Cluster(monkeypatch, tmp_path, world, OPTIONS, num_nodes=2) as cluster:
+        cluster.start()
+        cluster.until(lambda: len(list(cluster.children(DISTRICTS))) >= 2, 20)
+        assert not any(cluster.state.districts.numbers)
 
 
 def hosts(cluster):

@@ -24,6 +24,7 @@ from soundfix.cluster.roles.worker import CALIBRATOR, DISTRICTS, StartWorker, Wo
 from soundfix.cluster.serving.search_port import Searcher, SearchPort
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
+from soundfix.site.balancing.loads import LARGE_ARRAYS
 from soundfix.store.fix_sets import TIES, Settings
 from soundfix.store.ledger import Outcome
 from soundfix.store.records import CALIBRATOR as SEAT
@@ -60,6 +61,8 @@ class CalibratorRole:
         self._districts = self._state.districts
         self._outgrown, self._news = asyncio.Event(), asyncio.Event()
         """The first is set once the site needs the planner, by its ties or by the arrays that report."""
+        self._num_unmapped = 0
+        """The arrays of a site that has never had an epoch, rounded down to whole large sites."""
         node.replica.observers.append(self._observe)
 
     async def run(self) -> NoReturn:
@@ -123,19 +126,21 @@ class CalibratorRole:
                 await self._stitcher.until_done(lambda: self._stitch(tenure, proposal))
 
     async def _load_ahead(self) -> None:
-        """A site with many ties could locate within seconds of its first reports, so no code loads then."""
-        node, options, seen = self._node, self._node.prepare.districts, None
+        """Load the districts' code while a site with many ties or unmapped arrays waits for its first cut."""
+        node, options, seen, num_tied = self._node, self._node.prepare.districts, None, 0
         async with contextlib.AsyncExitStack() as stack:
             while not any(self._state.districts.numbers):
                 self._news.clear()
                 if (ties := node.replica.ledger.setting(TIES_KEY).value) != seen:
                     seen, settings = ties, node.replica.ledger.settings
-                    count = await asyncio.to_thread(_count_tied, settings, ties)
-                    await stack.aclose()
-                    if count > options.most_uncut:
+                    if (
+                        num_tied := await asyncio.to_thread(_count_tied, settings, ties)
+                    ) > options.most_uncut:
                         self._outgrown.set()
-                        num_here = math.ceil(count / options.own_arrays / max(len(node.presence.nodes), 1))
-                        await stack.enter_async_context(self._processes.loaded(num_here))
+                await stack.aclose()
+                if (count := max(num_tied, self._num_unmapped)) > options.most_uncut:
+                    num_here = math.ceil(count / options.own_arrays / max(len(node.presence.nodes), 1))
+                    await stack.enter_async_context(self._processes.loaded(num_here))
                 await self._news.wait()
 
     def _is_own(self, seat: SeatName) -> bool:
@@ -233,6 +238,10 @@ class CalibratorRole:
         before, self._districts = self._districts, self._state.districts
         if self._districts is not before:
             self._stitcher.news.set()
+        num_arrays = 0 if self._state.stored_epoch else len(self._node.replica.ledger.roster.arrays)
+        if (num_unmapped := num_arrays - num_arrays % LARGE_ARRAYS) != self._num_unmapped:
+            self._num_unmapped = num_unmapped
+            self._news.set()
         are_fixes = isinstance(record, Put) and record.key in (TIES_KEY, TEST_SOUNDS_KEY)
         if are_fixes or self._districts.plan != before.plan:
             self._news.set()
