@@ -86,3 +86,19 @@ def test_a_new_standby_reads_no_events_until_it_has_been_told_whose_lines_it_fol
     run.stand_by(0)
     run.until(23)
     assert run.standbys[0]._tracks.recent and not counts
+
+
+def test_the_chores_of_a_round_agree_on_the_arrays_though_new_ones_come_at_every_step(monkeypatch):
+    monkeypatch.setattr(duty, "HEAVY_HZ", -1.0)
+    run, sizes, tell = begun(make_world("grove", 31, duration_s=20)), [], Leader.tell_unplaced
+
+    def noted(leader, bursts, *rest):
+        sizes.append((len(bursts._background.present_hz), len(run.world.roster.arrays)))
+        tell(leader, bursts, *rest)
+
+    run.until(5)
+    monkeypatch.setattr(Leader, "tell_unplaced", noted)
+    for step in range(100):
+        run.world.roster.arrays.add(f"new{step}")
+        run.until(5 + step / 10)
+    assert len(sizes) >= 8 and all(known == named for known, named in sizes)

@@ -101,6 +101,7 @@ class Site:
         self._chores_s = self._followed_s = self._looked_s = -math.inf
         self._chores: Iterator[bool] | None = None
         """What is left of the round that began at `_chores_s`."""
+        self._num_chores_arrays = 0
         self.ground = Ground(assignment, len(roster.arrays))
         self._history, self._tracks = LocalHistory(history, self.ground), Tracks()
         self._prepared = Prepared(
@@ -476,10 +477,14 @@ class Site:
 
     def _do_chores(self, now_s: float) -> None:
         """A heavy part's live sounds wait for only one of them at a time."""
-        if self._chores_s == -math.inf or (not self._chores and abs(now_s - self._chores_s) >= _CHORES_S):
+        # Their tables must agree on the arrays. New ones may come at every step, so it then does them all.
+        has_grown = bool(self._chores) and self._num_chores_arrays != len(self._roster.arrays)
+        is_due = not self._chores and abs(now_s - self._chores_s) >= _CHORES_S
+        if is_due or has_grown or self._chores_s == -math.inf:
             self._chores_s, self._chores = now_s, self._round_of_chores(now_s)
+            self._num_chores_arrays = len(self._roster.arrays)
         while self._chores and next(self._chores, False):
-            if self._leader and self._duty.is_heavy and not self._instant:
+            if self._leader and self._duty.is_heavy and not (self._instant or has_grown):
                 return
         self._chores = None
 
