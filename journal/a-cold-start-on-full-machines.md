@@ -35,6 +35,18 @@ A radius is the root mean square about a district's middle, and a disc of 2,000 
 
 The two screens of this table were at 90 and 170 s. The planner's are 30 s apart. A later first screen is no substitute for a second: at 170 s it found 78 to 82% of the borders, and two found 89 to 92%. Each screen compares a gateway with those near it in the last one's graph.
 Two edges made first maps about a quarter cheaper than three. Seed 13 then had 83% in one frame at 420 s and 90% at 454 s, on half a core for each district.
+On seed 305, of 12,000 arrays and not tuned on, 90% took 272 s for 285. A live start of seed 13 on three nodes had 89.6% at 444 s, for 75%.
+
+On the six machines the second screen cost about 50 s, and the cut came at 200 s. Each district then unpacks all that the site has sent, since earlier reports are not stored by district.
+So the processes now load before the first screen, which runs sooner. On two seeds of 18,000 arrays:
+
+| Screens when a quarter of the arrays have sent under | Largest radius, km | Arrays within 400 m that are read, % |
+|---|---|---|
+| 18 and 38 | 6.9; 6.1 | 62; 69 |
+| 24 and 46 | 8.0; 6.5 | 72; 66 |
+| 38 and 54 | 7.2; 6.3 | 69; 64 |
+
+The first row read only 64% in the tests' site, so 20 and 42 were chosen.
 
 ## The idle first 200 seconds
 
@@ -67,6 +79,10 @@ With each of six nodes late by 0 to 3 s for 110 s, a resting district of 2,800 a
 the next vote waits 15 s unless a step is proven, and no suspect is audited. In seven trials with real steps of 45 to 280 clocks among 300, with and without the lateness, none was found later than before.
 
 ## What stands in the way
+
+From fixes, the six machines had 80% of the arrays placed at 118 s, for 64%, but located only 57% of the sounds, for 77%: their cores fell behind and skipped reports.
+Locating by a draft takes 41 µs a report, and by the true map 22. No one sigma is the cause: halving that of the headings saves 3 µs, and the others nothing.
+Learning the noise laws hardly changed that ratio.
 
 Seed 13 is short of sounds, and not of time. At 300 s a tenth of its arrays had heard under 23, and five of its districts could link 69 to 91% of their own in one frame.
 Growth costs 12 to 20 CPU seconds for each 2% of a district, since each step hears and solves the whole map.

@@ -223,13 +223,6 @@ def test_a_machine_offers_only_the_time_that_its_host_leaves_it(monkeypatch, tmp
         assert machine().stolen_share < 0.5
 
 
-def test_a_moment_of_stolen_time_does_not_keep_first_maps_off_a_node():
-    calm = Usage(3.2, 1.0, 14e9, serving_cores=0.8, all_cores=4.0)
-    robbed = Usage(1.2, 1.0, 14e9, serving_cores=0.8, all_cores=4.0, stolen_share=0.5)
-    assert 0.6 < usage.lasting_cores(robbed) / usage.lasting_cores(calm) < 0.8
-    assert usage.lasting_cores(Usage(30.0, 1.0, 14e9)) == 30.0
-
-
 def test_status_says_whether_the_site_would_survive_a_loss(monkeypatch, tmp_path):
     world = make_world("grove", 6, duration_s=20)
     with new_cluster(monkeypatch, tmp_path, world, 0) as cluster:

@@ -16,7 +16,7 @@ from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import FULL_SHARE, Tenure
-from soundfix.cluster.serving.usage import Usages, lasting_cores
+from soundfix.cluster.serving.usage import Usages
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats
 from soundfix.site.balancing.demands import CUTTING, HEAVY_CORES, Demand, demands_of
@@ -138,7 +138,7 @@ class Placer:
         lagging, late = {beat.node for beat in beats if beat.lags}, self._with_late_parts()
         machines = {
             node: Machine(
-                cores=(each.cores if self._state.stored_epoch else lasting_cores(each)) * each.speed,
+                cores=each.cores * each.speed,
                 memory_bytes=each.memory_bytes,
                 may_overfill=may_overfill,
                 speed=each.speed * (1 - each.stolen_share),

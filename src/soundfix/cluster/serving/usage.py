@@ -33,7 +33,6 @@ _NODE_CORES, _ETCD_CORES = 0.2, 0.1  # They are taken to need this until they ha
 _NODE_BYTES = 1.5e9
 _ETCD_BYTES = 1e9
 _LEAST_SHARE = 0.25  # However small a machine is, its seats get this share of it.
-_LASTING_THEFT = 0.5  # A few seconds' stolen share says little of the next minutes', so this much is counted.
 # A core's speed is found by compressing some text, which takes this long at a speed of 1.
 _PROBE = random.Random(0).randbytes(8000).hex().encode()
 _PROBE_S = 0.55e-3
@@ -147,12 +146,6 @@ class Usages:
     def _observe(self, record: Record, _: Outcome) -> None:
         if isinstance(record, Beat) and record.usage:
             self.by_node[record.node] = record.usage
-
-
-def lasting_cores(usage: Usage) -> float:
-    """Return the cores that a half-idle node is likely to have for seats over the next minutes."""
-    unstolen = (1 - _LASTING_THEFT * usage.stolen_share) * usage.all_cores - usage.serving_cores
-    return max(usage.cores, unstolen)
 
 
 def _load_of(beat: Beat, usage: Usage) -> NodeLoad:
