@@ -95,20 +95,93 @@ if that process is lost. The node still syncs the file itself. A write is done a
 At the province it gained nothing: 50 µs a report with it, and 49 without. At the reserve the loop's own time is the same either way, at 0.71, but the process falls from 1.04 to 0.84.
 **A wrong guess** was that it would cut the loop's lateness. That was 48 ms at p99 with it and 44 without, on a machine whose own queues may hide the difference.
 
+## What the scripted node left out
+
+A live node cost more than its parts did by themselves. Profiles of live sites, of 12,000 arrays on one machine and of a province on six, show why.
+
+| Cause | Size |
+|---|---|
+| Code runs cold. Each stage runs once an entry, after the cores have had the caches. | A live node of 12,000 arrays takes 0.3 to 0.4 of a core, and a scripted one of 65,000 takes 0.5. Reading a report takes 0.4 µs warm and 0.9 cold. |
+| Waking another process is dear on a virtual machine. | About 0.1 ms for each message to a core or to etcd |
+| The archive stored every part's checkpoint with every write. The script has none. | With 10 parts, 7.4 ms and 1.2 MB a write. With 36, 47 ms and 8 MB. |
+| gRPC's library passes each message through three threads. | 0.03 to 0.07 of a core in its threads, and 0.14 at the reserve |
+| The script's gateways are quicker than the simulator's. | 3,300 requests a second at a node, where six real machines got about 1,100 |
+
+## A front process, and the rest of that round
+
+Each figure is the range of three runs of `bench.whole_node`, in turn, on a 32-core machine that ran only those. Several shared it at once.
+
+| Cores of one node | 02bb380f | With no front | With the front |
+|---|---|---|---|
+| Province: the loop | 0.39 to 0.47 | 0.39 to 0.45 | **0.27 to 0.31** |
+| Province: all six nodes' processes, µs a report | 61 to 72 | 55 to 63 | 58 to 64 |
+| Reserve, over TLS: the loop | 0.74 to 0.86, and three runs of six fell behind | 0.73 to 0.82 | **0.53 to 0.64** |
+| The same with an admin's whole feed | | | 0.66 to 0.74 |
+| The same as gatherer and leader | | | 0.71 to 0.75 |
+
+**The loop is a third lighter, but the sum fell by only an eighth, where the aim was a half.** The gatherer misses its aim of 0.6. One of its three runs fell behind,
+probably because the script must append one entry at a time.
+
+| Change | Gain by itself |
+|---|---|
+| The front process | The last two columns. It took 0.14 of a core at the province, over half of it in the kernel, and 35 MB. |
+| The front reads into one buffer | With TLS a request's I/O takes 29 µs for 50. A fresh process maps and unmaps 256 KiB for each read otherwise. This came after the table. |
+| gRPC on the event loop | The process from 0.50 to 0.46 at the province, with the loop the same |
+| Checkpoints have rows of their own | A write of the state takes 1.9 ms and 0.15 MB with 10 parts, and 4.6 ms and 0.4 MB with 36. The table does not show it. |
+| The search for races stops at the last touch that was seen; buckets are fetched ahead; varints are read by the word | Applying and routing a recorded log of the reserve takes 0.147 of a core for 0.172, with the same digest and messages. The three gave 0.009, 0.009 and about 0.004. |
+| The archivist starts from 3.5% of a core, and at once above 30,000 arrays | No CPU time. On six machines a write took 220 ms on a thread that shared Python's lock with the loop. The gain there is not measured. |
+
+[The earlier process for sockets](not-shipped/socket-process.patch) passed every request to the node, and cost more in all than it took from the loop. The front is that
+process with one thing more: the node names a head that it has accepted, and then gets only such requests' bodies, in one stream that it reads once for each record.
+
+| Also tried | Result |
+|---|---|
+| A front that also has the tokens, admission and parsing | Not built. It would need the roster, the hints and 220 MB of compiled code, to take a further 0.015 from the loop. |
+| A front on every site | Not built. A lone request would wake two processes, and a small site's loop is idle anyway. |
+| Polling gateways' sockets in the node, with no transports | A request's I/O takes 13.4 µs for 13.8, and 25 for 29 with TLS. The kernel is the cost, so compiled handling could not halve it. |
+| Letting the loop sleep 4 ms whenever it is idle, so that it wakes less often | 0.44 of a core for 0.46, and every hop waits longer |
+| Huge pages for the whole process | The loop takes 5% less, for 35 MB. But all three runs of the gatherer fell behind after the pages were moved. Not shipped. |
+| One compiled call for an entry | Not built. Three quarters of applying reports is already in compiled code, and most of that is misses of the cache. |
+| Quicker compression of lines | 98 µs a block for 179, but 4% larger, and only 0.002 of a core |
+
+## A crowd of returning clients
+
+A province on six slow machines collapsed with 2,000 clients. Those of a late node left, and each new stream cost another node's loop milliseconds: all
+regions were written out for it, and eight streams caught up in every turn. A node that was behind applied only one entry in such a turn. So that node was late too.
+
+`python -m bench.returning_clients` has 500 clients come back every 1.5 s. These ran side by side on a full machine, once each.
+
+| | Streams that fell silent | Acknowledgement, p99 | Requests refused |
+|---|---|---|---|
+| 02bb380f | 93% | 9.1 s | 146 |
+| Regions written once; catching up only on an idle loop, or in a fifth of a busy one; keepalives meanwhile | 5% | 0.4 s | 0 |
+| And applying gets three quarters of a crowded loop | 0 | 0.6 s | 0 |
+| The same with 1,000 clients | 86% | 3.3 s | 0 |
+| And 8 connections accepted in a turn, for 32 | 66% | 1.0 s | 0 |
+
+Clients that never back off can still keep each other out, as also happened with 500 when the node got only 0.6 of a core. Opening a stream takes about 0.5 ms in
+aiohttp, and one that has given up costs as much.
+
+## Other work for the whole reserve
+
+| Work | Cost |
+|---|---|
+| Placing 36 parts and 130 districts on 20 nodes | 18 ms |
+| An epoch of the stitcher: maps and times; times alone | 1.4 s; 0.3 s |
+| A node's overview of an epoch, at most every 10 s unless it is asked | 87 ms, on a thread |
+| `status`: the first; again; the longest hold of the loop | 0.34 s; 0.01 s; 9 ms |
+| The look at silent arrays, every 10 s | 16 ms on the loop |
+| Opening the ledger at a restart | 1.8 s |
+| A summary of the whole site | 7 to 14 s, in the historian |
+
 ## What stands in the way
 
-| Of a province node's 0.43 | Cores | Why it stays |
+| Of a province node's 0.48 | Cores | Why it stays |
 |---|---|---|
-| Its own 3,300 requests a second | 0.14 | About half is the kernel's receiving and sending, and the loop's own work. |
-| 333 clients of areas | 0.08 | About 2,000 writes a second, half of them keepalives |
-| Applying and routing the site | 0.13 | Cache misses in compiled code, and a long tail |
-| The archive | 0.07 | Compression and SQLite are over half. |
+| The front: 3,300 requests and 2,000 writes to clients a second | 0.14 | A write takes the kernel 10 µs or more. |
+| Applying, routing and matching lines | 0.11 | Cache misses, and Python that runs cold once an entry |
+| Making records | 0.05 | A third is reading JSON. |
+| Timers, the log's connection and the loop itself | 0.12 | Forty entries a second each wake it several times. |
+| The archive | 0.06 | Compression and SQLite are over half. |
 
-- **Huge pages for the ledger's tables gained nothing:** 0.75 and 0.76 of a core at the reserve, for 190 MB more.
-- **One compiled call for an entry was not built.** A record of one report takes 17 µs warm, and a batch of one line 38. With records made late, the reserve has
-  760 and 450 of them a second. So at most 0.03 of a core is to be had warm, and perhaps twice that in a real node.
-- **A process for the sockets was built, and is not shipped.** [The patch](not-shipped/socket-process.patch) lends each connection's socket to a child, which reads, writes and
-  encrypts, and passes plain bytes to and from the node in batches. The node still judges every request. At the reserve its loop fell from 0.71 to 0.62, and the sum of its
-  processes rose from 1.07 to 1.18. That is too little for 450 lines. With the child in use, 148 tests of the API and the feed passed without TLS. Killing or pausing it was not tested.
-- **A front process that also parses was not built.** With no requests of its own the reserve's loop takes 0.44, so such a front could bring it to about 0.5.
-  It is the next step if twenty machines show the loop to be the limit. The gatherer, and a node with an admin's whole feed, will show that first.
+Half of the loop's time is in the interpreter, spread over hundreds of lines. Only fewer entries a second would shrink all of that at once, and that lengthens the wait.

@@ -28,8 +28,8 @@ MAX_IDLE = 8192
 _OWN_FILES_SHARE, _OWN_FILES = 8, 256
 # Feeds never finish by themselves, so a stop waits for open requests only this long.
 _SHUTDOWN_S = 0.5
-# A busy node's turns of the loop are long, so it accepts this many in each.
-_ACCEPTS_PER_TURN = 32
+# A busy node's turns of the loop are long, so it accepts this many in each. A new stream takes about 0.5 ms.
+_ACCEPTS_PER_TURN = 8
 _LOOK_EVERY_S = 1.0
 
 FIRST_PROTOCOL = web.AppKey[Callable[[web.Server, Callable[[bool], None]], asyncio.Protocol]](
