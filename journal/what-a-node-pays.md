@@ -144,6 +144,15 @@ process with one thing more: the node names a head that it has accepted, and the
 | One compiled call for an entry | Not built. Three quarters of applying reports is already in compiled code, and most of that is misses of the cache. |
 | Quicker compression of lines | 98 µs a block for 179, but 4% larger, and only 0.002 of a core |
 
+Small sites start no front. These pairs ran side by side, once, on a machine at a load of 85, and also differ by other work of the same hours.
+
+| | 02bb380f | After |
+|---|---|---|
+| Fernmoor at its peak: the three node processes, cores; the largest | 0.84; 332 MB | 0.70; 324 MB |
+| An acknowledgement, p50 / p99 | 20 / 44 ms | 18 / 44 ms |
+| Third report to feed, p50 / p99. The rise was not traced. | 40 / 264 ms | 42 / 485 ms |
+| An idle site of 60 arrays: a node process's share of a core | 1.3 to 1.5% | 0.7% |
+
 ## A crowd of returning clients
 
 A province on six slow machines collapsed with 2,000 clients. Those of a late node left, and each new stream cost another node's loop milliseconds: all
