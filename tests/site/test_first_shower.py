@@ -23,10 +23,8 @@ def test_a_second_look_makes_no_run_of_a_dawn_chorus(tmp_path):
     assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 3002, 25_000)} == {"gunshot"}
 
 
-def test_a_run_that_a_second_look_makes_of_birds_whose_rays_cross_sharply_may_be_noise(tmp_path):
-    lines = lines_located(tmp_path, "thin-chorus", 8013, 43_100)
-    others = [(line["kind"], line.get("may_be")) for line in lines if line["kind"] != "gunshot"]
-    assert len(others) <= 2 < len(lines) and set(others) <= {("other", "noise")}
+def test_a_second_look_makes_no_run_of_birds_whose_rays_cross_sharply(tmp_path):
+    assert {line["kind"] for line in lines_located(tmp_path, "thin-chorus", 8013, 43_100)} == {"gunshot"}
 
 
 def test_no_heading_is_learned_from_birds_that_sing_together_by_chance(tmp_path):
