@@ -46,6 +46,15 @@ The wrong guess was that moving a client is as cheap as moving a gateway, and th
 
 They were made together, so what each gains is not known. The price is that two slow machines of six get no relief but for their parts and etcd's lead.
 
+One run checked it with 2,000 clients and 12,000 arrays on four nodes of two cores. One node lost 60% of its time from 10 s on, and the leader was lost at 65 s.
+
+| | Within 2 s, by half minute | Slowest 1%, ms | The machine's load average |
+|---|---|---|---|
+| Nodes of commit 5c80f9e7. One node lagged, once. | 99.92, 99.96, 99.93% | 579, 494, 830 | about 25 |
+| Nodes of commit 02bb380f, with the same clients | 99.92, 99.99, 66% | 595, 810, not located | 45 to 75 |
+
+The machine was shared and its load differed, so this shows only that the storm is gone at that size, and not what is gained.
+
 ## Parts
 
 A machine's capacity was its cores times their speed. But a part has one processor, so a machine of four at half speed seemed to have room for a part that it could never keep up with. The placing now knows the
