@@ -55,6 +55,10 @@ One run checked it with 2,000 clients and 12,000 arrays on four nodes of two cor
 
 The machine was shared and its load differed, so this shows only that the storm is gone at that size, and not what is gained.
 
+On six real machines with 2,000 clients, the province then had 99.8, 99.8, 99.9, 99.6 and 99.8% on time, losing its leader in the fourth half minute. Its slowest 1% took 0.7 to 1.3 s, and 1.7 s at the loss.
+The longest stall was 0.7 s for a typical district, and 1.3 s for the last. One machine lost 23% of its time, but no node lagged, so that run did not try the moving of gateways and clients. New streams had also become cheaper.
+After the loss, etcd's lead went to another node and came back 33 s later. One fast machine had held no part until then, which was not traced.
+
 ## Parts
 
 A machine's capacity was its cores times their speed. But a part has one processor, so a machine of four at half speed seemed to have room for a part that it could never keep up with. The placing now knows the
