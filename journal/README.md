@@ -6,6 +6,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 - [Measuring a bend from the residuals](a-bend-from-residuals.md)
 - [A cold start by districts on a third of a core](a-cheap-cold-start.md)
+- [A province's cold start on full machines](a-cold-start-on-full-machines.md)
 - [A delay for each link](a-delay-for-each-link.md)
 - [A map that checks itself](a-map-that-checks-itself.md)
 - [A margin for a hinge](a-margin-for-a-hinge.md)
@@ -95,6 +96,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [What one disk can promise, and what it cannot](one-disk.md)
 - [One estimator for the map from ties](one-estimator.md)
 - [One filter for a slow site's clocks and air](one-filter-for-a-slow-site.md)
+- [One frame through a busy spell](one-frame.md)
 - [One gate for an array](one-gate.md)
 - [One log, and a ledger that decides](one-log.md)
 - [One measurement model, and flat arrays](one-measurement-model.md)
@@ -135,6 +137,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)
+- [Nobody waits for a slow machine](slow-machines.md)
 - [Slumps, and faults that are slight but do harm](slumps-and-slight-faults.md)
 - [Whether a site's memory levels off](soak.md)
 - [Solving the stretch round a step again](solving-a-stretch-again.md)
@@ -153,6 +156,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Alerts to real TAK servers](tak-servers.md)
 - [Takeover: a hot standby, and a claim that a late heartbeat voids](takeover.md)
 - [Taking a silent replica's vote](taking-a-silent-vote.md)
+- [Telling a gun from a crow](telling-a-gun-from-a-crow.md)
 - [Waking a ranger, and telling of problems](telling-people.md)
 - [What a report costs, against the roofline](the-cost-of-a-report.md)
 - [The last account: a line for whatever four arrays heard](the-last-account.md)
@@ -175,6 +179,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [Vehicles' ellipses, and saws that start beside another](vehicles-and-neighbouring-saws.md)
 - [Warm standbys, and where a part's time goes](warm-standbys.md)
 - [Odds that follow the weather](weather.md)
+- [What a core pays](what-a-core-pays.md)
 - [What a node pays](what-a-node-pays.md)
 - [Weighing what a reboot did](what-a-reboot-did.md)
 - [What a restore keeps for radios and for rangers' tools](what-a-restore-keeps-for-others.md)
@@ -185,6 +190,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 - [A history is copied or replaced whole](whole-histories.md)
 - [Ellipses where sounds crowd](worst-area.md)
 - [The write path on small machines](write-path.md)
+- [What a young map from ties may claim](young-maps.md)
 
 ## Work that was not shipped
 
