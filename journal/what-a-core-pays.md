@@ -37,6 +37,9 @@ unpacks to learn of checkpoints and regions. The garbage collector takes 0.3 µs
 Each chore now takes 2 to 9 ms in the mean, and entering an epoch 23 ms. The longest step is still 90 ms, with an epoch and a full load of reports.
 With a leader lost from the live site of these tapes, ground stalled for 0.6 to 0.7 s. No live run was quiet enough to compare CPU time.
 
+Spreading the chores at first crashed holders in a start from fixes: an array was first heard between two chores, whose tables then differed in length.
+The tapes, whose arrays are all known, could not show that. Such a round now begins again, and is done in one step.
+
 ## What failed, or was not built
 
 | Tried, on an uneven park of 5,000 arrays (44) | The locator's time | Why not |

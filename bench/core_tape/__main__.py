@@ -30,11 +30,9 @@ from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.storage.history import Verdict
 from soundfix.store import tail
 from soundfix.store.archive import Archive
-from soundfix.store.blocks import unseal
 from soundfix.store.database import connect
 from soundfix.store.feed import following, ground
 from soundfix.store.feed.steps import decode_batch
-from soundfix.store.state import State
 
 WARM_S = 25.0  # from the first detection
 OTHERS_BYTES = 8 << 20  # Between a live core's steps, other processes fill the processor's caches.
@@ -118,6 +116,7 @@ def play(path, folder, duration_s, around_step):
     begin = copy_of(steps[0][2].pop(0), folder)
     writer, judge, beside, digest = connect(Path(begin.archive)), Judge(), Beside(), hashlib.sha256()
     writer.execute("PRAGMA synchronous = OFF")
+    archive = Archive(Path(begin.archive))
     now_s, stored, host, warm_s = steps[0][0], None, None, np.inf
     totals, pauses_s, read_rows = Counter(), [], ground.rows_between
     others, paged_s = np.zeros(OTHERS_BYTES, np.uint8), -np.inf
@@ -135,8 +134,9 @@ def play(path, folder, duration_s, around_step):
         while len(steps) > 1 and now_s < warm_s + duration_s:
             (now_s, cpu_s, messages, state), is_counted = steps.popleft(), now_s > warm_s
             if state:
-                writer.execute("UPDATE state SET block = ?", [state])
-                stored = unseal(state, State)
+                writer.execute("DELETE FROM state")
+                writer.executemany("INSERT INTO state (block) VALUES (?)", state)
+                stored = archive.state()
             host = host or core_process.CoreHost(begin, Never(), beside)
             heard = [each for each in messages if isinstance(each, Heard)]
             for each in heard:

@@ -12,20 +12,20 @@ def record(folder):
     from soundfix.store.archive import Archive
 
     tape = open(f"{folder}/{os.getpid()}.tape", "wb", buffering=0)  # noqa: SIM115
-    receive, read_state, states = Parent.receive, Archive._state_block, [b""]
+    receive, essential, states = Parent.receive, Archive.essential, [[]]
 
     def taped_receive(parent, timeout_s):
         messages = receive(parent, timeout_s)
         tape.write(pickle.dumps((time.monotonic(), time.process_time(), b"".join(map(frame, messages)))))
         return messages
 
-    def taped_state(archive):
-        if (block := read_state(archive)) != states[0]:
-            states[0] = block
-            tape.write(pickle.dumps(block))
-        return block
+    def taped_essential(archive, table):
+        if (rows := essential(archive, table)) != states[0] and table == "state":
+            states[0] = rows
+            tape.write(pickle.dumps(rows))
+        return rows
 
-    Parent.receive, Archive._state_block = taped_receive, taped_state
+    Parent.receive, Archive.essential = taped_receive, taped_essential
 
 
 if any(".core_process" in word for word in sys.orig_argv) and "-m" in sys.orig_argv:
