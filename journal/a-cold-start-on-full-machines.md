@@ -48,6 +48,9 @@ So the processes now load before the first screen, which runs sooner. On two see
 
 The first row read only 64% in the tests' site, so 20 and 42 were chosen.
 
+That did not help the six machines, which were cut at about 200 s again. Their screens were not timed. Probably their quiet ground sends 42 reports only after the wait of 140 s has ended, and the second screen then takes a minute.
+They had 61% of the arrays calibrated at 420 s, for 52%, and 70% in one frame at 444 s. Of the sounds, 0.22% were ever published twice and 0.04% stayed so, for 0.68 and 0.48% in a run of 540 s.
+
 ## The idle first 200 seconds
 
 The wrong guess was that the machines idle because the cut is late. The cut came at about 110 s, and the districts then wait until 200 s for their quiet ground.
