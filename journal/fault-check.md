@@ -302,3 +302,29 @@ Four newer tests were eased while the code was written. For three, the strict ca
 
 The scorer is eased only where the targets say so. It counts a ghost as the rain's by its time alone, so a dry district also gets the rain's 2%.
 Its change for namesakes mended a bug: until a second device was switched on, the name was held against another array's place.
+
+## Release 0.8.0
+
+A checker that had not written the code (a model) ran `bench/promises` with `--apart`, on a shared machine at a load of about 40. Its additions were scripts that are not kept.
+They forced the front process on, and killed and paused it. Raw sockets sent split, pipelined, truncated and malformed requests, with tokens that were revoked, limited, expired and renewed meanwhile.
+The Python client followed the feed, and a node was made to lag by stopping it for four fifths of the time.
+
+| Commit | Site | Reports | Faults | Lost or doubled | Other breaches |
+|---|---|---|---|---|---|
+| 99b38108 | One node | 28,595 | 12 | 0 | None |
+| 99b38108 | Three nodes, TLS, etcd 3.5.16 | 189,653 | 18 | 0 | One 401 for a renewed token; one mark twice |
+| 2ee77723 | Five parts, five districts, and then two restores | 301,665 | 12 | 0 | 60 such 401s |
+| 25a4e90c | A live site of 0.7.0, upgraded | 137,546 | 8 | 0 | None |
+| 50127b07 | 150 Python clients, TLS, lagging nodes | 155,884 | 12 | 0 | None. No client opened over 12 streams. |
+| d327c549 | Wrong clocks; full, slow and damaged disks | 79,337 | 9 | 0 | None |
+
+- **A renewed token was refused** by a paused or cut-off node, which judged its expiry without reading the log. That is mended.
+- **The mark** came twice, round another, when its front was killed. The recorder's HTTP library resends a PUT with no key and no word, which fits. That is now switched off.
+- **Stored, and yet refused.** If a token's limit narrows just after a diverted report is stored, the front has the request judged again, and the answer is a refusal. That befell a few reports, and is left so.
+- **Open:** [arrays that report only noise were placed](bugs/noise-is-placed.md).
+- **Two of the bugs of `--broken` had decayed.** One crashed, and one replaced a method that requests no longer call. Both are caught again, as are a planted loss, a planted double, and a front that answers early.
+  `GET /v1/reports` is all that the rule on doubles sees, so a copy that the export hid would show only in an event.
+- **The etcd client** was also driven alone, against 3.4.23 and 3.5.16. It met fragments, resets, silent links, pauses, compaction, 1,500 calls at once and 1.26 GB of answers, and lost nothing. A silent link was replaced in 6 s.
+- **An outage's sounds do get lines.** All three nodes lost power for 25 s, with 600 arrays, and each node shared one core with a busy loop. A minute later 768 sounds had no line, and after two minutes none.
+  The run of d327c549 missed the bounds on recall: seven sounds of an outage had no line when its record ended, 18 s after the site was back. A like run with a longer record had them all within 30 s.
+- **Waits.** The one node took 11.4 s to restart. The run of d327c549 had a silence of 2.4 s, at four sounds a second and with none late.
