@@ -63,11 +63,35 @@ The other worlds also served for tuning. Leaving out every detection that is cal
  The first form of the test on tails used the chosen gap and a fixed window. Automatic fire has tails at one and two rounds' gaps, so it
 lost 6 more of 520 rounds. The final form loses one more than before, and none more of 137 shots of deaf volleys, or of 95 of two guns.
 
+## Rounds and second guns
+
+On new seeds, one round of automatic fire in nine still had no line. One burst had left 320 reports over. The test for a further shot asks that most leftovers share one gap, and a burst's have many.
+
+| Change | Rounds with no line, of 492: with ties | without |
+|---|---|---|
+| None | 51 | 34 |
+| `bursts/rounds.py` finds the cadence, and compares the rounds that it spans with the number of lines. | 31 | 2 |
+| One prompt report clears its array's clock. Half of a burst's leftovers had been dropped for their late receipts. Two arrays with spare rounds will do. | 14 | 2 |
+
+Those were seeds 11 to 13. The last row was not kept: it changed what every volley leaves over, and gave a ghost in `test_mixed_volleys.py`.
+Instead the cadence is sought before any report is dropped for its receipt. On seeds 2000 to 2003, of 697 rounds, those with no line fell from 79 and 18 to 14 and 1. As many were located, and no line was false or spare.
+
+Any gaps are multiples of some period, so the first form counted rounds between the shots of a volley by hand. That gave 4 spare events in 118 shots. Most gaps must now be under 0.25 s, and there are none.
+In the two traced worlds, several of the rounds that still count as lost were in bursts with as many lines as rounds. Those lines mix rounds, so the incident's count is right.
+
+`bursts/second_gun.py` fits a place to the gaps between a located shot and its arrays' further reports, which needs no clocks. Of 40 scripted pairs on a new map, 2 had no second line, and now none.
+It gained nothing on `bench.hard_shots`, where 2 of 93 shots of two guns have no line, as have 3 of 149 of deaf volleys. Keeping a lone late receipt gained nothing there either, and was dropped.
+Those five shots left at most six reports each.
+
+**Two histories with one input.** With a place and a time to choose, the gaps at three arrays fit a second gun whatever they are, and those at four or five often do.
+So a faint second gun that shares so few arrays with the first gives the reports that the first one's echoes could give. A line for it would be a line for most shots that have echoes.
+
 ## What is left
 
 - With no ties, drizzle of 10 to 17 drops a second still hides three shots in four. Their log odds are 2 to 13, and half an hour of the drizzle alone reached 10 to 12.
 - With no map, about one shot in 45 beside saws gets no line. Four of the five had only four or five hearers.
 - A rifle's cracks at arrays that its line lacks can get a spare event, which says `may_repeat` and wakes nobody. That was 2 of 91 shots.
 - A second gun that is fainter, and fires within a second, leaves the same reports as echoes do: one late report at some arrays, from another side.
+- Two guns 70 m and 0.1 s apart, among detectors whose long dead time is neither stated nor learned, give one line. The leftovers are within 0.1 s of its arrivals.
 - A `delayed` event stands for all the rounds that were left over, so the count is a least one.
 - On a site of over ten detections a second, nothing is sought beside a located shot.

@@ -17,4 +17,7 @@ More threads, or fewer vector instructions, change the last bits and none of the
 | The slight step | 1 of 33 | The checker stepped the 35 clocks that had not stepped, by 0.14 s. All clocks then agree, so no sound is misplaced, but site time is out by the step until its next check. |
 | The checker first | 9 of 11 | In one, the audits mended every clock before the checker found anything. In the one that was traced of the others, four withdrawn arrays had no new clock 40 s later. Their reports were unread, and not misdated. |
 
+In 46 later runs of the slight step, site time was never out. But in three, about 30 clocks that had not stepped were recorded as stepped, some of them both ways. `Resync` had stepped the right ones.
+That is an expected failure in `test_dating.py`. One lead is that the radio's usual delay follows the stepped clocks, by up to 30 ms, and so draws the receipts' verdict toward the middle.
+
 Neither cause is mended. The second test switches off both searches that find such a step sooner.

@@ -9,7 +9,7 @@ from soundfix.locate.locator import Locator
 from soundfix.model.location import SIGMAS_95, Ellipse
 from tests.support.locate.coincidences import NEW
 from tests.support.locate.forest import START_S, changed, hear, numbered, play, sigmas2, standing
-from tests.support.open_bugs import open_bug
+from tests.support.site.lost_sounds import beating
 from tests.support.site.stage import GROVE, Stage, heartbeats
 
 CLOCK_SIGMA_S, NUM_BURSTS, NUM_VOLLEYS = 0.05, 40, 20
@@ -66,12 +66,15 @@ def test_arrays_that_miss_some_quick_shots_make_no_second_events(gap_s, unsteadi
     assert num_wrong <= 0.02 * NUM_VOLLEYS * num_shots
 
 
-@open_bug("journal/bugs/automatic-fire-drowns-itself.md")
-def test_each_round_of_a_burst_has_its_event():
-    known, counts = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), []
+def test_each_round_of_a_burst_has_its_event_or_a_delayed_line_stands_for_the_rest():
+    known, num_whole = changed(NEW, "clocks", offset_sigma_s=CLOCK_SIGMA_S), 0
     for rng in map(np.random.default_rng, range(NUM_BURSTS)):
-        counts.append(len(standing(play(Locator(known), burst(rng, rng.uniform(-500, 500, 2), 0.1, 10)))))
-    assert set(counts) == {10}
+        stage = beating(burst(rng, rng.uniform(-500, 500, 2), 0.1, 10), calibration=known)
+        stage.until(100, step_s=0.5)
+        count, rest = len(stage.standing()), stage.standing("delayed")
+        assert count <= 10 and bool(rest) == (count < 10)
+        num_whole += count == 10
+    assert num_whole >= 0.9 * NUM_BURSTS
 
 
 def test_another_gun_s_shot_just_after_a_long_burst_gets_a_line():

@@ -16,9 +16,10 @@ def _settled():
     return Drive(grove()).until(CHANGE_S - 20)
 
 
-def spoiled(reports, end_s):
+def spoiled(reports, end_s, pause_s=0.0):
+    """A pause shifts the rounds of calibration."""
     drive = copy.deepcopy(_settled())
-    drive.reports = reports
+    drive.reports, drive.now_s = reports, drive.now_s + pause_s
     return drive.until(end_s)
 
 

@@ -17,6 +17,8 @@ from soundfix.site.epochs.epoch import Epoch
 
 TAIL_S = 0.7
 """A detector may fire again for this long after a sound."""
+FAINTER_DB = 3.0
+"""Retriggers and echoes are mostly fainter than their shot by more than this."""
 # A report is of a line's sound if it is within this time, this share of its way, and so many clock sigmas.
 _FIT_S, _FIT_SHARE, _FIT_SIGMAS = 0.08, 0.03, 2.5
 _FIT_COSINE = 0.9  # Its bearing must agree too, if that counts.
@@ -131,3 +133,10 @@ def point_alike(reports: Table, others: Table) -> Mask:
         reports["doa"] @ others["doa"].T > _FIT_COSINE
     )
     return np.asarray(is_alike.any(axis=1))
+
+
+def point_same_way(reports: Table, others: Table) -> Mask:
+    """Return which pairs of one array's reports may be from one side. Elevations are too noisy to count."""
+    turns_rad = np.angle((reports["doa"][:, :2] @ [1, 1j]) * (others["doa"][:, :2] @ [1, -1j]))
+    is_blind = (reports["reliability"] == 0) | (others["reliability"] == 0)
+    return np.asarray(is_blind | (np.cos(turns_rad) > _FIT_COSINE))

@@ -13,10 +13,12 @@ from scipy.special import logsumexp, pdtrc
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.location import Location
 from soundfix.model.report import GUNSHOT_KIND
-from soundfix.site.bursts.dissent import TAIL_S, arrivals, heard_apart
+from soundfix.site.bursts.dissent import FAINTER_DB, TAIL_S, arrivals, heard_apart, point_same_way
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS, PASSING_S
 from soundfix.site.bursts.origins import sole_place_m
-from soundfix.site.bursts.search import SAME_WAY, WINDOW_S, pairs_by_array
+from soundfix.site.bursts.rounds import rounds_without_lines
+from soundfix.site.bursts.search import WINDOW_S, pairs_by_array
+from soundfix.site.bursts.second_gun import fits_second_gun
 from soundfix.site.epochs.epoch import Epoch
 
 Shots = list[tuple[Location, Table]]
@@ -28,9 +30,9 @@ _CHANCE = 0.01  # Rain or echoes may give so many arrays one gap with this chanc
 _APART_M = 250.0  # Scattered echoes fit some place that is nearer to their shot than this.
 _RADIO_SLACK_S = 0.3  # One report may be this much quicker or slower on its way than most of its neighbours'.
 _LEAST_TIMING = 2  # So many arrays that heard both shots rule out an error of the clocks.
+_MOST_TIMED = 4  # shots, beside which a second gun is sought by its gaps
 _LEAST_GAP_S = 0.06  # No gun fires faster.
-_FAINTER_DB = 3.0  # Retriggers and echoes are mostly fainter than their shot by more than this.
-_IN_STEP_SHARE = 0.8  # Their gaps are too rough for this share of the arrays to have the same.
+_IN_STEP_SHARE = 0.8  # Retriggers and echoes are too rough for this share of the arrays to have one gap.
 # The sigmas of a gap between shots, for sharp and for blunt detectors. That of a retrigger is a share of it.
 _SHOT_SIGMAS_S, _TAIL_SPREAD, _LEAST_TAIL_SIGMA_S = (0.005, 0.012), 0.16, 0.025
 _TAIL_SIGMAS, _NUM_GAPS = 2.5, 25  # Tails within so many sigmas are weighed, against so many true gaps.
@@ -82,6 +84,16 @@ def overlaps(shots: Shots, free: Table, epoch: Epoch) -> tuple[Mask, Mask]:
     return is_own, is_own | is_passing
 
 
+def further_rounds(shots: Shots, free: Table) -> Proof:
+    """Return how surely some `REPORT` rows hold rounds of automatic fire that no line is of.
+
+    They need not be well timed: a burst's reports queue on the radio, and no clock's error gives a cadence.
+    """
+    count = rounds_without_lines(list({line.event: own for line, own in shots}.values()), free)
+    # One round more may have a line after all, if that line has few of the near arrays.
+    return Proof(min(count, Proof.SURE))
+
+
 def further_shot(shots: Shots, free: Table, epoch: Epoch) -> Proof:
     """Return how surely some `REPORT` rows hold a shot that none of the lines is of."""
     timings, is_spare = [], np.ones(len(free), np.bool_)
@@ -106,7 +118,14 @@ def further_shot(shots: Shots, free: Table, epoch: Epoch) -> Proof:
         _common_gap(each, free["array"], is_spare & (each.is_listed | is_vouched), tails_s)
         for each in timings
     )
-    return proof or Proof(_is_another_gun(shots, free, epoch))
+    if proof:
+        return proof
+    # In a longer volley, the gaps after some shot would fit some place by chance.
+    for (line, _), timing in zip(shots, timings, strict=True) if len(shots) <= _MOST_TIMED else ():
+        rows = is_spare & timing.is_listed & (free["kind"] == GUNSHOT_KIND)
+        if fits_second_gun(line, free[rows], timing.late_s[rows], epoch):
+            return Proof.DOUBTFUL
+    return Proof(_is_another_gun(shots, free, epoch))
 
 
 def _is_another_gun(shots: Shots, free: Table, epoch: Epoch) -> bool:
@@ -137,10 +156,10 @@ def _common_gap(timing: _Timing, arrays: Ints, is_spare: Mask, tails_s: Floats) 
             # Among many retriggers a few are loud by chance, so all of about this gap are asked.
             is_like = is_fit & (np.abs(late_s - gap_s) < _ROUGH_GAP_S) & ~np.isnan(timing.fall_db)
             falls_db = timing.fall_db[is_like]
-            is_loud = 2 * np.count_nonzero(falls_db < _FAINTER_DB) > len(falls_db)
+            is_loud = 2 * np.count_nonzero(falls_db < FAINTER_DB) > len(falls_db)
             is_even = np.count_nonzero(agrees & is_tail) >= max(least_in_step, LEAST_ARRAYS)
             nats = _odds_on_shot(tails_s[is_spare], float(np.median(tails_s[agrees & is_tail])))
-            if not ((is_loud or is_even) if nats > 0 else is_loud and falls_db.mean() < _FAINTER_DB):
+            if not ((is_loud or is_even) if nats > 0 else is_loud and falls_db.mean() < FAINTER_DB):
                 continue
             is_sure &= nats > _SURE_NATS
         if is_sure:
@@ -170,9 +189,6 @@ def _timing(line: Location, own: Table, free: Table, epoch: Epoch) -> _Timing:
     rows, others = pairs_by_array(free["array"], own["array"])
     again, first = free[rows], own[others]
     late_s[rows], slack_s[rows] = again["array_time_s"] - first["array_time_s"], _GAP_SLACK_S
-    is_blind = (again["reliability"] == 0) | (first["reliability"] == 0)
-    # Elevations are far noisier than azimuths.
-    turns_rad = np.angle((again["doa"][:, :2] @ [1, 1j]) * (first["doa"][:, :2] @ [1, -1j]))
-    is_alike[rows] = is_blind | (np.cos(turns_rad) > SAME_WAY)
+    is_alike[rows] = point_same_way(again, first)
     fall_db[rows] = first["level_db"] - again["level_db"]
     return _Timing(late_s, slack_s, is_alike, np.isin(free["array"], own["array"]), fall_db)

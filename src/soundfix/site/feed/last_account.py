@@ -6,7 +6,14 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.site.bursts.dissent import may_hear, point_alike, with_redated
-from soundfix.site.bursts.further_shots import Proof, Shots, further_shot, overlaps, well_timed
+from soundfix.site.bursts.further_shots import (
+    Proof,
+    Shots,
+    further_rounds,
+    further_shot,
+    overlaps,
+    well_timed,
+)
 from soundfix.site.bursts.leftovers import LEAST_ARRAYS
 from soundfix.site.bursts.origins import Origin, origin_of
 from soundfix.site.bursts.search import LEAST_HEARERS, WINDOW_S, Burst, Role, are_near
@@ -53,12 +60,13 @@ class LastAccount:
         if len(events) > _MOST_SHOTS:
             return
         shots = self._with_reports(events)
-        if len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
+        proof = further_rounds(shots, free) if burst.role == Role.BESIDE else Proof.NONE
+        if not proof and len(free := well_timed(shots, free, epoch)) < LEAST_HEARERS:
             return
         shots = with_redated(shots, epoch)
         incident = next((line.incident for line, _ in shots if line.kind == self._kinds[burst.kind]), None)
         if burst.role == Role.BESIDE:
-            if incident and (proof := further_shot(shots, free, epoch)):
+            if incident and (proof := proof or further_shot(shots, free, epoch)):
                 free = free[free["kind"] == burst.kind]
                 self._announcer.write(
                     burst, free, time_s, places, epoch, incident, may_repeat=proof != Proof.SURE
