@@ -145,3 +145,4 @@ One machine cannot show a slow peer, a real network, or anything past a province
 1. Each process costs more in a live province than when it is measured by itself. Where does the difference go? Six machines, with every process profiled, can tell.
 2. Does a province with fixes for most arrays locate within 30 s? It has never been started from them.
 3. After each change for slow machines, do six of them hold the province through the loss of one, and map it within 420 s?
+4. Once six hold a province: does twice the site run on twice the machines, and what gives first? Twelve machines with 130,000 arrays can tell.
