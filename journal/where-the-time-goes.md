@@ -93,6 +93,7 @@ so such a node falls seconds behind. Its gateways and clients stay with it, beca
 In the worst half minute, a typical line took 0.6 s to be published, and 2.1 s more to reach the client.
 
 A locator is only 37% of a core's time. In a profile of the second run, epochs took 17%, writing lines 14%, chores 10%, and following other parts' lines 9%.
+A later profile [gave other shares](what-a-core-pays.md).
 
 ## On steady cores
 
@@ -108,7 +109,7 @@ loss, three times of three. [Sizing](../docs/sizing.md#on-one-machine) has those
 | Of that: cores; nodes; districts; backfill; etcd | 47; 9; 7; 4; 10 | 125; 61; 69; 38; 7 | 117; 60; 37; 15; 8 |
 
 Cores and nodes cost nearly what they did, although each was 0.7 of its old cost when measured by itself. Part of the reason is that 0.7.0 skipped an eighth of the sounds,
-and that its late nodes got fewer and larger requests. The rest has not been traced.
+and that its late nodes got fewer and larger requests. [What a node pays](what-a-node-pays.md) traces more of it.
 
 ## The cold start
 
@@ -146,3 +147,52 @@ One machine cannot show a slow peer, a real network, or anything past a province
 2. Does a province with fixes for most arrays locate within 30 s? It has never been started from them.
 3. After each change for slow machines, do six of them hold the province through the loss of one, and map it within 420 s?
 4. Once six hold a province: does twice the site run on twice the machines, and what gives first? Twelve machines with 130,000 arrays can tell.
+
+### Six machines, from the true calibration
+
+Each column is one run of seed 7203, with 51,000 reports a second, 2,000 clients and the leader lost at 90 s. Each had other machines, and every process was profiled for 30 s.
+
+| | The limit | Before | Work leaves a node that lags; a front process | Those moves are limited; cheap new streams |
+|---|---|---|---|---|
+| Commit | | 02bb380f | e482b56c | 8a828988 |
+| The most that a host stole from a node | | 34% | 15% | 23% |
+| Within 2 s, by half minute, % | 99.9 | 99.8, 99.0, 99.7, 93.5, 99.9 | 88, 45, 28, 0, 0 | 99.8, 99.8, 99.9, 99.6, 99.8 |
+| Typical wait; slowest 1%, in the half minute before the loss | 10; 260 ms | 386; 1,047 ms | never | 293; 711 ms |
+| Longest stall at the loss, by district: half; 90%; the last | 0.3 s | 1.2; 1.4; 1.5 s | never ended | 0.7; 0.8; 1.3 s |
+| On time after the loss: half; 90%; the last | under 1 s | 0; 13; 15 s | never | 0; 11; 12 s |
+| CPU a report | 77 µs | 276 µs | 295 µs | 264 µs |
+| Of that: cores; nodes; districts; backfill; etcd | 47; 9; 7; 4; 10 | 124; 76; 50; 13; 12 | 88; 92; 77; 25; 11 | 116; 80; 34; 20; 12 |
+| Before the loss: computing; in the kernel; on disk; stolen; idle, % | | 56; 20; 0; 9; 16 | 59; 18; 0; 7; 16 | 53; 18; 0; 8; 21 |
+| Mean ms: acknowledging; locating; committing; delivery | 5; 1; 5; 1 | 89; 34; 65; 168 | 177; 44; 139; 303 | 71; 28; 54; 96 |
+
+The first run was already far better than those of a7a08002, so luck with the machines is a large part of any single run. Up to 0.25 s of the shorter stall is
+the benchmark's own, whose witness now changes nodes as the client does.
+
+**The second run collapsed before any loss, from our own remedy.** Clients left a node that lagged, their new streams made the next node lag, and so on. The nodes
+refused a third of the reports for minutes, and the players sent them again. [Slow machines](slow-machines.md) has the cause and the mend. No node lagged in the third run, so
+it shows that the site is stable again, and not that the moves help.
+
+**The cost has hardly moved.** A node's loop now runs 0.45 to 0.6 of a core, where it ran 0.6 to 0.73, but the work went to its front and its archivist. A fifth of every machine is in the kernel.
+The last districts to be on time again were not the busiest, and why they were last was not traced. The largest items left are the lines that cores write from objects, the nodes' requests and archive, and three hops of 50 to 100 ms each.
+
+### Six machines, from nothing
+
+| Eight ties; 47,000 reports a second; seed 7205 | The limit | e482b56c | 868da883 |
+|---|---|---|---|
+| The first cut; the first district's map | 150 s; 170 s | 204 s; 270 s | 204 s; 310 s |
+| Half of the arrays calibrated; 90%; the last | 200 s | 395 s; not by 420 s | 378 s; not by 440 s |
+| At 420 s: calibrated; in the largest frame | | 62%; 32% | 61%; 37%, and 70% at 444 s |
+| Idle until 120 s; from 220 to 320 s | | 48 to 77%; 4 to 22% | 43 to 79%; 2 to 10% |
+| Misses; twins; those that stayed; arrays wrongly `calibrated` | | 0.08%; 0.24%; 0.06%; 0 | 0.06%; 0.22%; 0.04%; 0 |
+
+The machines wait for evidence for 200 s, and are then full. After the cut, each district unpacks all that the whole site has sent, which was 46% of the districts' samples.
+That is the next thing to mend. [The cold start's own entry](a-cold-start-on-full-machines.md) has the rest.
+
+| Fixes for 95%; 49,000 reports a second; seed 7204 | 02bb380f | e482b56c | 868da883 |
+|---|---|---|---|
+| Clients | 2,000 | 200 | 500 |
+| Located, by half minute, %; the target is 90% from the second | 0, 18, 64, 77, 80 | 4, 50, 57, 57 | 6, 59, 97, 96, 99 |
+| Misses, and in the worst area; ghosts; twins | 0.63%, 6.6%; 0.36%; 0.56% | 0.55%, 3.3%; 0.40%; 0.72% | 0.29%, 2.7%; 0.14%; 0.46% |
+| CPU a report: all; cores; districts | 333; 137; 87 µs | 367; 178; 68 µs | 381; 169; 88 µs |
+
+In the first of these, districts compiled code that the installation had missed. In the second, the planner crashed, and holders could too. Locating by a draft costs twice as much as by a true map.
