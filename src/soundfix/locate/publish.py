@@ -78,7 +78,10 @@ def gathered_s(scene: Scene, memory: Memory, track: Record) -> float:
     """Return until when a quiet site's first line may wait for more reports.
 
     The wait counts from the third member's receipt, since on vague clocks a track is often born later.
+    A fix that is too vague to tell two quick shots apart may mix them, so its wait counts from its birth.
     """
+    if _major_sigma_m(honest_covariance(scene, memory, track)) > VAGUE_SIGMA_M:
+        return float(track["born_s"] + scene.options["gather_s"])
     first_s = second_s = third_s = track["born_s"]
     for k in range(track["count"]):
         received_s = at(memory.reports, track["members"][k])["received_s"]
