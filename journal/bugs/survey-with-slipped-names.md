@@ -11,5 +11,6 @@
   with 16 or 22 of the names slipped. Arrays that report no directions make no map from sounds, so such a
   survey of them needs another check (`half-slipped-survey-guesses.md`).
 - **Test:** `tests/calibrate/test_survey_contest.py`.
-- **Open:** If half of a small site's ties share an offset of 220 m, each half locates a sound apart. The survey's map then holds
-  80 to 87% as many reports, and stays in force with its twins. At commit 02bb380f a rush handed the site over with no contest.
+- **Since:** If half of a small site's ties shared an offset of 220 m, each half located a sound apart. The survey's map held
+  80 to 87% as many reports, and stayed in force with its twins. The contest now counts pairs of reports within a sound.
+  The map from sounds had 1.6 to 1.8 times as many there, and wins with 1.4.

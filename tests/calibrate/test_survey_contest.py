@@ -10,7 +10,6 @@ from tests.support.calibrate.driving import Drive, calibrated
 from tests.support.calibrate.plain import START_S, Plain
 from tests.support.calibrate.survey_contest import survey
 from tests.support.calibrate.woods import HOUR_S, Woods
-from tests.support.open_bugs import open_bug
 
 
 def surveyed_plain():
@@ -45,7 +44,6 @@ def test_a_right_survey_is_not_refuted():
     assert not is_from_ties(drive.last) and not contest.refutes(surveyed, drive.last, START_S + 180, Effort())
 
 
-@open_bug("Each half of the survey locates a sound apart, so its map holds nearly as many reports")
 def test_a_survey_whose_halves_are_far_out_of_step_gives_way_in_a_busy_spell():
     wrong_m = {array: 222j for array, place in Woods(1).places.items() if place.real < 0}
     woods = Woods(1, wrong_m=wrong_m).wait(2 * HOUR_S)

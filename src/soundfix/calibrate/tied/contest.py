@@ -18,9 +18,10 @@ from soundfix.model.tables import joined
 
 _MOST_REPORTS = 3000
 _GAP_S = 30.0
-# The survey loses if the other map's sounds hold this many reports, and this many times as many as its own.
+# The survey loses if the other map has this many reports in sounds, and this many times as many pairs.
+# Pairs count, since a survey whose halves are out of step holds nearly all reports, in two sounds for each.
 _LEAST_REPORTS = 100
-_REFUTING_RATIO = 2.0
+_REFUTING_RATIO = 1.4
 
 
 class Contest:
@@ -39,7 +40,10 @@ class Contest:
             return False
         self._due_s, self._news = now_s + _GAP_S, False
         by_survey, by_sounds = (
-            len(Association.of(self._reports, WorkingMap.resume(each), effort).trusted().reports)
+            np.bincount(
+                Association.of(self._reports, WorkingMap.resume(each), effort).trusted().matches["sound"]
+            )
             for each in (surveyed, found)
         )
-        return by_sounds > max(_LEAST_REPORTS, _REFUTING_RATIO * by_survey)
+        is_better = by_sounds @ by_sounds > _REFUTING_RATIO * (by_survey @ by_survey)
+        return bool(is_better and by_sounds.sum() > _LEAST_REPORTS)
