@@ -14,3 +14,24 @@ Models that had not written these changes checked them. Tests that are not liste
 | `test_borders`, a busy district and quiet ones | It is unchanged, but marginal. | The guard against two guns shifted a young map's epochs, and one border sound of 77 was doubled. That guard now applies only after reboots, where its fault was seen. |
 | `test_silent_votes`, a snapshot | The open case is gone, since it [asks for the impossible](one-command.md). | The argument holds. |
 | `test_one_disk` | Four tests gave way to `test_spare`. | It is stricter on loss. A read that meets damage now stalls a lone node for about 5 s. |
+
+## Later changes: busy spells, lagging nodes and provinces
+
+These verdicts come from reading each change. The last six rows are a second reader's.
+
+| Test | The change | What the check found |
+|---|---|---|
+| `test_rapid_fire`, each round of a burst | An expected failure asked for ten located events in all 40 bursts. It now asks that of 90%, and for a `delayed` line exactly when there are fewer. | It is weaker on locating, and the old demand has no test. It is new that the rest must have a line, and that the test must pass. |
+| `test_rounding` | It tries three draws, where it tried one. | The limit is the same. It is an expected failure, so one bad draw now satisfies it, and a fix must hold for all three. |
+| `test_spare_cpus`, giving up processors | The cores run for 0.54, where they ran for 1.5. Shares of waiting and expected steps are the same. | It is as strict for light cores. Busy ones now follow another rule, which has its own test. |
+| `test_open_waits`, a frozen plan | The open bug became a passing test in `test_epochs`, with a restart. | It is as strict for a district that is no heir. For an heir it asserts that the plan still waits, so no test calls that wait a bug. |
+| `bench/park/tape.py` | The witness follows the feed with our client, and not with its own loop. | The limit on silence is the same. Stalls can read up to 0.25 s shorter for this reason alone, so they do not compare with earlier ones. |
+| `test_steps_in_long_backlogs`; `test_false_names` | Two tests also switch off a new search, so that the checker still comes first. Two open bugs lost their marks. | They are as strict, or stricter. |
+| `test_client`, a cut feed; `test_feed_stream`, waiting lines | The cut still comes after one event. The wait has one more condition. | They are as strict. |
+| `test_checker_in_crowds`, `test_seat_stop`, `test_priorities`, `test_plain_uploads`, `test_lean_path`, `test_certificates`, `test_other_machines`, `test_layers` | Only names, stubs and set-up changed, and two layers were added. | They are as strict. |
+| `test_busy_spells`, its first test | One corner array may be out of use, and the map from sounds may come later. | It is weaker. Its strict case is now an open bug. |
+| `test_busy_spells`, after a spell | It no longer asserts that the shot before the spell is still kept. | It is weaker. That assertion would now fail. |
+| `cli/test_survey` | It expects one frame, where it expected two. | It is weaker, since it no longer shows the takeover. |
+| `test_seams` | | It is as strict. |
+| Open bugs that lost their marks; expected names of frames | | They are as strict. |
+| A test that forces `is_busy` | | It is as strict. |
