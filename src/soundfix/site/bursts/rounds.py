@@ -31,9 +31,9 @@ def rounds_without_lines(owns: list[Table], free: Table) -> int:
     order = order[heard["kind"][order] == GUNSHOT_KIND]
     heard, line = heard[order], line[order]
     gaps_s = np.diff(heard["array_time_s"])
-    follows = (
-        (np.diff(heard["array"]) == 0) & (gaps_s < _LONGEST_GAP_S) & point_same_way(heard[1:], heard[:-1])
-    )
+    # Reports of one instant would fit every period.
+    follows = (np.diff(heard["array"]) == 0) & (gaps_s > _SLACK_S) & (gaps_s < _LONGEST_GAP_S)
+    follows &= point_same_way(heard[1:], heard[:-1])
     if (period_s := _period_s(gaps_s[follows])) is None:
         return 0
     steps = np.rint(gaps_s / period_s) * follows
