@@ -196,3 +196,25 @@ That is the next thing to mend. [The cold start's own entry](a-cold-start-on-ful
 | CPU a report: all; cores; districts | 333; 137; 87 µs | 367; 178; 68 µs | 381; 169; 88 µs |
 
 In the first of these, districts compiled code that the installation had missed. In the second, the planner crashed, and holders could too. Locating by a draft costs twice as much as by a true map.
+
+### Twelve machines, with 130,000 arrays
+
+Both runs are of 868da883 on the same machines, from the true calibration, with 102,000 reports a second. Neither held.
+
+| | The limit | 2,000 clients | 10 clients |
+|---|---|---|---|
+| The most that a host stole from a node | | 52%, and two more had 37 and 46% | 22% |
+| Within 2 s, by half minute, % | 99.9 | 59, 1, 0, 0 | 77, 0, 16, 99.9 |
+| Third report to published, from 30 to 60 s: typical; slowest 1% | 10; 260 ms | most were never published | 452; 2,058 ms |
+| On time after the loss: half; 90%; the last | under 1 s | never | 21; 21; 44 s |
+| A node's process, in cores | 0.1 | 0.5 to 1.0 | 0.5 to 0.85 |
+| Before the loss: computing; in the kernel; on disk; stolen; idle, % | | 52; 20; 0; 16; 13 | 59; 20; 0; 8; 14 |
+| CPU a report: all; cores; nodes; districts; backfill; etcd | 77 µs | work was left undone | 287; 121; 100; 35; 19; 9 µs |
+
+**Clients that have fallen behind keep the site down.** In the first run five nodes were overloaded within 8 s. From 30 to 60 s, two fifths of the nodes' samples were in
+catching clients up from the archive, against a fifth in applying the log. An area client's catching up reads the whole site's lines, and looks up their earlier revisions on the event loop.
+It must cost only that client's ground, and run outside the node's process. The hosts stole more in this run, so the second does not show that clients alone began the overload.
+
+In the second, the first node fell behind while it led, and its gateways left it. The client of the whole feed was 4 s late until that node was lost, so it probably stayed there.
+That node still called itself the leader, so the script stopped both it and the true one. Ten machines then had 99.9% on time in the last half minute.
+Sealing segments and looking for repeats still ran in the nodes' own processes, and were a fifth of their samples.
