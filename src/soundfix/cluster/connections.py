@@ -11,6 +11,7 @@ import resource
 import socket
 import ssl
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
 
@@ -76,8 +77,10 @@ class Port:
         await runner.setup()
         server, first = runner.server, app.get(FIRST_PROTOCOL)
         assert server is not None
+        links = weakref.WeakSet[socket.socket]()
 
         def protocol_for(link: socket.socket) -> asyncio.Protocol:
+            links.add(link)
             return (
                 first(server, functools.partial(self._note_busy, link.fileno(), link)) if first else server()
             )
@@ -98,6 +101,9 @@ class Port:
         finally:
             for task in (sweeping, *tasks):
                 task.cancel()
+            # The application closes only the connections that it has heard of, and the front may be late.
+            for lent in self._lender.lent.values() if self._lender else ():
+                lent.hang_up_if_unopened(links)
             await runner.cleanup()
 
     def _accept(

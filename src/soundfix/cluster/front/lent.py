@@ -1,10 +1,11 @@
 """A connection whose socket the front process has, as the node's protocols see it."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Any
 
 from soundfix.cluster.front.wire import Diversion, Line, Says, encode
@@ -41,6 +42,12 @@ class LentTransport(asyncio.Transport):
         elif says != Says.OPENED:
             self._is_blocked = says == Says.BLOCKED
         self._tell_protocol()
+
+    def hang_up_if_unopened(self, links: Container[socket.socket]) -> None:
+        """End it if its socket is one of these, and its protocol has yet to hear of it."""
+        if not self._is_open and self._link in links:
+            with contextlib.suppress(OSError):
+                self._link.shutdown(socket.SHUT_RDWR)
 
     def divert(self, before_length: bytes, after_length: bytes) -> None:
         """Have further requests with this head diverted. Every request so far must have been answered."""
