@@ -214,6 +214,7 @@ The [README](../README.md#known-issues) and [Limits](../docs/limits.md) say whic
 
 - [On five replicas, a disk from a moment with three voters could be elected by one other](bugs/a-disk-that-counts-three-voters.md)
 - [A restore that never went into service rolled the site back later](bugs/abandoned-restore-rolls-site-back.md)
+- [An array that reports only noise gets a place](bugs/noise-is-placed.md)
 - [After a kind was added to a table, new ties sent that kind's history](bugs/added-kind-sends-history.md)
 - [Ages were lost on reports that were stored after a live one](bugs/ages-behind-a-live-report.md)
 - [A second shot's alert had the opening's revision](bugs/alert-revision-repeats.md)

@@ -328,3 +328,7 @@ The Python client followed the feed, and a node was made to lag by stopping it f
 - **An outage's sounds do get lines.** All three nodes lost power for 25 s, with 600 arrays, and each node shared one core with a busy loop. A minute later 768 sounds had no line, and after two minutes none.
   The run of d327c549 missed the bounds on recall: seven sounds of an outage had no line when its record ended, 18 s after the site was back. A like run with a longer record had them all within 30 s.
 - **Waits.** The one node took 11.4 s to restart. The run of d327c549 had a silence of 2.4 s, at four sounds a second and with none late.
+
+The check ran again on e6dce2a6, on one node, on three and on six parts, with 405,699 reports and 37 faults. No acknowledged report was lost or doubled, and no line was missed or repeated.
+It found that a connection which the front lent while its node replaced its service got 503 for minutes. That is mended, with a test, but the mend has had no live run.
+On a shared machine, restarts took up to 11.7 s. The six parts had 4.4% of their sounds late, missed the target for ellipses' size, and took 323 s from cold, none of which was traced.

@@ -98,7 +98,7 @@ A later profile [gave other shares](what-a-core-pays.md).
 ## On steady cores
 
 The machines above were all crowded by their hosts' other tenants. On one that was given the highest weight, commit 4f1cc03d held 68,000 reports a second through the
-loss, three times of three. [Sizing](../docs/sizing.md#on-one-machine) has those runs beside 0.7.0's. So the design holds the province, and its slack does not cover a slow machine.
+loss, three times of three. So the design holds the province, and its slack does not cover a slow machine.
 
 | The median run | The limit | 0.7.0 | 4f1cc03d |
 |---|---|---|---|
@@ -174,6 +174,20 @@ it shows that the site is stable again, and not that the moves help.
 
 **The cost has hardly moved.** A node's loop now runs 0.45 to 0.6 of a core, where it ran 0.6 to 0.73, but the work went to its front and its archivist. A fifth of every machine is in the kernel.
 The last districts to be on time again were not the busiest, and why they were last was not traced. The largest items left are the lines that cores write from objects, the nodes' requests and archive, and three hops of 50 to 100 ms each.
+
+### Steady cores again
+
+Commit 32cd0d45 ran in turn with 0.7.0, three times each, at 63,000 reports a second. [Sizing](../docs/sizing.md#on-one-machine) has every run.
+
+| The median run | The limit | 0.7.0 | 32cd0d45 |
+|---|---|---|---|
+| Typical wait; slowest 1% | 10; 260 ms | seconds; never | 170 to 180; 550 to 730 ms |
+| Longest stall at the loss: half; the last | 0.3 s | 2.4; 8.9 s | 0.7; 0.8 s |
+| CPU a report | 77 µs | 337 µs | 234 µs |
+| Of that: cores; nodes; districts; backfill; etcd | 47; 9; 7; 4; 10 | 137; 71; 68; 47; 8 | 114; 64; 25; 20; 8 |
+| Mean ms: acknowledging; locating; committing; delivery | 5; 1; 5; 1 | 73; 122; 64; 118 | 36; 16; 25; 51 |
+
+The ratio was 0.79 at 4f1cc03d and is now 0.69, but on another seed, where 0.7.0 cost more. The cost itself was 238 µs then, so little of that is shown to be a gain.
 
 ### Six machines, from nothing
 
