@@ -16,8 +16,8 @@ import numpy as np
 
 from soundfix.cluster.files.settings import load_settings
 from soundfix.cluster.roles.messages import Decided
-from soundfix.cluster.serving.epochs_desk import EpochsDesk
-from soundfix.site.storage.history import Batch, Revision
+from soundfix.cluster.serving.epochs_api import EpochsApi
+from soundfix.feed.history import Batch, Revision
 from soundfix.store.feed.steps import encode_steps
 from tests.support.connectors.alerts import Site, count, until_placed
 from tests.support.connectors.waking_the_right_ranger import geojson, ring
@@ -60,7 +60,7 @@ def main():
         "--uncut", action="store_true", help="keep a record of every gunshot, as a small site does"
     )
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, mock.patch.object(EpochsDesk, "is_cut", not args.uncut):
+    with tempfile.TemporaryDirectory() as folder, mock.patch.object(EpochsApi, "is_cut", not args.uncut):
         settings = settings_of(site := Site(Path(folder)), args.tools)
         with Node(site.folder, tools=settings.alerts, site=settings.site) as node:
             until_placed(node)

@@ -15,24 +15,24 @@ from pathlib import Path
 import numpy as np
 import zstandard
 
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.packing import pack
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import REPORT, Roster, parse_reports, tabulate
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.packing import pack
-from soundfix.site.storage.history import Revision
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_events import revisions_of
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.blocks import pack_table
-from soundfix.store.ledger import Ledger
-from soundfix.store.queries import Query
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.queries.events import revisions_of
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.queries.types import Query
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.repeats import Repeats
+from soundfix.store.schema.blocks import pack_table
+from soundfix.store.schema.state import Changes, State
 from soundfix.store.segments.reports import CHUNK_REPORTS
-from soundfix.store.state import Changes, State
 
 NUM_REPORTS = 50 * CHUNK_REPORTS
 BASE, START_S = 2**48, 1.8e9

@@ -15,20 +15,20 @@ from pathlib import Path
 
 import numpy as np
 
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
 from soundfix.simulator.truth import make_world
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import archive_bytes
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
+from soundfix.store.archive.checks import archive_bytes
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.ledger import Ledger
-from soundfix.store.queries import Query
-from soundfix.store.records import LEADER, Beat, Claim, Feed
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.queries.types import Query
+from soundfix.store.schema.records import LEADER, Beat, Claim, Feed
+from soundfix.store.schema.state import Changes
 from soundfix.store.segments.ground import cells_of
-from soundfix.store.state import Changes
 from tests.support.districts.sites import bisected, with_margins
 
 BASE, START_S = 2**48, 1.8e9

@@ -28,11 +28,11 @@ from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.pool import ProcessPool
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.district import District
+from soundfix.feed.history import Batch
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.world import load_world
 from soundfix.site.replay import Inline, replay
 from soundfix.site.replaying.calibration_run import CalibrationRun, Hosting
-from soundfix.site.storage.history import Batch
 from tests.support.districts.sites import Script, by_ground, cut, phone_fixes, recording_of
 
 OWN_ARRAYS = 2000

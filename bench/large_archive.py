@@ -21,8 +21,8 @@ import numpy as np
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.model.location import RegionState
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import read_state
+from soundfix.store.archive.reader import Archive
+from soundfix.store.recovery.archive_files import read_state
 from soundfix.store.segments.directory import Series
 from tests.support.districts.drawn import ORIGIN, DrawnSite
 from tests.support.store.cut_sites import CutStore, with_no_plans_made

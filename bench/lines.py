@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 
 from bench.core_ceiling import Never, make_park
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.ids import make_id
 from soundfix.model.location import Location
 from soundfix.simulator.truth import true_calibration
@@ -31,16 +32,15 @@ from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.leader import Leader
 from soundfix.site.site import Site
-from soundfix.site.storage.history import Batch, Revision
 from soundfix.site.storage.memory import MemoryHistory
 from soundfix.site.warm import warm_up
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
 from soundfix.store.feed.following import Follower, Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import Feed
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.schema.records import Feed
 
 WRITE_EVERY_S = 0.5
 STANDBY_GAPS_S = (0.125, 0.25)

@@ -28,8 +28,8 @@ from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.tasks import running
-from soundfix.store.etcd_log import EtcdLog
-from soundfix.store.log import Log, Unavailable
+from soundfix.store.log.etcd import EtcdLog
+from soundfix.store.log.interface import Log, Unavailable
 
 STAMP = struct.Struct("d")
 STEADY_STEPS = 10

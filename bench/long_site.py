@@ -19,6 +19,7 @@ from bench.districts import calibrating, largest, scripted
 from soundfix.calibrate.workers import InProcess
 from soundfix.cli.large_replay import mapped_recording
 from soundfix.cli.result_folder import ResultFolder
+from soundfix.feed.history import Batch
 from soundfix.formats.plans import Expected, Plan
 from soundfix.simulator.folder import write_world
 from soundfix.simulator.scenario import ARRAYS_PER_KM2, Scenario
@@ -26,7 +27,6 @@ from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.stage import draw_stage
 from soundfix.simulator.world import load_world
 from soundfix.site.replay import Inline, replay
-from soundfix.site.storage.history import Batch
 from tests.support.districts.sites import Script, cut, phone_fixes, recording_of
 
 HALF_M = np.array([175e3, 800.0])

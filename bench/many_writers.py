@@ -14,12 +14,12 @@ from pathlib import Path
 import numpy as np
 
 from bench.scripted_lines import REVISED_AFTER, Script
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
 from soundfix.store.feed.following import Follower
 from soundfix.store.feed.ground import GroundLines
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import Feed
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.schema.records import Feed
 
 START_S = 1.8e9
 LINES_AN_ARRAY_HZ = 21_700 / 260_000

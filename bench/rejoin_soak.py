@@ -21,7 +21,7 @@ import uvloop
 
 from bench.replicas import Replicas, replicas
 from soundfix.cluster.tasks import running
-from soundfix.store.log import Unavailable
+from soundfix.store.log.interface import Unavailable
 
 WRITERS = 8
 SETTLE_TIMEOUT_S = 40

@@ -22,7 +22,7 @@ from soundfix.cluster.ports import Ports, private_ports
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.interface import Backing
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.store.log import Log
+from soundfix.store.log.interface import Log
 
 # Where scripts/get-etcd puts it.
 TOOLS = Path(__file__).resolve().parents[1] / ".tools" / "bin"

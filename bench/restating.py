@@ -27,12 +27,12 @@ from soundfix.site.epochs import restating
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
-from soundfix.store.archive import Archive
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
-from soundfix.store.queries import Query
-from soundfix.store.state import State
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.queries.types import Query
+from soundfix.store.schema.epochs import KEY_FRAME_EVERY, pack_calibration
+from soundfix.store.schema.state import State
 
 DEGREES_PER_M = 1 / 111_320
 

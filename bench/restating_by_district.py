@@ -10,11 +10,11 @@ from pathlib import Path
 
 import numpy as np
 
+from soundfix.feed.packed.packing import decode_location
 from soundfix.site.epochs.restating import EpochPlacements, Passage
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.store.archive import Archive
-from soundfix.store.archive_events import lines_at
-from soundfix.store.atlas import atlas_of
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.atlas import atlas_of
+from soundfix.store.queries.events import lines_at
 from soundfix.store.segments.directory import Series
 
 NUM_LINES = 20_000

@@ -26,7 +26,7 @@ from soundfix.cluster.files.keys import any_identity
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.quorum.membership import connect
 from soundfix.cluster.tasks import running
-from soundfix.store.etcd_quorum import Member
+from soundfix.store.log.etcd_quorum import Member
 
 AWAY_S = 15.0
 PATIENCES_S = {"taken": 3.0, "kept": 600.0}

@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.packing import pack
 from soundfix.model.location import Ellipse, Location
-from soundfix.site.feed.packed.packing import pack
-from soundfix.site.storage.history import Revision
 from soundfix.store.feed.steps import PackedBatch
 
 SPACING_M = 274.0

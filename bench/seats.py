@@ -31,7 +31,7 @@ from soundfix.cli.main import main as run_command
 from soundfix.cluster.ports import Ports
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.serving.seats import Seats
-from soundfix.store.records import LEADER, Claim, Feed, seat_kind
+from soundfix.store.schema.records import LEADER, Claim, Feed, seat_kind
 
 AFTER_S = 4.0  # A fault's own stall is over by then.
 

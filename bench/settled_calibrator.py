@@ -31,7 +31,7 @@ from soundfix.model.calibration import Calibration, ClockIndex, State
 from soundfix.model.tie import Tie
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.simulator.world import NO_EVENT, World
-from soundfix.store.district_epochs import VersionChain
+from soundfix.store.schema.district_epochs import VersionChain
 
 FIRST_S = 120.0  # The cost of these first seconds is given apart.
 REREAD_S = 70.0

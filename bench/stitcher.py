@@ -11,7 +11,7 @@ import numpy as np
 
 from soundfix.districts.compose import compose
 from soundfix.model.calibration import position_covariance_m2
-from soundfix.store.district_epochs import EpochChain, VersionChain
+from soundfix.store.schema.district_epochs import EpochChain, VersionChain
 from tests.support.districts.drawn import NOW_S, DrawnSite
 
 

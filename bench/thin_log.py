@@ -36,15 +36,15 @@ from soundfix.model.calibration import ARRAY, NO_ROW, PLACEMENT, REGION, Calibra
 from soundfix.model.report import Report, parse_reports
 from soundfix.model.tables import joined, rows_of
 from soundfix.simulator.truth import make_world
-from soundfix.store import records
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.etcd_log import EtcdLog
-from soundfix.store.ledger import Ledger
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.log.etcd import EtcdLog
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.packing import round_measurements
-from soundfix.store.senders import Sender
+from soundfix.store.schema import records
+from soundfix.store.schema.epochs import pack_calibration
 from tests.support.web.scripted import Node
 
 REPORTS_HZ, LINES_HZ = 0.75, 21_000 / 260_000  # of one array

@@ -35,8 +35,8 @@ from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.formats.frames import PORT, encode_frames
 from soundfix.model.report import Report
-from soundfix.store.settings import hash_token
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.ledger.settings import hash_token
+from soundfix.store.log.sqlite import SqliteLog
 from soundfix.web.app import create_app
 from tests.support.connectors.tools import loopback_identity
 from tests.support.web.scripted import Node

@@ -46,9 +46,9 @@ from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
 from soundfix.model.tables import rows_of
-from soundfix.store import records
+from soundfix.store.ledger.settings import hash_token
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.settings import hash_token
+from soundfix.store.schema import records
 from soundfix.web.app import create_app
 from tests.support.web.scripted import ROLES, Node
 

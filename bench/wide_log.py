@@ -27,8 +27,8 @@ from soundfix.cluster.files.keys import identity_of
 from soundfix.cluster.quorum.membership import connect, find_majority
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.tasks import running
-from soundfix.store.etcd_log import EtcdLog
-from soundfix.store.log import Unavailable
+from soundfix.store.log.etcd import EtcdLog
+from soundfix.store.log.interface import Unavailable
 
 FOLLOWERS_A_PROCESS, WARM_UP_S, TRIM_EVERY_S, ROW_S = 4, 10.0, 10.0, 25.0
 

@@ -12,7 +12,7 @@ ROOT = Path(soundfix.__file__).parent
 LAYERS = [
     "__main__", "cli", "simulator", "plan", "detect", "forwarder", "client", "web", "connectors",
     "cluster", "evidence", "store", "formats",
-    "site", "districts", "calibrate", "locate", "model", "compiler",
+    "site", "feed", "districts", "calibrate", "locate", "model", "compiler",
 ]  # fmt: skip
 # Within a layer, from the top down. Its other modules stand above these. Folders on one line are level.
 INNER_LAYERS = {
@@ -44,21 +44,22 @@ INNER_LAYERS = {
     ],
     "store": [
         "archive",
-        "district_reader",
+        "archive/districts",
         "segments",
-        "retention",
-        "mirrors",
-        "copies",
-        "district_epochs",
-        "epochs",
-        "state_rows",
-        "state",
-        "district_state",
-        "queries",
-        "records",
-        "database disk",
-        "blocks",
-        "versions",
+        "schema/retention",
+        "schema/mirrors",
+        "schema/copies",
+        "schema/district_epochs",
+        "schema/epochs",
+        "schema/state_rows",
+        "schema/state",
+        "schema/district_state",
+        "queries/types",
+        "schema/records",
+        "log",
+        "database disk mappings",
+        "schema/blocks",
+        "schema/versions",
     ],
 }
 CORE = LAYERS[LAYERS.index("site") : LAYERS.index("compiler")]

@@ -17,10 +17,10 @@ from soundfix.cluster.roles import core
 from soundfix.cluster.roles.core import Core
 from soundfix.cluster.roles.messages import Heard
 from soundfix.cluster.serving.seats import Tenure
-from soundfix.store.ledger import Ledger, Outcome
-from soundfix.store.records import LEADER, Feed, PackedReports, Record
+from soundfix.store.ledger.machine import Ledger, Outcome
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.repeats import COPIED, REPEAT
+from soundfix.store.schema.records import LEADER, Feed, PackedReports, Record
 
 CALM_S = 2.0
 decode_record = msgspec.msgpack.Decoder(Record).decode

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from soundfix.cluster.errors import Revoked
-from soundfix.store.settings import hash_token
+from soundfix.store.ledger.settings import hash_token
 from soundfix.web import ingest
 from soundfix.web.calls import SERVICE, answer_by, authorise, bearer, refusal_of
 

@@ -23,7 +23,7 @@ from soundfix.cluster.serving.seats import Tenure
 from soundfix.simulator.scoring.score import score_result
 from soundfix.simulator.scoring.waits import third_report_s, wait_figures
 from soundfix.simulator.world import load_world
-from soundfix.store.records import LEADER, Feed
+from soundfix.store.schema.records import LEADER, Feed
 
 TURN_S, SETTLING_S = 8.0, 2.0
 

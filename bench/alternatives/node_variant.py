@@ -49,7 +49,7 @@ from soundfix.cluster.serving import (
 )
 from soundfix.cluster.serving.manners import MANNERS
 from soundfix.cluster.serving.relay import Relay
-from soundfix.store.records import LEADER, Feed
+from soundfix.store.schema.records import LEADER, Feed
 
 
 def batch_on_a_timer(period_s):

@@ -10,9 +10,9 @@ import itertools
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.seats import SeatLost, Seats, Tenure
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import LEADER, Beat
-from soundfix.store.state import Seat
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.schema.records import LEADER, Beat
+from soundfix.store.schema.state import Seat
 
 RIVALS = ("n1", "n2")
 RUNS = 1000  # a run's term is the cursor that it starts from, times this, plus a count

@@ -17,7 +17,7 @@ from aetcd import rpc
 from bench.log import Traffic, percentiles_ms
 from bench.replicas import replicas
 from soundfix.cluster.tasks import running
-from soundfix.store.etcd_log import EtcdLog
+from soundfix.store.log.etcd import EtcdLog
 
 BEHIND = 40_000
 SIZE = 2000

@@ -26,13 +26,13 @@ import numpy as np
 from bench.core_ceiling import Never
 from soundfix.cluster.roles import core_process
 from soundfix.cluster.roles.messages import Begin, Decided, Heard, Unframer
+from soundfix.feed.history import Verdict
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.site.storage.history import Verdict
-from soundfix.store import tail
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from soundfix.store.database import connect
 from soundfix.store.feed import following, ground
 from soundfix.store.feed.steps import decode_batch
+from soundfix.store.ledger import tail
 
 WARM_S = 25.0  # from the first detection
 OTHERS_BYTES = 8 << 20  # Between a live core's steps, other processes fill the processor's caches.

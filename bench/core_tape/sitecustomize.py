@@ -9,7 +9,7 @@ import time
 def record(folder):
     from soundfix.cluster.roles.messages import frame
     from soundfix.cluster.roles.worker import Parent
-    from soundfix.store.archive import Archive
+    from soundfix.store.archive.reader import Archive
 
     tape = open(f"{folder}/{os.getpid()}.tape", "wb", buffering=0)  # noqa: SIM115
     receive, essential, states = Parent.receive, Archive.essential, [[]]

@@ -10,9 +10,9 @@ from soundfix.simulator.districts import Districts
 from soundfix.simulator.excerpts import districted_calibration
 from soundfix.simulator.stage import DEFAULT_START_UNIX_S, draw_stage
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.state import Changes, State
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.state import Changes, State
 
 
 def make(scenario, seed, cache):

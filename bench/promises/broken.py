@@ -18,7 +18,7 @@ from soundfix.cluster.serving.plain_uploads import PlainUploads
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import Seats
 from soundfix.store.feed.races import Touches
-from soundfix.store.ledger import Ledger
+from soundfix.store.ledger.machine import Ledger
 from soundfix.web.hub import Hub
 
 _WRITE_BEHIND_S = 1.0
@@ -39,7 +39,7 @@ def _break_term_check() -> None:
 def _break_fence() -> None:
     """As well as that, the ledger takes a line whatever its writer has missed."""
     _break_term_check()
-    _replace(Touches, "standing", lambda self, lines, deals, seen: np.ones(len(lines), np.bool_))
+    _replace(Touches, "standing", lambda self, lines, transactions, seen: np.ones(len(lines), np.bool_))
 
 
 def _acknowledge_early() -> None:

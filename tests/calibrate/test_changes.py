@@ -8,7 +8,7 @@ from soundfix.calibrate.state.changes import ChangeLog
 from soundfix.model.calibration import NO_ROW, Reason, State
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.changes import shared_names
 from tests.support.calibrate.clock_steps import in_order_of_receipt
 from tests.support.calibrate.driving import Drive, after, calibrated, central, grove, present, true_xy

@@ -8,7 +8,7 @@ from soundfix.calibrate.clocks.receipts.radio_delay import Links
 from soundfix.calibrate.state.working_map import TRACKED
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import joined
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.driving import Drive, calibrated
 from tests.support.calibrate.map_evidence import ARRAYS, calibrated_plain
 from tests.support.calibrate.plain import START_S

@@ -7,7 +7,7 @@ from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_repor
 from soundfix.calibrate.state.working_map import WorkingMap
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.simulator.scenario import SCENARIOS
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.clock_steps import feed_of, steps_of
 from tests.support.calibrate.driving import Drive, grove
 from tests.support.calibrate.outages import Troubles

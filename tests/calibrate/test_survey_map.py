@@ -13,7 +13,7 @@ from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import HEARTBEAT_KIND, REPORT, Roster
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.restating import EpochPlacements, Passage, has_moved
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.places import ALL, PLACES_M, START_S, Site, causes, errors_m, tie
 
 SURVEY = [tie(array, PLACES_M[array]) for array in ALL]

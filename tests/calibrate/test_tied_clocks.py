@@ -5,7 +5,7 @@ import pytest
 
 from soundfix.model.calibration import ClockIndex
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S, NUM_ARRAYS

@@ -11,7 +11,7 @@ from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.districts.overview import briefs_of
 from soundfix.model.calibration import NO_ROW, State
 from soundfix.site.epochs.calibration_lines import calibration_lines
-from soundfix.store.epochs import unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import unpack_calibration, unpack_tables
 from tests.calibrate.wrecks import WRECKS
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost

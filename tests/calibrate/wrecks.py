@@ -5,7 +5,7 @@ Run this module with that release installed to write each one's last epoch besid
 
 from pathlib import Path
 
-from soundfix.store.epochs import pack_calibration
+from soundfix.store.schema.epochs import pack_calibration
 from tests.support.calibrate.weathered import Weathered
 from tests.support.calibrate.woods import HOUR_S
 

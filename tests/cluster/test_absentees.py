@@ -10,7 +10,7 @@ from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Prepare
 from soundfix.cluster.serving import census
 from soundfix.model.calibration import Calibration
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 from tests.support.calibrate import plain as plains
 from tests.support.cluster import simulation
 from tests.support.cluster.unlearning import _as_sent, count_calibrated

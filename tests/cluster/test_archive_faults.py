@@ -13,9 +13,9 @@ from soundfix.cluster import scrubbing
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, archives_set_aside
 from soundfix.cluster.tasks import running
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.blocks import ArchiveDamaged
 from tests.support.cluster.folders import RESTORE_REAL, add_reports, refusal, soundfix
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.sites import eventually

@@ -17,9 +17,9 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.serving import archive_work
 from soundfix.cluster.serving.archive_work import open_writer, write_once
 from soundfix.cluster.serving.offloading import Terms
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.segments import reports as segments_of_reports
 from soundfix.store.segments.directory import Series
 from tests.support.store.ledgers import Store, report

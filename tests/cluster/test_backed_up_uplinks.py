@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from soundfix.formats.frames import decode_frame
-from soundfix.store.lacking import stored_reports
-from soundfix.store.records import Put
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.recovery.lacking import stored_reports
+from soundfix.store.schema.records import Put
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.support.cluster.lineage import backed_up

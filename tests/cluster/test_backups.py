@@ -16,7 +16,7 @@ from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.serving import archiver
 from soundfix.cluster.tasks import running
-from soundfix.store.archive_files import RESTORED_POSITION, export_archive, read_state
+from soundfix.store.recovery.archive_files import RESTORED_POSITION, export_archive, read_state
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

@@ -15,8 +15,8 @@ from soundfix.districts.plan import Plan
 from soundfix.model.calibration import Calibration
 from soundfix.simulator.truth import make_world, true_calibration
 from soundfix.site.balancing.loads import PartOptions
-from soundfix.store.district_epochs import Chain
-from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Usage, seat_kind
+from soundfix.store.schema.district_epochs import Chain
+from soundfix.store.schema.records import LEADER, PARTS_PLAN_KEY, Usage, seat_kind
 from tests.support.cluster.simulated_faults import (
     Radio,
     Witness,

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
-from soundfix.store.records import (
+from soundfix.store.schema.records import (
     LEADER,
     Feed,
     PackedReports,

@@ -17,7 +17,7 @@ from soundfix.cluster.roles.history import BackfillProcess
 from soundfix.cluster.roles.messages import Warm, frame
 from soundfix.cluster.roles.worker import CALIBRATOR, Parent, WorkerEnded, _Process, start_process
 from soundfix.cluster.vitals import Vitals
-from soundfix.store.blocks import ArchiveDamaged, verify
+from soundfix.store.schema.blocks import ArchiveDamaged, verify
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.sites import eventually
 

@@ -13,9 +13,9 @@ from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Exclude, Prepare, Spare
 from soundfix.model.calibration import Calibration
 from soundfix.site.feed.withdrawals import Withdrawals, Withdrawn
-from soundfix.store.recent import RecentCopies
+from soundfix.store.ledger.recent import RecentCopies
+from soundfix.store.ledger.senders import REVOKED, Sender
 from soundfix.store.segments.reports import CHUNK_REPORTS
-from soundfix.store.senders import REVOKED, Sender
 from tests.support.cluster.copies import at_level, bring, numbered, restart, withdraw
 from tests.support.cluster.guarded_writes import issue, together
 from tests.support.cluster.service import stored_reports

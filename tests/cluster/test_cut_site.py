@@ -19,8 +19,8 @@ from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import Report
 from soundfix.model.tie import Tie
 from soundfix.simulator.truth import make_world
-from soundfix.store.archive_files import restore_archive
-from soundfix.store.records import CALIBRATOR, DistrictPart, district_seat
+from soundfix.store.recovery.archive_files import restore_archive
+from soundfix.store.schema.records import CALIBRATOR, DistrictPart, district_seat
 from tests.support.cluster.simulated_districts import Cluster
 from tests.support.cluster.simulated_faults import begin_fault
 from tests.support.districts.sites import true_places_m

@@ -13,8 +13,8 @@ import pytest
 from soundfix.cluster.roles.calibrator import DISTRICTS, PLANNER, STITCHER
 from soundfix.districts.options import DistrictOptions
 from soundfix.model.calibration import NO_ROW, ClockIndex, Reason
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.records import CALIBRATOR, district_seat
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import CALIBRATOR, district_seat
 from tests.support.cluster.simulated_districts import Cluster, site_numbers
 from tests.support.cluster.simulated_faults import begin_fault
 from tests.support.districts.changing_plans import CARRIED_S, with_one_carried

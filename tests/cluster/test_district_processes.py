@@ -11,8 +11,8 @@ from pathlib import Path
 import psutil
 
 from soundfix.cluster.roles.calibrator import DISTRICTS, PLANNER, STITCHER
-from soundfix.store.archive import Archive
-from soundfix.store.records import CALIBRATOR
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.records import CALIBRATOR
 from tests.support.cluster.sites import eventually
 
 ROWS = 5

@@ -10,7 +10,7 @@ from soundfix.cluster.quorum import etcd_wal
 from soundfix.cluster.quorum.etcd_db import read_database, read_last
 from soundfix.cluster.quorum.etcd_member import EtcdMember
 from soundfix.cluster.quorum.etcd_remains import read_remains
-from soundfix.store.etcd_log import ORIGIN_REVISION
+from soundfix.store.log.etcd import ORIGIN_REVISION
 from tests.support.cluster.logs import append_all, assert_kept, write
 
 

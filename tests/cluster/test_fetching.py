@@ -16,8 +16,8 @@ from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.trimming import Trimmer
 from soundfix.cluster.tasks import running
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import read_catalogue
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.recovery.archive_files import read_catalogue
 from soundfix.store.segments.files import folder_of, names_in
 from tests.support.cluster.fetching import add_sealed_days
 from tests.support.cluster.folders import RESTORE_REAL, refusal, soundfix

@@ -3,7 +3,7 @@
 import pytest
 
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import CALIBRATOR
+from soundfix.store.schema.records import CALIBRATOR
 from tests.support.cluster.simulation import Cluster
 from tests.support.store.ledgers import START_S
 

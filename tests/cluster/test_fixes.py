@@ -8,8 +8,8 @@ from soundfix.cluster.roles.calibrator_process import CalibratorHost
 from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
-from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
-from soundfix.store.records import Put
+from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES
+from soundfix.store.schema.records import Put
 from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.support.cluster.guarded_writes import cluster, together, unstarted  # noqa: F401
 from tests.support.cluster.lineage import one  # noqa: F401

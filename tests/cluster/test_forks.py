@@ -17,8 +17,8 @@ from soundfix.cluster.files.settings import SETTINGS_FILE
 from soundfix.cluster.quorum import etcd_remains
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import read_state
-from soundfix.store.records import encode_entry, encode_record
+from soundfix.store.recovery.archive_files import read_state
+from soundfix.store.schema.records import encode_entry, encode_record
 from tests.support.cluster.folders import (
     add_reports,
     history_of,

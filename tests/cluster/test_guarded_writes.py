@@ -9,9 +9,9 @@ from aiohttp.test_utils import make_mocked_request
 from soundfix.cluster.errors import Revoked, Unavailable
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
-from soundfix.store.marks import Mark
-from soundfix.store.records import Beat, Put, decode_entry
-from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
+from soundfix.store.ledger.marks import Mark
+from soundfix.store.ledger.senders import NOT_ITS_ARRAY, REVOKED, Sender
+from soundfix.store.schema.records import Beat, Put, decode_entry
 from soundfix.web.app import CALLS
 from soundfix.web.calls import SERVICE, Call, reply
 from tests.support.cluster.guarded_writes import TIES, bystander, cluster, issue, together, unstarted  # noqa: F401

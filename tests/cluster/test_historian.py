@@ -9,10 +9,10 @@ import pytest
 
 from soundfix.cluster.serving.archive_work import in_snapshot, open_reader
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_search import find_events
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.queries import Page, Query
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.queries.search import find_events
+from soundfix.store.queries.types import Page, Query
 from tests.support.cluster.logs import DEADLINE_S
 
 

@@ -10,10 +10,10 @@ import pytest
 from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.site.feed.withdrawals import Withdrawn
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.state import Changes
 from soundfix.store.segments import reports
 from soundfix.store.segments.ground import cells_of
-from soundfix.store.state import Changes
 from tests.support.districts.drawn import NOW_S, DrawnSite
 from tests.support.store.cut_sites import CutStore
 

@@ -6,7 +6,7 @@ import pytest
 
 from soundfix.cluster.serving.lag import Lag
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import Beat
+from soundfix.store.schema.records import Beat
 from tests.support.cluster.simulated_faults import delay_log
 from tests.support.cluster.simulation import Cluster
 from tests.support.store.ledgers import START_S

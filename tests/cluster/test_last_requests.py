@@ -10,13 +10,13 @@ from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.giving_back import give_back
 from soundfix.model.calibration import Calibration
-from soundfix.store.archive import Archive
-from soundfix.store.export import StoredReport
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import GuardedPut, encode_entry, encode_record
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.settings import TOKEN_PREFIX, hash_token, token_id_of
+from soundfix.store.queries.export import StoredReport
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.retention import DAYS_KEY
-from soundfix.store.settings import TOKEN_PREFIX, hash_token, token_id_of
+from soundfix.store.schema.records import GuardedPut, encode_entry, encode_record
+from soundfix.store.schema.retention import DAYS_KEY
 from tests.support.cluster.service import stored_reports
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.sites import eventually

@@ -10,19 +10,19 @@ import pytest
 from soundfix.cluster.backup.trials import check_trial
 from soundfix.cluster.files.origin import Origin, adopt_origin
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
-from soundfix.cluster.late_histories import heed_set_aside
+from soundfix.cluster.late_histories import merge_set_aside
 from soundfix.cluster.serving.writes import write_once
-from soundfix.store.archive_files import (
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX
+from soundfix.store.ledger.settings import hash_token, token_id_of
+from soundfix.store.recovery.archive_files import (
     RESTORED_POSITION,
     export_archive,
     export_state,
     import_archive,
     restore_archive,
 )
-from soundfix.store.retention import DAYS_KEY, days_of
-from soundfix.store.senders import WITHDRAWAL_PREFIX
-from soundfix.store.settings import hash_token, token_id_of
-from soundfix.store.state import Setting
+from soundfix.store.schema.retention import DAYS_KEY, days_of
+from soundfix.store.schema.state import Setting
 from tests.support.cluster.folders import add_reports, soundfix
 from tests.support.cluster.logs import DEADLINE_S
 from tests.support.cluster.retention import ask
@@ -47,7 +47,7 @@ def restore_before_the_last_node_comes(cluster, backup):
         import_archive(copy, node.archive)
     cluster.base, cluster.records = RESTORED_POSITION, []
     cluster.start()
-    cluster.call(late, heed_set_aside(late.archive.parent, late.service))
+    cluster.call(late, merge_set_aside(late.archive.parent, late.service))
 
 
 @pytest.mark.parametrize("is_trial", [False, True])
@@ -87,7 +87,7 @@ def test_a_late_node_shows_a_cancellation_that_only_it_knew_of_until_an_admin_de
         (late := cluster.nodes[2]).stop()
         late.start()
         cluster.until(lambda: late.service.ready)
-        cluster.call(late, heed_set_aside(late.archive.parent, late.service))
+        cluster.call(late, merge_set_aside(late.archive.parent, late.service))
         (fault,) = late.service.faults()
         assert f"withdraw --cancel {made.id}" in fault
         if is_wanted:

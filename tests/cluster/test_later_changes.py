@@ -3,8 +3,8 @@
 import msgspec
 
 from soundfix.cluster.backup.later_changes import LaterChanges
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.state import Setting
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.schema.state import Setting
 
 
 def test_a_withdrawal_does_not_take_the_id_of_one_that_was_cancelled():

@@ -19,11 +19,11 @@ from soundfix.cluster.files.origin import (
 )
 from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.formats.ties import parse_ties
-from soundfix.store.archive_files import read_state
-from soundfix.store.fix_sets import TIES
-from soundfix.store.records import Put
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.settings import TIES_KEY, hash_token, token_id_of
+from soundfix.store.recovery.archive_files import read_state
+from soundfix.store.schema.records import Put
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

@@ -17,13 +17,13 @@ import pytest
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.quorum.fetching import Fetcher
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import damaged_segments
-from soundfix.store.archive_files import read_catalogue
-from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.archive.checks import damaged_segments
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.disk import holding_lock
 from soundfix.store.feed.recent import RecentLines
-from soundfix.store.ledger import Ledger
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.recovery.archive_files import read_catalogue
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.segments.directory import DAY_S, Series
 from soundfix.store.segments.files import (

@@ -12,10 +12,10 @@ from soundfix.districts.plan import Plan
 from soundfix.model.calibration import has_heading
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
-from soundfix.store.district_epochs import pack_plan
-from soundfix.store.fix_sets import TIES
-from soundfix.store.records import Put, district_seat
-from soundfix.store.settings import TIES_KEY
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.settings import TIES_KEY
+from soundfix.store.schema.district_epochs import pack_plan
+from soundfix.store.schema.records import Put, district_seat
 from tests.support.cluster.unlearning import NUM_ARRAYS, Site
 from tests.support.store.cut_sites import CutStore
 

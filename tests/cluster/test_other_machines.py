@@ -36,11 +36,17 @@ from soundfix.cluster.serving.feed import CursorGone, FeedTail
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
 from soundfix.store.disk import replacing
-from soundfix.store.fix_sets import TIES
-from soundfix.store.records import Put
-from soundfix.store.retention import days_of
-from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Retirement, Withdrawal, read_all
-from soundfix.store.settings import TIES_KEY, hash_token, token_id_of
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.senders import (
+    RETIREMENT_PREFIX,
+    WITHDRAWAL_PREFIX,
+    Retirement,
+    Withdrawal,
+    read_all,
+)
+from soundfix.store.ledger.settings import TIES_KEY, hash_token, token_id_of
+from soundfix.store.schema.records import Put
+from soundfix.store.schema.retention import days_of
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

@@ -9,8 +9,8 @@ import pytest
 from soundfix.cluster.errors import RETRY_AFTER_S, Overloaded, Unavailable
 from soundfix.cluster.serving.throttle import OVERLOADED
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import PackedReports, decode_entry
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.schema.records import PackedReports, decode_entry
 from tests.support.cluster.simulation import STEP_S, Cluster
 from tests.support.store.ledgers import START_S, report
 

@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import pytest
 
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.packing import decode_location
 from soundfix.model.calibration import Frame
 from soundfix.simulator.truth import make_world
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.site.storage.history import Revision
 from tests.support.cluster.seats import HOLDERS, cut_into_parts, holders, terms
 from tests.support.cluster.simulated_faults import (
     Radio,

@@ -6,7 +6,7 @@ import pytest
 
 from soundfix.cluster.roles import old_debts
 from soundfix.cluster.roles.calibration.precedence import Precedence
-from soundfix.store.records import Usage
+from soundfix.store.schema.records import Usage
 
 
 def node_of(shares, num_cpus=4, cpu_s=20.0):

@@ -15,7 +15,7 @@ from soundfix.cluster.roles.calibration.precedence import Precedence
 from soundfix.cluster.roles.history import BackfillProcess
 from soundfix.cluster.roles.old_debts import must_hold_old_debts
 from soundfix.cluster.roles.priorities import use_spare_time, yield_to_node
-from soundfix.store.records import Usage
+from soundfix.store.schema.records import Usage
 
 
 def nicenesses():

@@ -14,9 +14,9 @@ from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State
 from soundfix.model.report import parse_reports
 from soundfix.simulator.truth import make_world
-from soundfix.store.archive import Archive
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.records import CALIBRATOR, CalibrationPart
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import CALIBRATOR, CalibrationPart
 from tests.support.store.ledgers import START_S, Store
 
 END_S = 130

@@ -15,10 +15,10 @@ from soundfix.cluster.quorum import channel
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import check_archive, read_state
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.records import encode_entry, encode_record
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import check_archive, read_state
+from soundfix.store.schema.records import encode_entry, encode_record
 from tests.support.cluster.logs import within_deadline
 from tests.support.store.ledgers import Store, report
 

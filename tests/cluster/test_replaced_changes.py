@@ -12,16 +12,16 @@ from soundfix.cluster.serving.writes import SERVICE_ITSELF
 from soundfix.cluster.splits import Splits
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
-from soundfix.store.archive_files import (
+from soundfix.store.ledger.marks import Mark, verdict_of
+from soundfix.store.ledger.settings import hash_token, token_id_of
+from soundfix.store.queries.types import Query
+from soundfix.store.recovery.archive_files import (
     export_archive,
     export_state,
     import_archive,
     read_state,
     restore_archive,
 )
-from soundfix.store.marks import Mark, verdict_of
-from soundfix.store.queries import Query
-from soundfix.store.settings import hash_token, token_id_of
 from tests.support.cluster.retention import ask
 from tests.support.cluster.simulation import Cluster
 from tests.support.cluster.withdrawals import HONEST, send

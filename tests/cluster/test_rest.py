@@ -7,7 +7,7 @@ import pytest
 
 from soundfix.cluster.roles.messages import Calibrated
 from soundfix.model.report import Report
-from soundfix.store.records import LEADER, Beat, encode_entry, encode_record
+from soundfix.store.schema.records import LEADER, Beat, encode_entry, encode_record
 from tests.support.cluster.simulated_faults import (
     FAULTS,
     Radio,

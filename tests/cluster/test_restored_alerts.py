@@ -8,8 +8,8 @@ import pytest
 from soundfix.cluster.backup.restore_peers import FolderHistories
 from soundfix.cluster.files.origin import load_untried
 from soundfix.connectors.told import Place
-from soundfix.store.archive import Archive
-from soundfix.store.records import LEADER, Put
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.records import LEADER, Put
 from tests.support.cluster.folders import RESTORE_REAL, history_of, soundfix, writing
 from tests.support.cluster.lineage import backed_up
 
@@ -27,7 +27,7 @@ def test_records_that_were_made_after_the_backup_outlast_its_restore(tmp_path, p
     target = tmp_path / "new" if is_elsewhere else site.dir
     soundfix(*RESTORE_REAL, tmp_path / "early", "--dir", target, "--replace")
     if is_elsewhere:
-        FolderHistories(target / "n1").heed(
+        FolderHistories(target / "n1").merge_later(
             load_untried(target / "n1"), [FolderHistories(site.n1).tell()], [], 1
         )
     restored = history_of(target / "n1")

@@ -6,7 +6,7 @@ import pytest
 
 from soundfix.cluster.backup import stopped
 from soundfix.cluster.backup.restore_settings import lift_doubtful_limit
-from soundfix.store.retention import days_of
+from soundfix.store.schema.retention import days_of
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

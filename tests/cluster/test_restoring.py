@@ -33,14 +33,14 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.formats.ties import parse_ties
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import export_archive
-from soundfix.store.atlas import moved_since
-from soundfix.store.fix_sets import TIES
-from soundfix.store.records import Put
-from soundfix.store.settings import TIES_KEY, TOKEN_PREFIX, hash_token
-from soundfix.store.versions import FORMAT
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.settings import TIES_KEY, TOKEN_PREFIX, hash_token
+from soundfix.store.queries.atlas import moved_since
+from soundfix.store.recovery.archive_files import export_archive
+from soundfix.store.schema.records import Put
+from soundfix.store.schema.versions import FORMAT
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

@@ -16,8 +16,12 @@ from soundfix.cluster.serving.writes import SERVICE_ITSELF
 from soundfix.model.calibration import Frame
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import (
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.growth import measure_room
+from soundfix.store.ledger.marks import Mark
+from soundfix.store.queries.search import find_events
+from soundfix.store.queries.types import Query
+from soundfix.store.recovery.archive_files import (
     export_archive,
     export_state,
     has_all_of,
@@ -25,11 +29,7 @@ from soundfix.store.archive_files import (
     read_catalogue,
     restore_archive,
 )
-from soundfix.store.archive_search import find_events
-from soundfix.store.growth import measure_room
-from soundfix.store.marks import Mark
-from soundfix.store.queries import Query
-from soundfix.store.salvage import salvage_archive
+from soundfix.store.recovery.salvage import salvage_archive
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in
 from tests.support.cluster.copies import restart, withdraw

@@ -13,14 +13,14 @@ import zstandard
 
 from soundfix.cluster.files.origin import ARCHIVE_FILE
 from soundfix.cluster.serving.feed import CursorGone
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_events import read_incident, revisions_of
-from soundfix.store.archive_files import RESTORED_POSITION
-from soundfix.store.archive_search import find_events
-from soundfix.store.blocks import seal, verify
-from soundfix.store.queries import Query
-from soundfix.store.senders import Sender
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.queries.events import read_incident, revisions_of
+from soundfix.store.queries.search import find_events
+from soundfix.store.queries.types import Query
+from soundfix.store.recovery.archive_files import RESTORED_POSITION
+from soundfix.store.schema.blocks import seal, verify
 from tests.support.cluster.copies import at_level, bring, withdraw
 from tests.support.cluster.folders import (
     RESTORE_REAL,

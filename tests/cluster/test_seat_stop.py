@@ -6,9 +6,9 @@ from types import SimpleNamespace
 from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.seats import Seats
-from soundfix.store.records import CALIBRATOR
-from soundfix.store.rest import Rest
-from soundfix.store.state import Seat, State
+from soundfix.store.log.rest import Rest
+from soundfix.store.schema.records import CALIBRATOR
+from soundfix.store.schema.state import Seat, State
 from tests.support.cluster.logs import within_deadline
 
 

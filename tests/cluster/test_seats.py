@@ -8,7 +8,7 @@ import pytest
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.roles.messages import Calibrated, Decided
 from soundfix.cluster.serving import presence
-from soundfix.store.records import CALIBRATOR, LEADER, Beat, decode_entry
+from soundfix.store.schema.records import CALIBRATOR, LEADER, Beat, decode_entry
 from tests.support.cluster.seats import HOLDERS, NODES, WITHOUT_N2, cluster, holders, terms, world  # noqa: F401
 from tests.support.cluster.simulated_faults import Radio, begin_fault
 from tests.support.cluster.simulation import CalibratorWorker, CoreWorker

@@ -27,10 +27,10 @@ from soundfix.model.tie import Tie
 from soundfix.site.backfill.backfill import Backfill
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from soundfix.store.archive_files import RESTORED_POSITION, export_archive
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.marks import Mark
-from soundfix.store.records import LEADER, Feed, decode_entry
+from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.ledger.marks import Mark
+from soundfix.store.recovery.archive_files import RESTORED_POSITION, export_archive
+from soundfix.store.schema.records import LEADER, Feed, decode_entry
 from tests.support.cluster.service import cluster, new_cluster, stored_reports  # noqa: F401
 from tests.support.cluster.simulation import CalibratorWorker, CoreWorker
 from tests.support.store.ledgers import BASE, START_S, Store, name_of, report

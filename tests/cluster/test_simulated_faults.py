@@ -9,7 +9,7 @@ import os
 import pytest
 
 from soundfix.cluster.serving import feed
-from soundfix.store.records import LEADER
+from soundfix.store.schema.records import LEADER
 from tests.support.cluster.simulated_faults import (  # noqa: F401
     FAULTS,
     begin_fault,

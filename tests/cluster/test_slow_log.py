@@ -5,7 +5,7 @@ import pytest
 
 from soundfix.cluster.serving.seats import SeatLost
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import CALIBRATOR, LEADER, Claim
+from soundfix.store.schema.records import CALIBRATOR, LEADER, Claim
 from tests.support.cluster.seats import HOLDERS, WITHOUT_N2, cluster, holders, world
 from tests.support.cluster.simulated_faults import Radio, begin_fault
 from tests.support.cluster.simulation import Cluster

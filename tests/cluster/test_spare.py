@@ -11,11 +11,11 @@ import pytest
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE, SPARE_FILE, archives_set_aside
 from soundfix.cluster.quorum.spare import Spare
-from soundfix.store.archive_files import ledger_after, read_state
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.records import encode_entry, encode_record
-from soundfix.store.rest import Rest
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.log.rest import Rest
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import ledger_after, read_state
+from soundfix.store.schema.records import encode_entry, encode_record
 from tests.support.cluster.folders import soundfix
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.retention import delete

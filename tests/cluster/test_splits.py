@@ -13,22 +13,22 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import ARCHIVE_FILE, differing_archives
 from soundfix.cluster.splits import Splits
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.errors import InputError
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store import lacking
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import export_state
-from soundfix.store.archive_writer import ArchiveWriter
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.lacking import lacking_among, unshared_ids
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import LEADER, Applied, Beat, Feed, GuardedPut, encode_entry, encode_record
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Sender, Withdrawal
+from soundfix.store.ledger.settings import hash_token, token_id_of
+from soundfix.store.recovery import lacking
+from soundfix.store.recovery.archive_files import export_state
+from soundfix.store.recovery.lacking import lacking_among, unshared_ids
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.retention import HORIZON_KEY, Horizon
+from soundfix.store.schema.records import LEADER, Applied, Beat, Feed, GuardedPut, encode_entry, encode_record
+from soundfix.store.schema.retention import HORIZON_KEY, Horizon
 from soundfix.store.segments.directory import DAY_S
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Sender, Withdrawal
-from soundfix.store.settings import hash_token, token_id_of
 from tests.support.cluster.folders import writing
 from tests.support.cluster.retention import delete
 from tests.support.cluster.service import stored_reports

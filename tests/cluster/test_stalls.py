@@ -6,7 +6,7 @@ import pytest
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import LEADER
+from soundfix.store.schema.records import LEADER
 from tests.support.cluster.simulation import Cluster
 from tests.support.store.ledgers import START_S
 

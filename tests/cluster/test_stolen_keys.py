@@ -12,8 +12,8 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, load_settings
 from soundfix.cluster.serving.writes import Caller
 from soundfix.evidence.keys import replacement_of
 from soundfix.evidence.seal import public_key
-from soundfix.store.settings import hash_token
-from soundfix.store.state import Setting
+from soundfix.store.ledger.settings import hash_token
+from soundfix.store.schema.state import Setting
 from tests.support.cluster.folders import RESTORE_REAL, soundfix
 from tests.support.cluster.logs import DEADLINE_S
 from tests.support.cluster.retention import ask

@@ -17,10 +17,10 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, render_settings
 from soundfix.cluster.quorum import channel
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import read_state
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.records import Put, encode_entry, encode_record
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.recovery.archive_files import read_state
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.records import Put, encode_entry, encode_record
 from tests.support.cluster.folders import add_reports, history_of, writing
 from tests.support.cluster.logs import append_all, read, within_deadline
 from tests.support.store.ledgers import BASE

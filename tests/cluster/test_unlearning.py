@@ -6,10 +6,10 @@ import pytest
 
 from soundfix.model.calibration import has_heading
 from soundfix.model.tie import Tie
-from soundfix.store.fix_sets import TIES
-from soundfix.store.records import Put
-from soundfix.store.settings import TIES_KEY
-from soundfix.store.unfounded import unfounded_arrays
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.settings import TIES_KEY
+from soundfix.store.queries.unfounded import unfounded_arrays
+from soundfix.store.schema.records import Put
 from tests.support.cluster.unlearning import LATER_S, NUM_ARRAYS, Site, count_calibrated
 from tests.support.store.ledgers import START_S
 

@@ -7,10 +7,11 @@ import msgspec
 import pytest
 
 from soundfix.cluster.serving.peers import Peers
-from soundfix.store.archive_writer import upgrade_archive
+from soundfix.store.archive.writer import upgrade_archive
 from soundfix.store.database import connect
-from soundfix.store.marks import Mark, marks_of
-from soundfix.store.records import (
+from soundfix.store.ledger.marks import Mark, marks_of
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.schema.records import (
     LEADER,
     Claim,
     GuardedPut,
@@ -21,9 +22,8 @@ from soundfix.store.records import (
     encode_record,
     format_of,
 )
-from soundfix.store.senders import Sender
-from soundfix.store.state import Setting
-from soundfix.store.versions import FORMAT, GUARDED_KEY, NewerFormat
+from soundfix.store.schema.state import Setting
+from soundfix.store.schema.versions import FORMAT, GUARDED_KEY, NewerFormat
 from tests.support.cluster.guarded_writes import TIES, bystander, cluster, unstarted
 from tests.support.cluster.service import stored_reports
 from tests.support.store.archive import FORMAT_1

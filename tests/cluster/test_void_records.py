@@ -11,15 +11,15 @@ import pytest
 from soundfix.cluster.backup.stopped import rest_of_log
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import ledger_after
-from soundfix.store.inapplicable import Inapplicable
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import GuardedPut, encode_entry, encode_record
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.inapplicable import Inapplicable
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import ledger_after
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.retention import HORIZON_KEY
-from soundfix.store.sqlite_log import SqliteLog
-from soundfix.store.versions import FORMAT
+from soundfix.store.schema.records import GuardedPut, encode_entry, encode_record
+from soundfix.store.schema.retention import HORIZON_KEY
+from soundfix.store.schema.versions import FORMAT
 from tests.support.cluster.sites import eventually
 from tests.support.store.ledgers import Store, location, report
 

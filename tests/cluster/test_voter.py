@@ -16,7 +16,7 @@ from soundfix.cluster.quorum.placing import DiskTimer
 from soundfix.cluster.quorum.rejoin import Start
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.log import Trimmed, Unavailable
+from soundfix.store.log.interface import Trimmed, Unavailable
 from tests.support.cluster.logs import append_all, assert_kept, read, until_waiting, write
 
 

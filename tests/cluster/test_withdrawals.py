@@ -6,7 +6,7 @@ import pytest
 from soundfix.cluster.roles import calibrator_process
 from soundfix.cluster.roles.messages import Calibrate, Prepare
 from soundfix.model.calibration import Calibration
-from soundfix.store.records import Reports, decode_entry, encode_entry, encode_record
+from soundfix.store.schema.records import Reports, decode_entry, encode_entry, encode_record
 from tests.support.cluster.simulated_faults import read_everything
 from tests.support.cluster.simulation import CalibratorWorker, Cluster
 from tests.support.cluster.withdrawals import HONEST, ROGUE, send

@@ -17,8 +17,8 @@ from soundfix.cluster.serving.flood_gate import Flooding
 from soundfix.connectors import hold
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.report import Roster
-from soundfix.store.senders import NOT_ITS_ARRAY, Sender
-from soundfix.store.settings import Token
+from soundfix.store.ledger.senders import NOT_ITS_ARRAY, Sender
+from soundfix.store.ledger.settings import Token
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.connectors.uplinks import chirpstack, frame
 from tests.support.web.scripted import DEADLINE_S

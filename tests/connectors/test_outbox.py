@@ -5,7 +5,7 @@ import random
 import msgspec
 import pytest
 
-from soundfix.cluster.serving.settings_desk import MAX_VALUE_BYTES
+from soundfix.cluster.serving.settings_api import MAX_VALUE_BYTES
 from soundfix.connectors.earthranger_edits import Written
 from tests.support.connectors.outbox import DAY_S, Run
 

@@ -6,7 +6,7 @@ from soundfix.connectors import courier
 from soundfix.connectors.earthranger import event_id
 from soundfix.connectors.outbox import Outbox
 from soundfix.connectors.told import Records, page_of
-from soundfix.store.state import PAGE_PREFIX
+from soundfix.store.schema.state import PAGE_PREFIX
 from tests.support.connectors.alerts import count, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.support.web.maps import Axes, adopt, beat, shot
 from tests.support.web.scripted import wait_for

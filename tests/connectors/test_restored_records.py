@@ -6,7 +6,7 @@ import time
 from soundfix.cluster.backup.stopped import read_history
 from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE
-from soundfix.store.archive_files import RESTORED_POSITION, restore_archive
+from soundfix.store.recovery.archive_files import RESTORED_POSITION, restore_archive
 from tests.support.connectors.alerts import site, until_placed, until_served
 from tests.support.connectors.waking_the_right_ranger import phone
 from tests.support.web.scripted import Node, wait_for

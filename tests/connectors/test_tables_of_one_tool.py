@@ -13,7 +13,7 @@ from soundfix.connectors import outbox
 from soundfix.connectors.courier import Shelf
 from soundfix.connectors.tables import find_moves
 from soundfix.connectors.told import Place, Records, Told
-from soundfix.store.records import LEADER
+from soundfix.store.schema.records import LEADER
 from tests.support.connectors.alerts import count, places, site, until_corrected, until_placed, until_served  # noqa: F401
 from tests.support.connectors.outbox import DAY_S
 from tests.support.connectors.tools_end_right import alert_of, send

@@ -15,7 +15,7 @@ from soundfix.cluster.tasks import running
 from soundfix.connectors import hold
 from soundfix.connectors.uplink_copies import exchange_uplinks
 from soundfix.connectors.uplinks import Arrival, Uplinks
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 from soundfix.store.uplink_file import Uplink, UplinkFile
 from soundfix.web.radios import _Waiter
 from tests.support.cluster.logs import within_deadline

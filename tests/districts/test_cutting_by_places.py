@@ -12,7 +12,7 @@ from soundfix.model import earth
 from soundfix.model.calibration import Calibration, State
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
-from soundfix.store.records import CALIBRATOR, district_seat
+from soundfix.store.schema.records import CALIBRATOR, district_seat
 from tests.support.districts.cutting_by_places import map_of
 
 OWN, MARGIN_M = 200, 700.0

@@ -23,8 +23,8 @@ from soundfix.model.calibration import NO_ROW
 from soundfix.simulator.truth import make_world
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.replaying.calibration_run import Hosting
-from soundfix.store.district_epochs import Chain, VersionChain
-from soundfix.store.epochs import pack_calibration
+from soundfix.store.schema.district_epochs import Chain, VersionChain
+from soundfix.store.schema.epochs import pack_calibration
 from tests.support.districts.sites import calibrated, cut, recording_of, start
 
 OPTIONS = CalibratorOptions()

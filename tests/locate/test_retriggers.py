@@ -9,7 +9,7 @@ from soundfix.calibrate.tracking.learn_noise import learn_noise
 from soundfix.locate.batch import associate
 from soundfix.locate.locator import Locator
 from soundfix.model.report import OTHER_KIND
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.locate.forest import GUNSHOT, START_S, blinded, forest, hear, numbered, play, standing
 from tests.support.locate.retriggers import retriggers
 from tests.support.locate.sky import strays

@@ -4,7 +4,7 @@ import pytest
 
 from soundfix.cluster.serving.peers import Peers
 from soundfix.simulator.truth import make_world
-from soundfix.store.records import CALIBRATOR, LEADER, Beat
+from soundfix.store.schema.records import CALIBRATOR, LEADER, Beat
 from tests.support.site.site import Run
 
 

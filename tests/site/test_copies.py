@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from soundfix.feed.history import Revision
 from soundfix.model.location import Ellipse
 from soundfix.model.tables import ranks
 from soundfix.site.backfill.copies import find_copies
-from soundfix.site.storage.history import Revision
 from tests.support.locate.forest import START_S, blinded, changed, hear, numbered
 from tests.support.open_bugs import open_bug, open_case
 from tests.support.site.stage import GROVE, SPOTS_M, Stage, heartbeats, held_until

@@ -5,11 +5,11 @@ The figures are those of seed 7421 of `test_any_order.py`, which takes four minu
 
 import pytest
 
+from soundfix.feed.history import Revision
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.location import SIGMAS_95, Ellipse, Location
 from soundfix.site.backfill.mixtures import without_mixtures
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import Revision
 from tests.support.locate.forest import GUNSHOT
 from tests.support.site.stage import GROVE
 

@@ -10,12 +10,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.layout import PIECED, PIECES, STATUS_BITS, STATUSES
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.packing import JsonLine, keep_json, pack
 from soundfix.model.ids import make_id
 from soundfix.model.location import Ellipse, Location
-from soundfix.site.feed.packed.layout import PIECED, PIECES, STATUS_BITS, STATUSES
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.packing import JsonLine, keep_json, pack
-from soundfix.site.storage.history import Revision
 from soundfix.store.segments.lines import unpack_lines
 
 NAMES = ["a1", "70b3d57ed0051234", 'the "old" fig\\tree', "épicéa", *(f"b{number}" for number in range(3000))]

@@ -9,6 +9,7 @@ import pytest
 from scipy.spatial import KDTree
 
 from soundfix.calibrate.workers import InProcess
+from soundfix.feed.history import Batch
 from soundfix.model.calibration import NO_ROW, Calibration, Frame
 from soundfix.model.location import SIGMAS_95
 from soundfix.simulator.truth import make_world, true_calibration
@@ -16,7 +17,6 @@ from soundfix.site import replay
 from soundfix.site.backfill import backfill
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.recording import Recording
-from soundfix.site.storage.history import Batch
 from tests.support.site.feed_rules import check_order
 from tests.support.site.parted import assert_as_good, begun, places_m, share_held_up, tiles
 from tests.support.site.site import Run

@@ -337,7 +337,7 @@ def test_two_events_that_mixed_two_shots_do_not_end_as_halves_of_the_first():
     sound, solved = leader._refit(ones, Sort.BANG)
     for ids in (ones[5:] + others[:6], ones[:5] + others[6:11]):
         mixed = msgspec.structs.replace(sound, report_ids=sorted(ids))
-        leader._dealer.deal(partial(leader.backfill._arbiter.offer, mixed, solved))
+        leader._transactor.transact(partial(leader.backfill._arbiter.offer, mixed, solved))
     stage.until(150)
     assert stage.times_s() == [20, 20.3, 20.5]
 

@@ -55,6 +55,6 @@ def test_a_proposal_that_is_located_again_in_a_new_frame_keeps_its_kin_s_inciden
     proposal = msgspec.structs.replace(
         leader._refit(ids, Sort.BANG)[0], kin_ids=tuple(stage.feed[-1].report_ids)
     )
-    leader._dealer.deal(partial(leader._follow, proposal, earlier))
+    leader._transactor.transact(partial(leader._follow, proposal, earlier))
     stage.until(26)
     assert [(line.frame, line.incident) for line in stage.standing()[1:]] == [("renamed", first.incident)]

@@ -11,7 +11,7 @@ from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.report import OTHER_KIND
 from soundfix.simulator.scoring.shots import line_totals, shot_figures, shot_rows
 from soundfix.site.feed.incidents import summarise
-from soundfix.store.queries import holds
+from soundfix.store.queries.types import holds
 from tests.cluster.conftest import site  # noqa: F401
 from tests.support.cluster.sites import eventually
 from tests.support.locate.forest import START_S, hear, numbered

@@ -5,9 +5,9 @@ import numpy as np
 from bench.corruptions import corrupted, resume
 from soundfix.calibrate.calibrator import Round
 from soundfix.calibrate.workers import InProcess
+from soundfix.feed.history import Batch
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, replay
-from soundfix.site.storage.history import Batch
 from tests.support.calibrate.driving import Drive, calibrated, grove, present, true_xy
 
 SPOILED_S, END_S = 140.0, 260.0

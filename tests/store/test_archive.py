@@ -17,19 +17,19 @@ from soundfix.model.location import RegionState
 from soundfix.model.report import Report, parse_reports
 from soundfix.model.tables import recast
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive, take_over
-from soundfix.store.archive_events import lines_between, revisions_between
-from soundfix.store.archive_files import export_archive, restore_archive
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.blocks import ArchiveDamaged, pack_table, unpack_table
-from soundfix.store.export import export_reports
-from soundfix.store.ledger import Ledger
-from soundfix.store.queries import Query
-from soundfix.store.records import Put
-from soundfix.store.state import Changes, State
-from soundfix.store.versions import FORMAT, NewerFormat
+from soundfix.store.archive.checks import check_archive, take_over
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.queries.events import lines_between, revisions_between
+from soundfix.store.queries.export import export_reports
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.queries.types import Query
+from soundfix.store.recovery.archive_files import export_archive, restore_archive
+from soundfix.store.schema.blocks import ArchiveDamaged, pack_table, unpack_table
+from soundfix.store.schema.records import Put
+from soundfix.store.schema.state import Changes, State
+from soundfix.store.schema.versions import FORMAT, NewerFormat
 from tests.support.store.archive import FORMAT_1, change_unseen
 from tests.support.store.ledgers import BASE, START_S, Store, name_of, report
 

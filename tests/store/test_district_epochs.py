@@ -14,18 +14,19 @@ from soundfix.districts.compose import compose
 from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.overview import briefs_of
 from soundfix.districts.plan import WHOLE_SITE, Plan
-from soundfix.store import district_epochs, district_reader
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import export_archive, restore_archive
-from soundfix.store.archive_search import find_events
-from soundfix.store.blocks import OldBlockDamaged
-from soundfix.store.deletion import plan_deletion
-from soundfix.store.district_epochs import EpochChain, VersionChain, pack_plan
-from soundfix.store.epochs import KEY_FRAME_EVERY, TABLES, pack_calibration
-from soundfix.store.records import CALIBRATOR, CalibrationPart, GuardedPut
-from soundfix.store.retention import DELETED_EPOCHS_PREFIX, DELETED_VERSIONS_PREFIX, HORIZON_KEY
-from soundfix.store.salvage import salvage_archive
+from soundfix.store.archive import districts as district_reader
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.deletion import plan_deletion
+from soundfix.store.queries.search import find_events
+from soundfix.store.recovery.archive_files import export_archive, restore_archive
+from soundfix.store.recovery.salvage import salvage_archive
+from soundfix.store.schema import district_epochs
+from soundfix.store.schema.blocks import OldBlockDamaged
+from soundfix.store.schema.district_epochs import EpochChain, VersionChain, pack_plan
+from soundfix.store.schema.epochs import KEY_FRAME_EVERY, TABLES, pack_calibration
+from soundfix.store.schema.records import CALIBRATOR, CalibrationPart, GuardedPut
+from soundfix.store.schema.retention import DELETED_EPOCHS_PREFIX, DELETED_VERSIONS_PREFIX, HORIZON_KEY
 from soundfix.store.segments import versions
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of, names_in

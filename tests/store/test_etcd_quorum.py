@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from aetcd import rpc
 
-from soundfix.store.etcd_log import EtcdLog
-from soundfix.store.etcd_quorum import Quorum
+from soundfix.store.log.etcd import EtcdLog
+from soundfix.store.log.etcd_quorum import Quorum
 from tests.support.cluster.logs import within_deadline
 from tests.support.cluster.simulation import Loop
 

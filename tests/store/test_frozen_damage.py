@@ -7,11 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_search import find_events
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.salvage import salvage_archive
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.queries.search import find_events
+from soundfix.store.recovery.salvage import salvage_archive
+from soundfix.store.schema.blocks import ArchiveDamaged
 from tests.support.store.archive import change_unseen
 from tests.support.store.histories import all_pages, everything
 from tests.support.store.segments import fresh

@@ -11,8 +11,8 @@ import uvloop
 
 from soundfix.cluster.files.keys import certify, identity_of
 from soundfix.cluster.files.settings import NodeSettings
-from soundfix.store import grpc_connection
-from soundfix.store.grpc_channel import Channel
+from soundfix.store.log import grpc_connection
+from soundfix.store.log.grpc_channel import Channel
 
 
 class Site:

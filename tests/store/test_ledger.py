@@ -7,14 +7,16 @@ import msgspec
 import numpy as np
 import pytest
 
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import Ellipse
 from soundfix.model.report import REPORT
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.epochs import pack_calibration
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.log import MAX_RECORD_BYTES
-from soundfix.store.records import (
+from soundfix.store.log.interface import MAX_RECORD_BYTES
+from soundfix.store.reports import marks
+from soundfix.store.reports.repeats import NEW, Repeats
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import (
     CALIBRATOR,
     LEADER,
     Beat,
@@ -25,10 +27,8 @@ from soundfix.store.records import (
     Resign,
     decode_entry,
 )
-from soundfix.store.reports import marks
-from soundfix.store.reports.repeats import NEW, Repeats
-from soundfix.store.state import NOBODY
-from soundfix.store.versions import FORMAT, NewerFormat
+from soundfix.store.schema.state import NOBODY
+from soundfix.store.schema.versions import FORMAT, NewerFormat
 from tests.support.site.packed_lines import steps_of_formats_1_and_2
 from tests.support.store.ledgers import BASE, START_S, Store, location, report
 

@@ -10,8 +10,8 @@ import uvloop
 
 from bench.replicas import replicas
 from soundfix.model.errors import InputError
-from soundfix.store.log import MAX_RECORD_BYTES, Trimmed, Unavailable
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.log.interface import MAX_RECORD_BYTES, Trimmed, Unavailable
+from soundfix.store.log.sqlite import SqliteLog
 from tests.support.cluster.logs import PATIENT_MS, read, within_deadline
 
 
@@ -86,7 +86,7 @@ def test_a_follower_far_behind_gets_the_largest_records_whole(check):
 
 
 def test_trimming_drops_the_past_and_keeps_the_numbering(check, monkeypatch):
-    monkeypatch.setattr("soundfix.store.etcd_log._RECENT_S", 0.0)
+    monkeypatch.setattr("soundfix.store.log.etcd._RECENT_S", 0.0)
 
     async def test(logs):
         start = await logs[0].head()

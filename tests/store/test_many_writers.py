@@ -7,18 +7,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soundfix.feed.history import Batch, Revision, Transactions
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.location import RegionState
 from soundfix.site.feed.published import Published
-from soundfix.site.storage.history import Batch, Deals, Revision
 from soundfix.site.storage.memory import MemoryHistory
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import read_newest
-from soundfix.store.archive_events import as_revisions
+from soundfix.store.archive.checks import read_newest
+from soundfix.store.archive.reader import Archive
 from soundfix.store.feed.following import Follower, Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.records import LEADER, Feed, PartsPlan, part_seat
+from soundfix.store.queries.events import as_revisions
+from soundfix.store.schema.records import LEADER, Feed, PartsPlan, part_seat
 from soundfix.store.segments.files import SegmentMissing, folder_of
 from soundfix.store.segments.sealing import write_next
 from tests.support.store.ledgers import BASE, START_S, Store, location, name_of
@@ -70,7 +70,7 @@ def test_the_ledger_marks_the_events_that_its_own_stamp_makes_late(store, x_m):
         aged(6, 1.9, first=1),
         aged(7, 1.9, first=2),
     ]
-    outcome = write(store, 1, *lines, deals=Deals(first_fixes=[4]))
+    outcome = write(store, 1, *lines, transactions=Transactions(first_fixes=[4]))
     assert outcome.verdicts[0].marked == [0, 2, 4]
     assert outcome.lines.locations() == [
         replace(each.location, published=START_S + 0.25, delayed=row in (0, 2, 4))
@@ -90,18 +90,18 @@ def test_a_slower_part_s_lines_get_the_epoch_in_force_unless_their_frame_has_end
     assert len(write(store, 1, line(2, first=1, status="retracted", frame="b"), epoch=2).lines) == 1
 
 
-def test_a_checkpoint_counts_only_if_no_deal_of_its_batch_is_void(store):
+def test_a_checkpoint_counts_only_if_no_transaction_of_its_batch_is_void(store):
     write(store, 0, line(1, 7), checkpoint=b"first")
     write(store, 1, line(1, 7), line(2, 8), checkpoint=b"second", regions=[region("r1")])
     assert (store.state.checkpoints, store.state.regions) == ({0: b"first"}, [region("r1")])
 
 
 @pytest.mark.parametrize("is_overtaken", [False, True])
-def test_a_hasty_batch_is_void_unless_the_one_before_it_stood_as_written(store, is_overtaken):
+def test_a_pipelined_batch_is_void_unless_the_one_before_it_stood_as_written(store, is_overtaken):
     write(store, 0, *[line(1, 7)] * is_overtaken)
     write(store, 1, line(1, 8))
     store.restart()
-    assert len(write(store, 1, line(2, 9), is_hasty=True).lines) == (not is_overtaken)
+    assert len(write(store, 1, line(2, 9), is_pipelined=True).lines) == (not is_overtaken)
 
 
 def test_only_the_regions_that_have_changed_are_written(store):

@@ -7,10 +7,10 @@ import os
 import numpy as np
 import pytest
 
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import export_archive, mend_segments
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.blocks import OldBlockDamaged
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.writer import ArchiveWriter
+from soundfix.store.recovery.archive_files import export_archive, mend_segments
+from soundfix.store.schema.blocks import OldBlockDamaged
 from soundfix.store.segments.files import folder_of
 from soundfix.store.segments.parity import parity_path, rebuilt, store_parity
 from tests.support.store.histories import add_days

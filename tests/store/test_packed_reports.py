@@ -9,12 +9,12 @@ import pytest
 
 from soundfix.model.report import MAX_TIME_S, Roster
 from soundfix.simulator.truth import make_world
-from soundfix.store import recent
-from soundfix.store.records import DeviceHints, encode_record
+from soundfix.store.ledger import recent
 from soundfix.store.reports import applier, last_heard, marks
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.opening import open_record
 from soundfix.store.reports.packing import round_measurements
+from soundfix.store.schema.records import DeviceHints, encode_record
 from tests.support.store.earlier_reports import digest_of
 from tests.support.store.ledgers import START_S, Store, report
 

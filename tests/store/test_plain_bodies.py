@@ -8,10 +8,10 @@ import pytest
 
 from soundfix.model.name_table import NameTable
 from soundfix.model.report import REPORT, Roster, parse_reports
-from soundfix.store.records import DeviceHints
 from soundfix.store.reports.drafts import Draft
 from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.plain import PlainReader
+from soundfix.store.schema.records import DeviceHints
 
 ARRAYS = ["a1", "a10", "Ørn 3", 'q"uote', *(f"{number:016x}" for number in range(300))]
 LINE = b'{"array":"a1","boot":3,"seq":7,"time":1799150000.25,"doa":[0.6,-0.8,0],'

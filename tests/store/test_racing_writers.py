@@ -14,14 +14,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soundfix.feed.history import Batch, Revision, Transactions
+from soundfix.feed.packed.packing import pack
 from soundfix.model.ids import make_id, number_of
-from soundfix.site.feed.packed.packing import pack
-from soundfix.site.storage.history import Batch, Deals, Revision
-from soundfix.store.archive_events import as_revisions
 from soundfix.store.feed import races
 from soundfix.store.feed.stamping import stamped
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.records import LEADER, Feed
+from soundfix.store.queries.events import as_revisions
+from soundfix.store.schema.records import LEADER, Feed
 from tests.support.store.ledgers import BASE, START_S, Store, location
 
 MOST_UNSEEN = 24
@@ -70,21 +70,21 @@ class Draft:
 
     def __init__(self, read, now_s=START_S, x=0.0):
         self.view, self.seen, self.now_s, self.x = View(read), BASE + len(read), now_s, x
-        self.lines, self.deals = [], Deals([], {})
+        self.lines, self.transactions = [], Transactions([], {})
 
-    def deal(self, event, report_ids=(), heir=None, incident=None):
+    def transact(self, event, report_ids=(), heir=None, incident=None):
         """Give an event, or a new one, just these reports, which any other event loses first."""
         start, view = len(self.lines), self.view
         for rival in sorted({view.owners.get(each, event) for each in report_ids} - {event}):
             self._write(rival, sorted(set(view.events[rival].report_ids).difference(report_ids)))
         self._write(event, list(report_ids), heir, incident)
-        self.deals.joined.extend(range(start + 1, len(self.lines)))
+        self.transactions.joined.extend(range(start + 1, len(self.lines)))
         return self
 
     def _write(self, event, report_ids, heir=None, incident=None):
         cursor, old = self.view.cursor + 1, self.view.events.get(event)
         if old and (freed := sorted(set(old.report_ids).difference(report_ids))):
-            self.deals.freed[len(self.lines)] = freed
+            self.transactions.freed[len(self.lines)] = freed
         at = location(
             cursor,
             event and number_of(event),
@@ -102,7 +102,7 @@ class Draft:
         return pack(self.lines, (), 0, self.now_s)
 
     def step(self, epoch=0):
-        return next(encode_steps(Batch(epoch, self.now_s, self.lines, deals=self.deals)))
+        return next(encode_steps(Batch(epoch, self.now_s, self.lines, transactions=self.transactions)))
 
     def naive_verdicts(self, unseen):
         """The rule as it is stated, pair by pair."""
@@ -111,7 +111,10 @@ class Draft:
             return {line.location.event, line.location.merged_into, *line.report_ids} - {None}
 
         def rests_on(row, void):
-            shared = touched(self.lines[row]) & {*touched(self.lines[void]), *self.deals.freed.get(void, ())}
+            shared = touched(self.lines[row]) & {
+                *touched(self.lines[void]),
+                *self.transactions.freed.get(void, ()),
+            }
             return shared or self.lines[row].location.incident == make_id("i", self.seen + 1 + void)
 
         raced = {
@@ -121,13 +124,14 @@ class Draft:
             if isinstance(key, int) or number_of(key) <= self.seen
         }
         rows, void = range(len(self.lines)), []
-        deal_numbers = np.cumsum([row not in self.deals.joined for row in rows])
+        deal_numbers = np.cumsum([row not in self.transactions.joined for row in rows])
         for _, group in itertools.groupby(rows, deal_numbers.__getitem__):
-            deal = list(group)
+            transaction = list(group)
             if any(
-                touched(self.lines[row]) & raced or any(rests_on(row, each) for each in void) for row in deal
+                touched(self.lines[row]) & raced or any(rests_on(row, each) for each in void)
+                for row in transaction
             ):
-                void += deal
+                void += transaction
         is_recent = len(unseen) <= MOST_UNSEEN and sum(map(len, map(touched, unseen))) <= MOST_TOUCHES
         return [is_recent and row not in void for row in rows]
 
@@ -155,11 +159,11 @@ def random_draft(rng, read, turn):
         live, reports = draft.view.live[-8:], range(turn // 4, turn // 4 + 24)
         if len(live) > 1 and rng.random() < 0.25:
             event, heir = rng.sample(live, 2)
-            draft.deal(event, heir=rng.choice([heir, heir, None]))
+            draft.transact(event, heir=rng.choice([heir, heir, None]))
         else:
             incident = rng.choice([None, None, *draft.view.incidents[-2:]])
             report_ids = sorted(rng.sample(reports, rng.randint(1, 3)))
-            draft.deal(rng.choice([None] * 6 + live), report_ids, incident=incident)
+            draft.transact(rng.choice([None] * 6 + live), report_ids, incident=incident)
     return draft
 
 
@@ -218,7 +222,7 @@ def simulate(path, seed):
 
 @pytest.fixture(autouse=True)
 def short_memory(monkeypatch):
-    monkeypatch.setattr("soundfix.store.state.MOST_UNSEEN_LINES", MOST_UNSEEN)
+    monkeypatch.setattr("soundfix.store.schema.state.MOST_UNSEEN_LINES", MOST_UNSEEN)
     monkeypatch.setattr(races, "MOST_UNSEEN_TOUCHES", MOST_TOUCHES)
     monkeypatch.setattr("soundfix.store.feed.ledger._MOMENT_S", 1000.0)
 
@@ -230,7 +234,7 @@ def test_racing_writers_make_a_feed_that_one_could_have_written_through_any_cras
     assert min(counts[each] for each in ("void", "overtaken", "applied again")) > 0
 
 
-def every_deal(view):
+def every_transaction(view):
     subsets = [each for size in (1, 2, 3) for each in itertools.combinations(range(3), size)]
     yield from itertools.product([None, *view.live], subsets)
     yield from ((event, (), heir) for event in view.live for heir in [None, *view.live] if heir != event)
@@ -239,19 +243,22 @@ def every_deal(view):
 @pytest.mark.parametrize(
     "held", [[], [[0]], [[0, 1]], [[0, 1, 2]], [[0], [1]], [[0, 1], [2]], [[0], [1], [2]]]
 )
-def test_no_deal_can_overtake_any_two_others_and_break_a_promise(held):
+def test_no_transaction_can_overtake_any_two_others_and_break_a_promise(held):
     """Up to symmetry, these are all the ways in which events can hold three reports."""
     start = Draft([])
     for report_ids in held:
-        start.deal(None, report_ids)
-    winners = [(Draft(start.lines).deal(*deal), races.Touches()) for deal in every_deal(start.view)]
+        start.transact(None, report_ids)
+    winners = [
+        (Draft(start.lines).transact(*transaction), races.Touches())
+        for transaction in every_transaction(start.view)
+    ]
     for winner, unseen in winners:
         unseen.add(winner.packed())
-    for first in every_deal(start.view):
-        for second in every_deal(Draft(start.lines).deal(*first).view):
-            written = (late := Draft(start.lines).deal(*first).deal(*second)).packed()
+    for first in every_transaction(start.view):
+        for second in every_transaction(Draft(start.lines).transact(*first).view):
+            written = (late := Draft(start.lines).transact(*first).transact(*second)).packed()
             for winner, unseen in winners:
-                stands = unseen.standing(written, late.deals, late.seen)
+                stands = unseen.standing(written, late.transactions, late.seen)
                 if stands.any():
                     kept, _, _ = stamped(written, stands, [], winner.view.cursor, 0, START_S)
                     assert (
@@ -262,10 +269,10 @@ def test_no_deal_can_overtake_any_two_others_and_break_a_promise(held):
 @pytest.mark.parametrize(
     "weakened",
     [
-        lambda rule, lines, deals, *_: np.ones(len(lines), bool),
-        lambda rule, lines, deals, *rest: rule(lines, replace(deals, freed={}), *rest),
+        lambda rule, lines, transactions, *_: np.ones(len(lines), bool),
+        lambda rule, lines, transactions, *rest: rule(lines, replace(transactions, freed={}), *rest),
     ],
-    ids=["no rule", "no heed of the reports that a void deal would have freed"],
+    ids=["no rule", "no heed of the reports that a void transaction would have freed"],
 )
 def test_the_simulation_finds_a_breach_of_a_weakened_rule(tmp_path, monkeypatch, weakened):
     rule = races.Touches.standing
@@ -276,10 +283,10 @@ def test_the_simulation_finds_a_breach_of_a_weakened_rule(tmp_path, monkeypatch,
 
 
 def test_a_batch_is_void_whole_if_it_is_ahead_of_the_feed_or_names_an_epoch_that_is_not_stored(tmp_path):
-    first = Draft([]).deal(None, [1])
+    first = Draft([]).transact(None, [1])
     with contextlib.closing(Store(tmp_path / "archive")) as store:
         store.claim(LEADER)
         outcome = store.apply(
-            Feed(1, 0, [Draft(first.lines).deal(None, [2]).step(), first.step(1), first.step()])
+            Feed(1, 0, [Draft(first.lines).transact(None, [2]).step(), first.step(1), first.step()])
         )
     assert outcome.taken and [each.cursors for each in outcome.verdicts] == [[0], [0], [BASE + 1]]

@@ -9,12 +9,12 @@ from unittest.mock import Mock
 import pytest
 
 from soundfix.cluster.serving.feed import FeedTail
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.ids import number_of
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.archive_events import lines_between
 from soundfix.store.feed import recent
 from soundfix.store.feed.stretch import Stretch
-from soundfix.store.records import LEADER, Feed
+from soundfix.store.queries.events import lines_between
+from soundfix.store.schema.records import LEADER, Feed
 from tests.support.site.packed_lines import steps_of_formats_1_and_2
 from tests.support.store.ledgers import BASE, START_S, Store, location
 

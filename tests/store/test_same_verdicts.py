@@ -8,16 +8,24 @@ from collections import Counter
 import msgspec
 import pytest
 
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.calibration import Calibration, Frame
 from soundfix.model.report import MAX_ARRAYS, MAX_KINDS
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store import state as ledger_state
-from soundfix.store.archive_files import export_archive, export_state, import_archive, restore_archive
-from soundfix.store.epochs import pack_calibration
 from soundfix.store.feed import ledger as feed_ledger
 from soundfix.store.feed.races import MOST_UNSEEN_TOUCHES
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.records import (
+from soundfix.store.ledger.senders import RETIREMENT_PREFIX, Retirement
+from soundfix.store.ledger.settings import Token
+from soundfix.store.recovery.archive_files import (
+    export_archive,
+    export_state,
+    import_archive,
+    restore_archive,
+)
+from soundfix.store.reports import applier
+from soundfix.store.schema import state as ledger_state
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import (
     CALIBRATOR,
     LEADER,
     CalibrationPart,
@@ -29,13 +37,10 @@ from soundfix.store.records import (
     encode_entry,
     encode_record,
 )
-from soundfix.store.reports import applier
-from soundfix.store.retention import HORIZON_KEY, Horizon
+from soundfix.store.schema.retention import HORIZON_KEY, Horizon
+from soundfix.store.schema.versions import FORMAT, GUARDED_KEY
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.files import folder_of
-from soundfix.store.senders import RETIREMENT_PREFIX, Retirement
-from soundfix.store.settings import Token
-from soundfix.store.versions import FORMAT, GUARDED_KEY
 from tests.support.store import earlier_reports
 from tests.support.store.earlier_reports import COLUMNS, SENDERS
 from tests.support.store.ledgers import START_S, Store, location, report

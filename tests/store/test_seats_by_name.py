@@ -3,8 +3,8 @@
 import msgspec
 
 from soundfix.model.location import RegionState
-from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Claim, Feed, PartsPlan
-from soundfix.store.state import State
+from soundfix.store.schema.records import LEADER, PARTS_PLAN_KEY, Claim, Feed, PartsPlan
+from soundfix.store.schema.state import State
 from tests.support.store.ledgers import Store
 
 

@@ -10,17 +10,17 @@ import pytest
 
 from soundfix.model.report import REPORT
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import read_catalogue
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.archive_writer import ArchiveWriter, upgrade_archive, write_segment_file
-from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
-from soundfix.store.salvage import salvage_archive
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.writer import ArchiveWriter, upgrade_archive, write_segment_file
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.recovery.archive_files import read_catalogue
+from soundfix.store.recovery.salvage import salvage_archive
+from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged
+from soundfix.store.schema.state import Changes, State
 from soundfix.store.segments import conversion, files, lines, reader
 from soundfix.store.segments.directory import DAY_S, Role, cover
 from soundfix.store.segments.files import SegmentMissing, folder_of, names_in, span_of
 from soundfix.store.segments.ground import cells_of
-from soundfix.store.state import Changes, State
 from tests.support.districts.sites import cut
 from tests.support.store.histories import add_days, all_pages, everything
 from tests.support.store.ledgers import BASE, START_S, Store, report
@@ -222,7 +222,7 @@ def test_an_earlier_release_s_archive_answers_the_same_throughout_its_conversion
 def test_look_ups_that_unpack_only_their_own_rows_give_the_same_answers(store, monkeypatch):
     add_days(store, [0, 1])
     whole = everything(store.archive)
-    monkeypatch.setattr("soundfix.store.event_index._KEPT_BLOCKS", 0)
+    monkeypatch.setattr("soundfix.store.queries.event_index._KEPT_BLOCKS", 0)
     assert everything(store.archive) == whole
 
 

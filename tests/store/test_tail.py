@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from soundfix.model.report import REPORT
-from soundfix.store.recent import RecentReports
-from soundfix.store.tail import SharedReports, Tail
+from soundfix.store.ledger.recent import RecentReports
+from soundfix.store.ledger.tail import SharedReports, Tail
 
 
 def test_a_reader_gets_every_report_however_far_the_node_has_gone_on():

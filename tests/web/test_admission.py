@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.serving.lanes import Upload
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 from soundfix.web import admission, ingest
 from soundfix.web.admission import Admission, RefusalPace
 from tests.support.web.lean_path import BY_AIOHTTP, Link, line, request

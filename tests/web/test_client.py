@@ -15,7 +15,7 @@ from soundfix.client import Client, ClientOptions, Lost, Refused, Unreachable
 from soundfix.cluster.errors import Unavailable
 from soundfix.model.location import Location
 from soundfix.model.report import Report
-from soundfix.store.settings import hash_token, new_token
+from soundfix.store.ledger.settings import hash_token, new_token
 from soundfix.web.feed import HUB
 from tests.support.web.client import heartbeats
 from tests.support.web.scripted import DEADLINE_S, ROLES, region, wait_for

@@ -11,9 +11,9 @@ from playwright.sync_api import expect
 from soundfix.cluster.gathering import gather
 from soundfix.evidence import document, seal
 from soundfix.evidence.solve import solve_again
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.errors import InputError
 from soundfix.model.ids import number_of
-from soundfix.site.feed.packed.lines import PackedLines
 from tests.support.store.segments import fresh
 from tests.support.web import locating
 from tests.support.web.arrays import run

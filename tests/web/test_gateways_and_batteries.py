@@ -14,10 +14,10 @@ from soundfix.formats.recordings import read_recording
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.replaying.cursor import Cursor
-from soundfix.store.archive import Archive
-from soundfix.store.records import DeviceHints
+from soundfix.store.archive.reader import Archive
+from soundfix.store.recovery.salvage import salvage_archive
 from soundfix.store.reports import last_heard
-from soundfix.store.salvage import salvage_archive
+from soundfix.store.schema.records import DeviceHints
 from tests.support.connectors.uplinks import EUI, chirpstack, frame, post, things_stack
 from tests.support.web.arrays import run
 from tests.support.web.maps import Axes, beat, calibration

@@ -8,8 +8,8 @@ import pytest
 from playwright.sync_api import expect
 
 from soundfix.formats.exports import mark_words
-from soundfix.store.marks import Mark, verdict_of
-from soundfix.store.queries import StoredIncident
+from soundfix.store.ledger.marks import Mark, verdict_of
+from soundfix.store.queries.types import StoredIncident
 from tests.support.web.map_page import PHONE, browser, cut_off, pytestmark, rows, visit  # noqa: F401
 from tests.support.web.map_page_touch import POLLS, exported, opened
 from tests.support.web.map_page_truth import until, words

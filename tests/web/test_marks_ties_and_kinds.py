@@ -10,7 +10,7 @@ import gpxpy
 import pytest
 
 from soundfix.model.tie import Tie
-from soundfix.store.fix_sets import Register
+from soundfix.store.ledger.fix_sets import Register
 from tests.support.web.marks_ties_and_kinds import (
     HEADER,
     command,

@@ -13,13 +13,13 @@ import pytest
 
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.roles.messages import Decided
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.ids import make_id
 from soundfix.site.feed.incidents import summarise
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.archive import Archive
-from soundfix.store.archive_search import find_incidents
+from soundfix.store.archive.reader import Archive
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.queries import Query
+from soundfix.store.queries.search import find_incidents
+from soundfix.store.queries.types import Query
 from soundfix.web import downloads
 from tests.support.web.feed_stream import BULK
 from tests.support.web.maps import Axes, adopt, beat, shot

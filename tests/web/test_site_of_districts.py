@@ -17,19 +17,19 @@ from soundfix.cluster.gathering import gather
 from soundfix.connectors.told import Records
 from soundfix.districts.compose import compose
 from soundfix.districts.version import Version
+from soundfix.feed.packed.packing import decode_location
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.ids import number_of
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.site.epochs.restating import EpochPlacements, Passage
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.store.archive_events import lines_at
-from soundfix.store.archive_search import find_events
-from soundfix.store.areas import Area
-from soundfix.store.atlas import moved_since
-from soundfix.store.district_reader import DistrictReader
-from soundfix.store.outlines import find_outlines
-from soundfix.store.queries import Query, holds
-from soundfix.store.records import LEADER
+from soundfix.store.archive.districts import DistrictReader
+from soundfix.store.queries.areas import Area
+from soundfix.store.queries.atlas import moved_since
+from soundfix.store.queries.events import lines_at
+from soundfix.store.queries.outlines import find_outlines
+from soundfix.store.queries.search import find_events
+from soundfix.store.queries.types import Query, holds
+from soundfix.store.schema.records import LEADER
 from tests.support.connectors.alerts import places, site, stored_pages, until_placed, until_served  # noqa: F401
 from tests.support.connectors.waking_the_right_ranger import RINGS, geojson
 from tests.support.districts.drawn import NOW_S, DrawnSite
@@ -236,7 +236,7 @@ def test_a_tool_is_told_of_a_shot_that_corrected_ties_bring_from_far_away(store,
 def assert_boxes_find_all(store, request, monkeypatch):
     monkeypatch.setattr("soundfix.store.segments.lines._TILE_LINES", 3)
     monkeypatch.setattr("soundfix.store.segments.lines._LEAST_TILED", 10)
-    monkeypatch.setattr("soundfix.store.event_index._MOST_TILES_SHARE", 2.0)
+    monkeypatch.setattr("soundfix.store.queries.event_index._MOST_TILES_SHARE", 2.0)
 
     def check():
         if request.param != "open":

@@ -12,10 +12,10 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model import earth
 from soundfix.model.calibration import Frame
 from soundfix.model.location import Ellipse
-from soundfix.store import archive_search
-from soundfix.store.archive_events import read_incidents
-from soundfix.store.outlines import find_outlines
-from soundfix.store.queries import Query
+from soundfix.store.queries import search as archive_search
+from soundfix.store.queries.events import read_incidents
+from soundfix.store.queries.outlines import find_outlines
+from soundfix.store.queries.types import Query
 from soundfix.web.tally import Tally
 from tests.support.store.histories import all_pages
 from tests.support.store.ledgers import START_S, name_of

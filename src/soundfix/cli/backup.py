@@ -7,7 +7,7 @@ import click
 from soundfix.cli.options import LocalPath
 from soundfix.cluster.backup.backups import back_up, held_by
 from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
-from soundfix.store.archive_files import count_reports
+from soundfix.store.recovery.archive_files import count_reports
 
 
 @click.command()

@@ -21,13 +21,13 @@ from soundfix.calibrate.options import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
 from soundfix.cluster.helpers import Stream
 from soundfix.cluster.roles.pool import ProcessPool, SiteWorkers
+from soundfix.feed.history import Batch
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.report import REPORT
 from soundfix.model.tie import Tie
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted, Inline, calibrate, replay
 from soundfix.site.replaying.calibration_run import Hosting, MakePlanner
-from soundfix.site.storage.history import Batch
 from soundfix.site.storage.memory import Shelf
 
 _LARGE_REPORTS = 100_000  # with fewer, a second process takes as long to start as it saves

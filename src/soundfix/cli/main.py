@@ -6,7 +6,7 @@ import click
 
 from soundfix.cli.waiting import waiting
 from soundfix.model.errors import InputError
-from soundfix.store.versions import NewerFormat
+from soundfix.store.schema.versions import NewerFormat
 
 # name: (module in soundfix.cli, which holds a click command of that name; summary for --help)
 COMMANDS = {

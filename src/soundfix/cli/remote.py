@@ -15,7 +15,7 @@ from soundfix.client import Client, ClientOptions, Refused
 from soundfix.cluster.files.site_folder import CLUSTER_FILE, ClusterFile
 from soundfix.formats.text import plain
 from soundfix.model.errors import InputError
-from soundfix.store.settings import Role
+from soundfix.store.ledger.settings import Role
 
 
 def _read_cluster_file(folder: Path) -> ClusterFile:

@@ -17,8 +17,8 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, settings_in
 from soundfix.cluster.files.site_folder import CLUSTER_FILE
 from soundfix.formats.times import format_time, parse_time
 from soundfix.model.errors import InputError
-from soundfix.store.senders import Places
-from soundfix.store.settings import Token
+from soundfix.store.ledger.senders import Places
+from soundfix.store.ledger.settings import Token
 
 
 @click.command()

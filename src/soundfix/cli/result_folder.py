@@ -5,11 +5,11 @@ from typing import BinaryIO
 
 import msgspec
 
+from soundfix.feed.history import Batch
 from soundfix.model.calibration import Calibration, State
 from soundfix.site.epochs.calibration_lines import calibration_lines
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Adopted
-from soundfix.site.storage.history import Batch
 from soundfix.store.disk import create
 
 # A large site's epochs are thinned to about this many lines a second, but never below one a minute.

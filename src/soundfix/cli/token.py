@@ -11,8 +11,8 @@ import msgspec
 from soundfix.cli.remote import print_table, with_client
 from soundfix.client import Client
 from soundfix.formats.times import format_time
-from soundfix.store.senders import MAX_UNPLACED
-from soundfix.store.settings import SECRET_PREFIX, hash_token, token_id_of
+from soundfix.store.ledger.senders import MAX_UNPLACED
+from soundfix.store.ledger.settings import SECRET_PREFIX, hash_token, token_id_of
 
 
 @click.group()

@@ -1,7 +1,7 @@
 """Why a node may turn a sound request away. Bad input raises `InputError` instead."""
 
-from soundfix.store.log import Unavailable
-from soundfix.store.marks import Mark
+from soundfix.store.ledger.marks import Mark
+from soundfix.store.log.interface import Unavailable
 
 __all__ = [
     "RETRY_AFTER_S",

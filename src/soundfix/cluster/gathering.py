@@ -10,6 +10,8 @@ import numpy as np
 from soundfix.cluster.errors import Expired
 from soundfix.cluster.roles.history import ArchiveHistory
 from soundfix.evidence.record import Clock, EpochNote, Fix, Observation, Sound
+from soundfix.feed.history import Head, History, is_deleted
+from soundfix.feed.packed.packing import decode_location
 from soundfix.formats.times import format_time
 from soundfix.model.arrays import Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, clock_sigma_s, has_heading
@@ -20,14 +22,12 @@ from soundfix.model.noise import RANGE_KNOTS, with_defaults
 from soundfix.model.report import OTHER_KIND, REPORT, Report, Roster
 from soundfix.site.backfill.past_calibration import as_of
 from soundfix.site.epochs.calibration_lines import tie_line
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.site.storage.history import Head, History, is_deleted
-from soundfix.store.archive import Archive
-from soundfix.store.archive_events import read_incident, restate, revisions_of
-from soundfix.store.blocks import join
-from soundfix.store.epochs import StoredEpoch
-from soundfix.store.event_index import rows_of_incidents
-from soundfix.store.queries import Line, StoredIncident
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.event_index import rows_of_incidents
+from soundfix.store.queries.events import read_incident, restate, revisions_of
+from soundfix.store.queries.types import Line, StoredIncident
+from soundfix.store.schema.blocks import join
+from soundfix.store.schema.epochs import StoredEpoch
 
 _MOST_TIES = 50  # of one epoch: a printed page of them
 

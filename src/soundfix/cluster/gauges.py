@@ -5,7 +5,7 @@ import time
 from soundfix.cluster.roles.core import Surroundings
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving.relay import Relay
-from soundfix.store.records import CALIBRATOR, LEADER
+from soundfix.store.schema.records import CALIBRATOR, LEADER
 
 
 def add_gauges(node: Surroundings, cores: CoreRole, relay: Relay | None) -> None:

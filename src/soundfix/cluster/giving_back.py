@@ -15,11 +15,11 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.archive_work import CLIENT_PATIENCE_S
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
 from soundfix.model.report import MAX_ARRAYS
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.export import StoredReport
-from soundfix.store.lacking import lacking_among
+from soundfix.store.ledger.senders import HELD_PREFIX, Sender
+from soundfix.store.queries.export import StoredReport
+from soundfix.store.recovery.lacking import lacking_among
+from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.segments.directory import DAY_S
-from soundfix.store.senders import HELD_PREFIX, Sender
 
 _logger = logging.getLogger(__name__)
 

@@ -17,7 +17,7 @@ from soundfix.cluster.backup.stopped import History, read_survivors
 from soundfix.cluster.errors import RETRY_AFTER_S, Unavailable
 from soundfix.cluster.files.origin import archives_set_aside, write_durably
 from soundfix.cluster.service import Service
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
 
 _DONE_FILE = "heeded"
 _CANCELLED_FILE = "cancelled.json"
@@ -26,13 +26,13 @@ _MARKS_TRIALS_FORMAT = 3  # A history of an earlier format may be a trial that h
 _logger = logging.getLogger(__name__)
 
 
-async def heed_set_aside(node_dir: Path, service: Service) -> None:
+async def merge_set_aside(node_dir: Path, service: Service) -> None:
     """Do so once for each history that the node has set aside."""
     for done in (path.with_name(_DONE_FILE) for path in archives_set_aside(node_dir)):
         if not done.exists():
             for history in await asyncio.to_thread(read_survivors, [done.parent]):
                 is_real = history.state.format >= _MARKS_TRIALS_FORMAT and not history.is_trial()
-                if is_real and (count := await _heed(history, service)):
+                if is_real and (count := await _merge(history, service)):
                     _logger.warning("keeping %d later settings from %s", count, history.path)
                 withdrawals = read_all(history.settings, WITHDRAWAL_PREFIX, Withdrawal)
                 if is_real and (cancelled := [each for each in withdrawals if each.cancelled]):
@@ -62,7 +62,7 @@ def _name_uncancelled(noted: list[tuple[Path, Withdrawal]], service: Service) ->
     return None
 
 
-async def _heed(history: History, service: Service) -> int:
+async def _merge(history: History, service: Service) -> int:
     settings = [each for key, each in history.settings.items() if not history.has_withheld(key)]
     while True:
         with contextlib.suppress(Unavailable):

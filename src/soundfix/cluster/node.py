@@ -31,7 +31,7 @@ from soundfix.cluster.files.tls import clients_context
 from soundfix.cluster.files.void_records import VoidRecords
 from soundfix.cluster.front.lender import Lender
 from soundfix.cluster.giving_back import give_back_last_requests
-from soundfix.cluster.late_histories import heed_set_aside
+from soundfix.cluster.late_histories import merge_set_aside
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
 from soundfix.cluster.quorum.holders import Holders
@@ -48,14 +48,14 @@ from soundfix.cluster.serving.usage import ThisMachine
 from soundfix.cluster.splits import Splits
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.model.errors import InputError
-from soundfix.store.archive_writer import SyncFailed, upgrade_archive
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_log import LogReplaced
-from soundfix.store.inapplicable import Inapplicable
-from soundfix.store.log import Trimmed
+from soundfix.store.archive.writer import SyncFailed, upgrade_archive
+from soundfix.store.ledger.inapplicable import Inapplicable
+from soundfix.store.ledger.settings import Role
+from soundfix.store.log.etcd import LogReplaced
+from soundfix.store.log.interface import Trimmed
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.versions import NewerFormat
 from soundfix.store.segments.files import SegmentAwaited, SegmentGone
-from soundfix.store.settings import Role
-from soundfix.store.versions import NewerFormat
 
 _RESTART_S = 1.0
 # A node is out of service while it copies, so one that can serve does not try again at once.
@@ -222,9 +222,9 @@ class _Node:
         self.backing.take_reports = functools.partial(take_reports, service, self.folder.archive)
         with self.folder.archiving(lambda: service.synced_position):
             flushes = answer_flushes(self.folder.path, service.until_archived, self.options.rest)
-            heeding = keep_running(lambda: heed_set_aside(self.folder.path, service))
+            merging = keep_running(lambda: merge_set_aside(self.folder.path, service))
             giving = keep_running(lambda: give_back_last_requests(self.folder.path, service))
-            chores = flushes, heeding, giving, keep_scrubbing(self.folder), self._splits.run(service)
+            chores = flushes, merging, giving, keep_scrubbing(self.folder), self._splits.run(service)
             async with running(service.run(), *chores), self.port.serving(app):
                 await not_ready.aclose()
                 try:

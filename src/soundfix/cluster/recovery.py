@@ -23,7 +23,7 @@ from soundfix.cluster.quorum.rejoin import (
     proved_outside,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.etcd_quorum import Member
+from soundfix.store.log.etcd_quorum import Member
 
 _FEWEST_VOTERS = 3
 # The replica that has just been stopped may have led, and a read fails while the others elect another.

@@ -30,17 +30,17 @@ from soundfix.cluster.serving.writes import Change
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie
-from soundfix.store.archive import Archive
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.archive.reader import Archive
 from soundfix.store.disk import sync_path
-from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row, without
-from soundfix.store.marked_sounds import KnownIncident, describe_incident, find_incident
-from soundfix.store.marks import MAX_MARKS, Mark, marked_incidents, marks_of, next_mark_key
-from soundfix.store.queries import StoredIncident
-from soundfix.store.retention import DAYS_KEY, KEPT_PREFIX, days_of
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
-from soundfix.store.state import Setting
+from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row, without
+from soundfix.store.ledger.marks import MAX_MARKS, Mark, marked_incidents, marks_of, next_mark_key
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.settings import RECEIPT_PREFIX, TOKEN_PREFIX, VALUE_PREFIX, Token, decode_token
+from soundfix.store.queries.marked_sounds import KnownIncident, describe_incident, find_incident
+from soundfix.store.queries.types import StoredIncident
+from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.schema.retention import DAYS_KEY, KEPT_PREFIX, days_of
+from soundfix.store.schema.state import Setting
 
 _FILE_PREFIX = "given-changes-"
 _OUTCOME_PREFIX = "given/"

@@ -30,12 +30,12 @@ from soundfix.cluster.quorum.channel import Peers
 from soundfix.cluster.replaced_changes import TheirChanges, read_changes, take_changes
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.intake import MAX_REQUEST_REPORTS
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import RESTORED_POSITION, ledger_after
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.export import StoredReport, as_reports
-from soundfix.store.lacking import stored_reports, unshared_ids
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.queries.export import StoredReport, as_reports
+from soundfix.store.recovery.archive_files import RESTORED_POSITION, ledger_after
+from soundfix.store.recovery.lacking import stored_reports, unshared_ids
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 DONE_FILE = "given-back"
 """Beside an archive that has nothing more to give."""

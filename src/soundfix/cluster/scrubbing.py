@@ -11,10 +11,10 @@ from typing import NoReturn
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.helpers import Helper
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive, damaged_segments
-from soundfix.store.archive_files import mend_segments
-from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
+from soundfix.store.archive.checks import check_archive, damaged_segments
+from soundfix.store.archive.reader import Archive
+from soundfix.store.recovery.archive_files import mend_segments
+from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged
 from soundfix.store.segments.files import folder_of, names_in
 
 # The first is soon, as a large archive is not checked whole at start-up, but not while the node catches up.

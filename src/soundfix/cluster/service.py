@@ -16,7 +16,7 @@ from typing import NoReturn
 
 from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.gauges import add_gauges
-from soundfix.cluster.history_desk import HistoryDesk
+from soundfix.cluster.history_api import HistoryApi
 from soundfix.cluster.roles.calibration.supervisor import HostNode
 from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.core import Surroundings
@@ -33,7 +33,7 @@ from soundfix.cluster.serving.batteries import Batteries
 from soundfix.cluster.serving.bundler import GAP_BOUNDS_S, Bundler
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.day_sums import DaySums
-from soundfix.cluster.serving.epochs_desk import EpochsDesk
+from soundfix.cluster.serving.epochs_api import EpochsApi
 from soundfix.cluster.serving.feed import FeedTail, Listener
 from soundfix.cluster.serving.field_notes import Marks
 from soundfix.cluster.serving.fixes import Fixes
@@ -45,7 +45,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.retention import Retention
 from soundfix.cluster.serving.seats import Seats, Tenure
-from soundfix.cluster.serving.senders_desk import SendersDesk
+from soundfix.cluster.serving.senders_api import SendersApi
 from soundfix.cluster.serving.usage import Usages
 from soundfix.cluster.serving.vacancies import mark_vacancies
 from soundfix.cluster.serving.warm import warm_up
@@ -55,16 +55,16 @@ from soundfix.model.report import Report
 from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.health.reachability import Verdicts
 from soundfix.site.parts.checkpoint import site_verdicts
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import create_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
 from soundfix.store.feed.stretch import Stretch
-from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES
-from soundfix.store.ledger import Ledger
-from soundfix.store.log import Log
-from soundfix.store.records import CALIBRATOR, LEADER, SeatName
-from soundfix.store.senders import Sender
-from soundfix.store.settings import Token
-from soundfix.store.tail import Tail
+from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.ledger.settings import Token
+from soundfix.store.ledger.tail import Tail
+from soundfix.store.log.interface import Log
+from soundfix.store.schema.records import CALIBRATOR, LEADER, SeatName
 
 _LOOK_EVERY_S = 0.025
 _ANYBODY = Sender()
@@ -72,7 +72,7 @@ _ANYBODY = Sender()
 _logger = logging.getLogger(__name__)
 
 
-class Service(SendersDesk, HistoryDesk):
+class Service(SendersApi, HistoryApi):
     """Opens the archive at once, creating it if there is none; `run` does the rest, and closes it."""
 
     def __init__(
@@ -132,7 +132,7 @@ class Service(SendersDesk, HistoryDesk):
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
-        self.epochs = EpochsDesk(replica, self.barrier)
+        self.epochs = EpochsApi(replica, self.barrier)
         self.retention = Retention(replica, metrics, presence.now_s)
         self.intake = Intake(replica, presence, census, metrics)
         self._calibrator: CalibratorRole = CalibratorRole(host, options.start_worker, options.searches)

@@ -15,9 +15,9 @@ from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.serving.usage import Hardware
 from soundfix.districts.options import DistrictOptions
 from soundfix.site.balancing.loads import PartOptions
-from soundfix.store.inapplicable import RecordId
-from soundfix.store.rest import Rest
-from soundfix.store.settings import Role
+from soundfix.store.ledger.inapplicable import RecordId
+from soundfix.store.ledger.settings import Role
+from soundfix.store.log.rest import Rest
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -20,7 +20,7 @@ from soundfix.cluster.replaced_histories import DONE_FILE, UNREADABLE, batches_o
 from soundfix.cluster.service import Service
 from soundfix.cluster.serving.day_sums import ROUND_VALUE
 from soundfix.cluster.tasks import keep_running, running
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 _GIVEN = "gave the site %d reports that only %s had"
 _LOOK_EVERY_S = 1.0

@@ -12,7 +12,7 @@ from soundfix.formats.times import describe_doubt
 from soundfix.model.cautions import cautions_of
 from soundfix.model.location import Ellipse
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.queries import Box
+from soundfix.store.queries.types import Box
 
 TIMEOUT_S = 10.0
 """For one call to a tool."""

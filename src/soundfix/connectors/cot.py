@@ -24,7 +24,7 @@ from soundfix.formats.exports import NOT_XML
 from soundfix.formats.times import format_time
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.resolver import Resolver
+from soundfix.store.log.resolver import Resolver
 
 _MARKER, _ELLIPSE, _DELETE = "a-u-G", "u-d-c-e", "t-x-d-d"  # the marker is "unknown, on the ground"
 _PING, _PONG = "t-x-c-t", "t-x-c-t-r"

@@ -29,10 +29,10 @@ from soundfix.connectors.told import Place, Records, ShownFlood, digest_of, page
 from soundfix.model.location import MayBe
 from soundfix.site.feed.doubts import VAGUE_M
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.atlas import have_tied_frames_changed
-from soundfix.store.queries import MAX_PAGE, Query
-from soundfix.store.settings import VALUE_PREFIX
-from soundfix.store.state import PAGE_PREFIX
+from soundfix.store.ledger.settings import VALUE_PREFIX
+from soundfix.store.queries.atlas import have_tied_frames_changed
+from soundfix.store.queries.types import MAX_PAGE, Query
+from soundfix.store.schema.state import PAGE_PREFIX
 
 PLACE_PREFIX = "tools/"
 _PAGE_PREFIX = PAGE_PREFIX.removeprefix(VALUE_PREFIX)

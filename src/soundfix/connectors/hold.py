@@ -24,7 +24,7 @@ from soundfix.cluster.errors import Overloaded
 from soundfix.cluster.files.origin import set_aside
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.formats.frames import count_reports
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 
 ROOM_REPORTS = 200_000

@@ -12,7 +12,7 @@ from soundfix.cluster.files.settings import TlsSettings
 from soundfix.cluster.files.tls import explain
 from soundfix.connectors.access import client_tls
 from soundfix.connectors.alert import TIMEOUT_S, TOO_SLOW, Undelivered
-from soundfix.store.resolver import Resolver
+from soundfix.store.log.resolver import Resolver
 
 _MAX_ANSWER_BYTES = 8 << 20
 _QUOTED_CHARACTERS = 200

@@ -12,7 +12,7 @@ from soundfix.connectors.outbox import RECENT_S, last_event_of
 from soundfix.connectors.told import Place, Records, Summary, Told
 from soundfix.model.ids import number_of
 from soundfix.model.kinds import kind_key
-from soundfix.store.queries import Query, StoredIncident
+from soundfix.store.queries.types import Query, StoredIncident
 
 OLD_PREFIX = "alerts/"
 """With a table's name, the value that holds its `OldPlace`."""

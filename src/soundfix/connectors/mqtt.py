@@ -49,8 +49,8 @@ from soundfix.connectors.mqtt_link import (
 )
 from soundfix.connectors.uplinks import Arrival, Uplinks
 from soundfix.model.errors import DeviceError, InputError
-from soundfix.store.resolver import Resolver
-from soundfix.store.senders import BROKER_PREFIX, Sender, permitted
+from soundfix.store.ledger.senders import BROKER_PREFIX, Sender, permitted
+from soundfix.store.log.resolver import Resolver
 
 _TOPICS: dict[RadioServer, str] = {
     "chirpstack": "application/+/device/+/event/up",

@@ -26,7 +26,7 @@ from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
 from soundfix.store.feed.stretch import Stretch
-from soundfix.store.queries import Line, StoredIncident
+from soundfix.store.queries.types import Line, StoredIncident
 
 RECENT_S = 86_400.0
 """The incidents that a patrol may be acting on are corrected ahead of the rest."""

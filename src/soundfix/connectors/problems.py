@@ -19,8 +19,8 @@ from soundfix.formats.times import format_time
 from soundfix.model.arrays import Ints
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, State
 from soundfix.model.tables import rows_of
-from soundfix.store.queries import Box
-from soundfix.store.settings import Token
+from soundfix.store.ledger.settings import Token
+from soundfix.store.queries.types import Box
 
 FAILING_PREFIX = "failing/"
 """With the key of a tool's place, the value that says why alerts do not reach it, while that is so."""

@@ -8,15 +8,15 @@ from collections.abc import Sequence
 import numpy as np
 import shapely
 
+from soundfix.feed.packed.layout import RETRACTED
 from soundfix.formats.outlines import read_polygons
 from soundfix.model.arrays import Floats, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
-from soundfix.site.feed.packed.layout import RETRACTED
-from soundfix.store.areas import REACH_M, Area, meets
-from soundfix.store.queries import Box, halves, overlap
+from soundfix.store.queries.areas import REACH_M, Area, meets
+from soundfix.store.queries.types import Box, halves, overlap
 
 
 class Section:

@@ -17,7 +17,7 @@ from soundfix.connectors.told import Place, digest_of
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.queries import Box
+from soundfix.store.queries.types import Box
 
 _DAY_MINUTES = 24 * 60
 

@@ -31,7 +31,14 @@ from soundfix.connectors.server_clock import ServerClock
 from soundfix.formats.frames import decode_frame, times_of
 from soundfix.model.errors import DeviceError, InputError
 from soundfix.model.report import MAX_ARRAYS, Report
-from soundfix.store.senders import BROKER_PREFIX, HELD_PREFIX, NOT_ITS_ARRAY, REVOKED, Sender, over_quota
+from soundfix.store.ledger.senders import (
+    BROKER_PREFIX,
+    HELD_PREFIX,
+    NOT_ITS_ARRAY,
+    REVOKED,
+    Sender,
+    over_quota,
+)
 from soundfix.store.uplink_file import HOLD_FILE, Uplink
 
 _RETRY_S = 0.2

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 import msgspec
 
 from soundfix.evidence.seal import public_key
-from soundfix.store.state import Setting
+from soundfix.store.schema.state import Setting
 
 EVIDENCE_KEY = "evidence-key"
 """The secret of an Ed25519 key."""

@@ -9,8 +9,8 @@ from soundfix.model.calibration import mended_s
 from soundfix.model.location import Location
 from soundfix.model.report import Report
 from soundfix.site.epochs.calibration_lines import TieLine
-from soundfix.store.marks import Mark, Verdict
-from soundfix.store.queries import StoredIncident
+from soundfix.store.ledger.marks import Mark, Verdict
+from soundfix.store.queries.types import StoredIncident
 
 Triple = tuple[float, float, float]
 

@@ -5,8 +5,8 @@ from concurrent.futures import Executor
 from typing import TypeVar
 
 from soundfix.calibrate.workers import Workers
+from soundfix.feed.history import History
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History
 
 Opener = Callable[[], History]
 _Result = TypeVar("_Result")

@@ -14,6 +14,7 @@ from itertools import chain, compress, islice
 import msgspec
 import numpy as np
 
+from soundfix.feed.history import Batch
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.location import RegionState
@@ -45,7 +46,6 @@ from soundfix.site.jobs import Jobs
 from soundfix.site.parts.checkpoint import Checkpoint, last_checkpoints
 from soundfix.site.parts.ground import Ground
 from soundfix.site.parts.tracks import Track, Tracks
-from soundfix.site.storage.history import Batch
 from soundfix.site.storage.labels import Labels
 
 _CHECKPOINT_S = 10.0
@@ -90,7 +90,7 @@ class Leader:
         self._checkpoint = Checkpoint.decode(head.checkpoints.get(ground.part) or _OF_NO_ARRAY)
         self._plan_number = self._checkpoint.plan_number
         feed_writer = self._feed_writer = FeedWriter(head, roster, labels, spans, published)
-        self._dealer, self.lost_sounds = feed_writer.dealer, feed_writer.lost_sounds
+        self._transactor, self.lost_sounds = feed_writer.transactor, feed_writer.lost_sounds
         feed_writer.note_regions(state for states in head.regions.values() for state in states)
         arbiter, self._live_arbiter = self._new_arbiter(), self._new_arbiter()
         corrections = Corrections(published, arbiter, self._refit, jobs, self._owe_reports)
@@ -126,7 +126,7 @@ class Leader:
     def settled(self) -> bool:
         """Whether time alone will bring no more lines, open tracks aside."""
         return (
-            self._dealer.is_idle
+            self._transactor.is_idle
             and self.backfill.settled
             and self.narrowing.settled
             and self._invalidations.settled
@@ -137,7 +137,7 @@ class Leader:
     @property
     def idle_until_s(self) -> float:
         """A time before which time alone will bring no line, open tracks aside."""
-        if self._unsettled.pending or self.withdrawals.busy or not self._dealer.is_idle:
+        if self._unsettled.pending or self.withdrawals.busy or not self._transactor.is_idle:
             return -math.inf
         return min(self.backfill.idle_until_s, self._invalidations.idle_until_s, self._unplaced.idle_until_s)
 
@@ -158,7 +158,7 @@ class Leader:
         """Begin a step. Its lines are stamped `now_s`, or with their proposals' own times if it is None."""
         self._feed_writer.epoch, self._now_s, self._num_refits = self._epoch.number, now_s, 0
         self._feed_writer.advance(self._history.head().published_s if now_s is None else now_s)
-        if taken := self._dealer.follow():
+        if taken := self._transactor.follow():
             self._unsettled.note(taken.lines)
             self._lone_pairs.note(taken.lines)
             self._unplaced.note(taken.lines)
@@ -167,7 +167,7 @@ class Leader:
             # A neighbour may have read too few of an event's reports to locate it again.
             for line in filter(self._labels.is_home, taken.ended):
                 self._owe_reports(self._published.followed.report_ids(line))
-        self._dealer.resume(self._epoch.number)
+        self._transactor.resume(self._epoch.number)
 
     def cover(
         self,
@@ -212,7 +212,7 @@ class Leader:
         chosen = self._are_own(proposals, firsts)
         # The locator will withdraw the tracks on lost ground, whose reports it can no longer read.
         lost = list(compress(proposals, (~self._owns(firsts)).tolist()))
-        self._dealer.deal(partial(self._live_arbiter.release, lost))
+        self._transactor.transact(partial(self._live_arbiter.release, lost))
         chosen &= waiting | gained.take(firsts, mode="clip")
         self._inherited = {track.proposal.track: track for track in compress(tracks, chosen.tolist())}
 
@@ -228,7 +228,7 @@ class Leader:
         for proposal in proposals:
             if self._now_s is None:
                 self._feed_writer.advance(proposal.decided_s)
-            self._dealer.deal(partial(self._follow, proposal, self._epoch), proposal.track)
+            self._transactor.transact(partial(self._follow, proposal, self._epoch), proposal.track)
 
     def note(self, reports: Table, read_s: float) -> None:
         """Take new reports, which the live locator has read at this time or on receipt."""
@@ -270,7 +270,7 @@ class Leader:
         self._owe_reports(self._lone_pairs.take(heard_s))
         self.backfill.seek_copies(self._feed_writer.repeats.take_copies(heard_s))
         for later in self._feed_writer.doubts.take_later(heard_s, self._epoch):
-            self._dealer.deal(partial(self._doubt, later))
+            self._transactor.transact(partial(self._doubt, later))
         self.backfill.plan(
             heard_s,
             next_report_id,
@@ -304,7 +304,7 @@ class Leader:
         if abs(now_s - self._backfilled_s) >= _BACKFILL_GAP_S:
             self._backfilled_s = now_s
             self._num_backfill_steps = min(self._num_backfill_steps + 1, _MOST_BACKFILL_STEPS)
-        if not self._dealer.is_open:
+        if not self._transactor.is_open:
             return None
         while self._num_backfill_steps:
             self._num_backfill_steps -= 1
@@ -313,13 +313,13 @@ class Leader:
 
     def close(self) -> Batch | None:
         """End a step, and return the batch if there is anything to commit."""
-        if not self._dealer.is_open:
+        if not self._transactor.is_open:
             return None
-        self._dealer.close(batch := self._next_batch())
+        self._transactor.close(batch := self._next_batch())
         return batch
 
     def _doubt(self, later: Later) -> None:
-        """A deal may be made again, by which time another epoch may be in force."""
+        """A transaction may be made again, by which time another epoch may be in force."""
         self._feed_writer.doubt(later, self._epoch)
 
     def _work_on_the_past(self, heard_s: float) -> None:
@@ -337,18 +337,24 @@ class Leader:
     def _next_batch(self) -> Batch | None:
         epoch = self._epoch.number
         is_new_epoch = epoch > max(self._epoch_in_force, self._published.epoch)
-        is_hasty, has_lines = self._dealer.num_sent > 0, self._dealer.num_sent < len(self._published.draft)
-        has_checkpoint = self._checkpoint_changed and not is_hasty
+        is_pipelined, has_lines = (
+            self._transactor.num_sent > 0,
+            self._transactor.num_sent < len(self._published.draft),
+        )
+        has_checkpoint = self._checkpoint_changed and not is_pipelined
         if not (has_lines or self._regions_changed or has_checkpoint or is_new_epoch):
             return None
-        unsent, view = slice(self._dealer.num_sent, None), self._published
+        unsent, view = slice(self._transactor.num_sent, None), self._published
         self._unplaced.note_freed(view.draft[unsent], view.replaced[unsent], self._unsettled.has_lapsed)
-        (lines, deals), regions = self._feed_writer.finish(), self._regions if self._regions_changed else None
+        (lines, transactions), regions = (
+            self._feed_writer.finish(),
+            self._regions if self._regions_changed else None,
+        )
         checkpoint = msgspec.msgpack.encode(self._checkpoint) if has_checkpoint else None
-        rest = self._ground.part, self._checkpoint.plan_number, deals, self._sent_regions, is_hasty
+        rest = self._ground.part, self._checkpoint.plan_number, transactions, self._sent_regions, is_pipelined
         self._sent_regions = self._sent_regions if regions is None else regions
         self._epoch_in_force, self._regions_changed = epoch, False
-        if not is_hasty:
+        if not is_pipelined:
             self._checkpoint_was_sent, self._checkpoint_changed = has_checkpoint, False
         return Batch(epoch, self._feed_writer.now_s, lines, regions, checkpoint, *rest)
 
@@ -427,23 +433,25 @@ class Leader:
         for number in chain.from_iterable((new.track, new.merged_into) for new in proposals):
             if number in inherited:
                 self._inherit(inherited.pop(number))
-        newest = list(islice(reversed(inherited), _TRACKS_A_STEP * self._dealer.is_open))
+        newest = list(islice(reversed(inherited), _TRACKS_A_STEP * self._transactor.is_open))
         news = [number for number in newest if inherited[number].decided_s > self._tracks.followed_s]
         for number in reversed(news or newest[: 0 if len(self._tracks.waiting) else _FOLLOWED_A_STEP]):
             self._inherit(inherited.pop(number))
             if self._num_refits >= most_refits:
                 break
         while self._disowned and not inherited:
-            self._dealer.deal(partial(self._live_arbiter.disown, self._disowned.pop()))
+            self._transactor.transact(partial(self._live_arbiter.disown, self._disowned.pop()))
 
     def _inherit(self, track: Track) -> None:
         if track.decided_s <= self._tracks.followed_s:
             if not track.withdrawn:
-                self._dealer.deal(partial(self._live_arbiter.attach, track.proposal))
+                self._transactor.transact(partial(self._live_arbiter.attach, track.proposal))
         elif track.withdrawn:
             self._disowned.append(track.proposal)
         else:
-            self._dealer.deal(partial(self._follow, track.proposal, track.solved), track.proposal.track)
+            self._transactor.transact(
+                partial(self._follow, track.proposal, track.solved), track.proposal.track
+            )
 
     def _follow(self, proposal: Proposal, solved: Epoch) -> None:
         if (

@@ -17,6 +17,7 @@ from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.signs import Sign
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
+from soundfix.feed.history import Batch, History
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.site.balancing.loads import PartOptions
@@ -25,7 +26,6 @@ from soundfix.site.recording import Recording
 from soundfix.site.replaying.calibration_run import Adopted, CalibrationRun, Hosting, MakePlanner
 from soundfix.site.replaying.cursor import LAST_WAIT_S, Cursor
 from soundfix.site.site import Site
-from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.memory import Shelf
 
 __all__ = ["Adopted", "Inline", "calibrate", "replay"]

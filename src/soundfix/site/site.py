@@ -15,6 +15,7 @@ import numpy as np
 
 from soundfix.calibrate.workers import Workers
 from soundfix.districts.assignment import Assignment
+from soundfix.feed.history import Batch, History
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
@@ -44,7 +45,6 @@ from soundfix.site.parts.prepared import Prepared
 from soundfix.site.parts.rereading import REPLAY_S, REREAD_S, recent_past, standby_replay_s
 from soundfix.site.parts.told_lines import ToldLines
 from soundfix.site.parts.tracks import CUT_SHORT_S, Tracks
-from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.labels import Labels
 
 _REPORTS_A_STEP = (

@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.signs import Signs
+from soundfix.feed.packed import packing, rendering
+from soundfix.feed.packed.lines import warm_up_reading
 from soundfix.locate import batch, stream
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
@@ -17,8 +19,6 @@ from soundfix.site.dating import time_bounds
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed import grouping
-from soundfix.site.feed.packed import packing, rendering
-from soundfix.site.feed.packed.lines import warm_up_reading
 from soundfix.site.health.reachability import Reachability
 from soundfix.site.parts.ground import WHOLE, Ground
 from soundfix.site.storage.labels import Labels

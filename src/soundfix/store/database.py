@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 # These say nothing of what the file holds: there is no room, memory, descriptor or lock to be had just now.

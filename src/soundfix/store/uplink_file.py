@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.database import connect, may_pass, naming_damage
 from soundfix.store.disk import sync_path
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 HOLD_FILE = "uplinks.sqlite"
 _SCHEMA = """

@@ -11,8 +11,8 @@ from aiohttp import web
 
 from soundfix.cluster.service import Service
 from soundfix.model.errors import InputError
-from soundfix.store.areas import Area
-from soundfix.store.array_lines import in_pieces, known_arrays, stored_text
+from soundfix.store.queries.areas import Area
+from soundfix.store.queries.array_lines import in_pieces, known_arrays, stored_text
 from soundfix.web import params
 from soundfix.web.arrays import live_arrays, live_texts, newest_ties, within
 from soundfix.web.calls import SERVICE, Calls, read_json, reply

@@ -20,10 +20,10 @@ from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, newest_by_array
 from soundfix.site.epochs.calibration_lines import ArrayLine
 from soundfix.site.epochs.live_lines import Chosen, LiveArrays, Present, may_have_moved
-from soundfix.store.archive import Archive
-from soundfix.store.areas import Area
-from soundfix.store.array_lines import in_pieces, live_lines, live_text
-from soundfix.store.queries import MAX_PAGE
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.areas import Area
+from soundfix.store.queries.array_lines import in_pieces, live_lines, live_text
+from soundfix.store.queries.types import MAX_PAGE
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.condition import silent_arrays

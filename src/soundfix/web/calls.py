@@ -32,9 +32,9 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.serving.lanes import Upload
 from soundfix.cluster.serving.writes import Caller
 from soundfix.model.errors import InputError
-from soundfix.store.marks import Mark
-from soundfix.store.senders import NOT_IN_FORCE, Sender
-from soundfix.store.settings import Role, Token
+from soundfix.store.ledger.marks import Mark
+from soundfix.store.ledger.senders import NOT_IN_FORCE, Sender
+from soundfix.store.ledger.settings import Role, Token
 
 SERVICE = web.AppKey("service", Service)
 TOKEN = web.RequestKey("token", Token)

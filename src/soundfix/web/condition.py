@@ -20,7 +20,7 @@ from soundfix.cluster.tasks import keep_running, running
 from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Ints, Mask
 from soundfix.model.calibration import State
-from soundfix.store.areas import Area
+from soundfix.store.queries.areas import Area
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
 

@@ -13,7 +13,7 @@ from soundfix.cluster.errors import Revoked, Unavailable
 from soundfix.cluster.tasks import keep_running, running
 from soundfix.connectors.device_faults import DeviceFault, DeviceFaults, site_device_faults
 from soundfix.model.errors import DeviceError, InputError
-from soundfix.store.senders import NOT_IN_FORCE
+from soundfix.store.ledger.senders import NOT_IN_FORCE
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 
 _SHARE_EVERY_S = 2.0

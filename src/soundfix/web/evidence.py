@@ -8,7 +8,7 @@ from aiohttp import web
 
 from soundfix.evidence import document, seal
 from soundfix.evidence.record import Evidence
-from soundfix.store.marks import verdict_of
+from soundfix.store.ledger.marks import verdict_of
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, reply
 from soundfix.web.sections import LOCALE
 

@@ -11,6 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.connectors.sections import Section, is_in_any
+from soundfix.feed.packed.layout import DELAYED, RETRACTED
+from soundfix.feed.packed.lines import NO_LINES
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
@@ -18,10 +20,8 @@ from soundfix.model.jit import brief
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import widened
-from soundfix.site.feed.packed.layout import DELAYED, RETRACTED
-from soundfix.site.feed.packed.lines import NO_LINES
 from soundfix.store.feed.stretch import Stretch
-from soundfix.store.queries import Box, overlap
+from soundfix.store.queries.types import Box, overlap
 
 _FILTER = np.dtype(
     [

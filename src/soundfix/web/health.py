@@ -14,7 +14,7 @@ from soundfix.districts.overview import Overview
 from soundfix.model.calibration import State
 from soundfix.site.balancing.capacity import Capacity
 from soundfix.site.feed.incidents import ALERT_KINDS
-from soundfix.store.settings import Role
+from soundfix.store.ledger.settings import Role
 from soundfix.web.calls import SERVICE, TOKEN, Calls, reply
 from soundfix.web.siblings import ORIGINS
 

@@ -18,8 +18,8 @@ from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
 from soundfix.model.location import Location, RegionState
 from soundfix.model.report import MAX_TIME_S
-from soundfix.store.marks import Mark, Verdict, standing_mark, verdict_of
-from soundfix.store.queries import MAX_PAGE, Line, Page, Query, StoredIncident
+from soundfix.store.ledger.marks import Mark, Verdict, standing_mark, verdict_of
+from soundfix.store.queries.types import MAX_PAGE, Line, Page, Query, StoredIncident
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.downloads import download

@@ -21,8 +21,8 @@ from soundfix.cluster.service import Service
 from soundfix.connectors.sections import Section
 from soundfix.model.location import Location, RegionState
 from soundfix.store.feed.stretch import Stretch
-from soundfix.store.rest import LOOK_S
-from soundfix.store.settings import Role
+from soundfix.store.ledger.settings import Role
+from soundfix.store.log.rest import LOOK_S
 from soundfix.web.catching_up import CatchingUp
 from soundfix.web.filters import FeedFilter, FilterIndex
 from soundfix.web.sections import stand_in

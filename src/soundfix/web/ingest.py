@@ -14,7 +14,7 @@ from soundfix.cluster.serving.lanes import Upload
 from soundfix.formats.text import as_utf8
 from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import OnFault, Rejection, Report, parse_reports
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 from soundfix.web.admission import Admission
 from soundfix.web.calls import SERVICE, TOKEN, Calls, Taker, answer_by, can_wait, read_body, reply, too_large
 from soundfix.web.devices import FAULTS

@@ -15,8 +15,8 @@ from soundfix.model.errors import InputError
 from soundfix.model.known_sound import KnownSound
 from soundfix.site.health.needs import places_of
 from soundfix.site.health.unused_sounds import LATEST_RECEIPT_S, count_hearers, travel_times_s, why_unused
-from soundfix.store.archive import Archive
-from soundfix.store.fix_sets import without
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.fix_sets import without
 from soundfix.store.segments.directory import END
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply

@@ -28,8 +28,8 @@ from soundfix.cluster.errors import Revoked
 from soundfix.cluster.front.lent import LentTransport
 from soundfix.cluster.front.wire import PATIENCE_S, find_body
 from soundfix.cluster.serving.lanes import Upload
-from soundfix.store.senders import Sender
-from soundfix.store.settings import hash_token
+from soundfix.store.ledger.senders import Sender
+from soundfix.store.ledger.settings import hash_token
 from soundfix.web.admission import REFUSAL_PACE
 from soundfix.web.calls import (
     LAGGING_HEADERS,

@@ -13,7 +13,7 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.service import Service
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.health.needs import Needs, find_needs
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from soundfix.web.arrays import newest_ties
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.condition import stopped_arrays

@@ -20,10 +20,10 @@ from soundfix.connectors.assembly import Radios
 from soundfix.connectors.mqtt import Place
 from soundfix.connectors.node_checks import NodeChecks
 from soundfix.connectors.uplink_copies import exchange_uplinks
-from soundfix.store.archive import Archive
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.settings import TOKEN_PREFIX, Role, Token, decode_token, hash_token, new_token
-from soundfix.store.state import Setting
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.settings import TOKEN_PREFIX, Role, Token, decode_token, hash_token, new_token
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Setting
 from soundfix.web import radios
 from soundfix.web.app import bare_app, create_app
 from soundfix.web.calls import TOKEN, Call, bearer

@@ -9,7 +9,7 @@ import msgspec
 
 from soundfix.model.report import Report
 from soundfix.site.epochs.calibration_lines import ArrayLine
-from soundfix.store.export import StoredReport
+from soundfix.store.queries.export import StoredReport
 from soundfix.web.calls import Call, Failure
 
 # These are carried as JSON Lines, which OpenAPI 3.1 cannot describe in place.

@@ -9,8 +9,8 @@ from soundfix.connectors.sections import box_of
 from soundfix.formats.times import day_start_s, parse_end, parse_time
 from soundfix.model.errors import InputError
 from soundfix.model.kinds import kind_key
-from soundfix.store.areas import Area
-from soundfix.store.queries import MAX_PAGE, Box, Query
+from soundfix.store.queries.areas import Area
+from soundfix.store.queries.types import MAX_PAGE, Box, Query
 from soundfix.web.filters import FeedFilter
 from soundfix.web.sections import LOCALE, wanted_sections
 

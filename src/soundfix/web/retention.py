@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from soundfix.store.growth import Room
+from soundfix.store.archive.growth import Room
 from soundfix.web.calls import CALLER, SERVICE, Calls, read_json, reply
 
 _MOST_DAYS = 36_500  # A century is as good as no limit.

@@ -15,8 +15,8 @@ from soundfix.connectors.sections import Section, is_in_any
 from soundfix.model.errors import InputError
 from soundfix.model.location import Location
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.archive_events import restate_all
-from soundfix.store.queries import Line
+from soundfix.store.queries.events import restate_all
+from soundfix.store.queries.types import Line
 from soundfix.web.calls import SERVICE, TOKEN, Calls
 
 _BARE_FIELDS = "event", "revision", "epoch", "kind", "incident", "published", "cursor"

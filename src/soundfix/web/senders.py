@@ -9,8 +9,8 @@ from msgspec import UNSET, UnsetType
 
 from soundfix.formats.times import parse_end, parse_future, parse_time
 from soundfix.model.errors import InputError
-from soundfix.store.senders import ArrayName, ArrayNames, Places, Quota, Withdrawal, permitted
-from soundfix.store.settings import Role, Token
+from soundfix.store.ledger.senders import ArrayName, ArrayNames, Places, Quota, Withdrawal, permitted
+from soundfix.store.ledger.settings import Role, Token
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_json, reply
 from soundfix.web.sections import LOCALE
 

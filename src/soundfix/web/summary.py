@@ -8,7 +8,7 @@ import numpy as np
 from aiohttp import web
 
 from soundfix.model.errors import InputError
-from soundfix.store.queries import Query
+from soundfix.store.queries.types import Query
 from soundfix.web import params
 from soundfix.web.calls import SERVICE, Calls, reply
 from soundfix.web.history import BY_VERDICT, is_left_out, marked_incidents, page_size, shown_incidents

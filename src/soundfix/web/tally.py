@@ -13,7 +13,7 @@ from soundfix.connectors.sections import Section
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.earth import METRES_A_DEGREE
 from soundfix.site.feed.incidents import Incident
-from soundfix.store.outlines import Outlines, exact_outlines
+from soundfix.store.queries.outlines import Outlines, exact_outlines
 
 VERDICTS = ("confirmed", "false", "seen", "none")
 _MOST_HOT_SPOTS = 1000  # more than a map can show apart

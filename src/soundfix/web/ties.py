@@ -12,7 +12,7 @@ from soundfix.formats.fix_files import MAX_FILE_BYTES, MAX_FIXES, ignored_column
 from soundfix.formats.ties import TIE_COLUMNS, parse_ties
 from soundfix.model.errors import InputError
 from soundfix.model.tie import Tie, as_moved, merged
-from soundfix.store.fix_sets import KeptSet, without
+from soundfix.store.ledger.fix_sets import KeptSet, without
 from soundfix.web import params
 from soundfix.web.calls import CALLER, SERVICE, TOKEN, Calls, read_body, read_json, reply
 

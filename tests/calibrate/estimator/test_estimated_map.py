@@ -13,7 +13,7 @@ from soundfix.model.calibration import has_heading
 from soundfix.model.known_sound import KnownSound
 from soundfix.model.tie import Tie
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.store.epochs import unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import unpack_calibration, unpack_tables
 from tests.support.calibrate.plain import START_S
 from tests.support.calibrate.tied_map import ALL, assert_located, heading_errors_rad, middlemost
 from tests.support.calibrate.woods import HOUR_S, Woods, lat_lon

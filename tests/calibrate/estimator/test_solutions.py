@@ -7,7 +7,7 @@ import numpy as np
 from soundfix.model.calibration import Calibration
 from soundfix.model.location import SIGMAS_95
 from soundfix.site.backfill.solutions import new_solutions
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 from tests.support.calibrate.woods import HOUR_S, Woods
 
 

@@ -4,10 +4,10 @@ import numpy as np
 
 from soundfix.calibrate.calibrator import CalibratorOptions
 from soundfix.calibrate.workers import InProcess
+from soundfix.feed.history import Batch
 from soundfix.model.calibration import Reason
 from soundfix.site.recording import Recording
 from soundfix.site.replay import Inline, calibrate, replay
-from soundfix.site.storage.history import Batch
 from tests.support.calibrate.driving import grove
 
 HALF, QUARTER, ALL = np.arange(0, 60, 2), np.arange(0, 60, 4), np.arange(60)

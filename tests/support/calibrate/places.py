@@ -12,7 +12,7 @@ from soundfix.model.earth import projection
 from soundfix.model.measurement import Sensing
 from soundfix.model.report import Roster
 from soundfix.model.tie import Tie
-from soundfix.store.epochs import pack_calibration, unpack_calibration, unpack_tables
+from soundfix.store.schema.epochs import pack_calibration, unpack_calibration, unpack_tables
 
 START_S, LAST_HEARD_S, HEARD_AGAIN_S = 1.8e9, 1.8e9 + 1000, 1.8e9 + 5000
 ORIGIN, ALL = (10.0, 20.0), np.arange(12)

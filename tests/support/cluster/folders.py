@@ -15,9 +15,9 @@ from soundfix.cluster.files.folder import locked
 from soundfix.cluster.files.origin import ARCHIVE_FILE, EMBEDDED_LOG_FILE
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, NodeSettings, render_settings
 from soundfix.cluster.ports import private_ports
-from soundfix.store.records import Put, encode_entry, encode_record
-from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.ledger.settings import TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.schema.records import Put, encode_entry, encode_record
 from tests.support.store.ledgers import Store, report
 
 RESTORE_REAL = ("restore", "--real", "--no-other-changes")

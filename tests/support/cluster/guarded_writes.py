@@ -4,7 +4,7 @@ import pytest
 
 from soundfix.model.calibration import Calibration
 from soundfix.model.tie import Tie
-from soundfix.store.settings import hash_token
+from soundfix.store.ledger.settings import hash_token
 from tests.support.cluster.simulation import Cluster
 from tests.support.store.ledgers import START_S
 

@@ -9,8 +9,8 @@ import pytest
 
 from soundfix.cluster.backup.restore_settings import tokens_in_force
 from soundfix.cluster.files.settings import SETTINGS_FILE
-from soundfix.store.records import Put
-from soundfix.store.settings import TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.ledger.settings import TOKEN_PREFIX, hash_token, new_token
+from soundfix.store.schema.records import Put
 from tests.support.cluster.folders import (
     RESTORE_REAL,
     add_reports,

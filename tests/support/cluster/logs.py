@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from soundfix.store.log import Unavailable
+from soundfix.store.log.interface import Unavailable
 
 # An election timeout that a busy test machine does not trip by accident.
 PATIENT_MS = 500

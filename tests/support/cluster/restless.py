@@ -6,8 +6,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from soundfix.districts.plan import WHOLE_SITE, Plan
-from soundfix.store.district_epochs import Chain
-from soundfix.store.records import PARTS_PLAN_KEY, PartsPlan, Placing, part_seat
+from soundfix.store.schema.district_epochs import Chain
+from soundfix.store.schema.records import PARTS_PLAN_KEY, PartsPlan, Placing, part_seat
 
 
 def cut(places_m, parts, angle_rad, margin_m):

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from soundfix.store.records import GuardedPut
-from soundfix.store.retention import DAYS_KEY
+from soundfix.store.schema.records import GuardedPut
+from soundfix.store.schema.retention import DAYS_KEY
 from tests.support.cluster.folders import writing
 
 

@@ -3,9 +3,9 @@
 import msgspec
 
 from soundfix.cluster.serving import housekeeping
-from soundfix.store.deletion import plan_deletion
-from soundfix.store.records import GuardedPut
-from soundfix.store.retention import DELETED_EPOCHS_PREFIX, HORIZON_KEY
+from soundfix.store.queries.deletion import plan_deletion
+from soundfix.store.schema.records import GuardedPut
+from soundfix.store.schema.retention import DELETED_EPOCHS_PREFIX, HORIZON_KEY
 
 
 def ask(cluster, question, node=0):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soundfix.simulator.truth import make_world
-from soundfix.store.records import LEADER
+from soundfix.store.schema.records import LEADER
 from tests.support.cluster.restless import Restless
 from tests.support.cluster.simulated_faults import enrol, new_cluster
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from soundfix.model.calibration import Calibration
-from soundfix.store.settings import hash_token
+from soundfix.store.ledger.settings import hash_token
 from tests.support.cluster.simulation import Cluster
 from tests.support.store.ledgers import START_S
 

@@ -18,7 +18,7 @@ from soundfix.districts.cutting.redrawing import are_alike
 from soundfix.districts.plan import Plan, Planned
 from soundfix.model.calibration import Calibration
 from soundfix.site.replay import Inline
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from tests.support.cluster import simulation
 from tests.support.cluster.simulated_faults import Radio
 

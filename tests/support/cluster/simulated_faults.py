@@ -10,10 +10,10 @@ import pytest
 
 from soundfix.cluster.errors import Overloaded, Unavailable
 from soundfix.cluster.roles.worker import WorkerEnded
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.packing import decode_location
 from soundfix.model.report import Report
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.site.storage.history import Revision
 from tests.support.cluster.simulation import Cluster
 from tests.support.site.feed_rules import check_order
 

@@ -21,10 +21,10 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.replay import Inline
-from soundfix.store.archive_files import export_state, import_archive
-from soundfix.store.epochs import pack_calibration
-from soundfix.store.log import Unavailable
-from soundfix.store.records import LEADER
+from soundfix.store.log.interface import Unavailable
+from soundfix.store.recovery.archive_files import export_state, import_archive
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import LEADER
 
 STEP_S = 0.01
 CUT_OFF_S = 0.75

@@ -12,8 +12,8 @@ from soundfix.cluster.roles.messages import Calibrate, Exclude, Prepare
 from soundfix.model.calibration import State
 from soundfix.model.report import Report, Roster
 from soundfix.site.feed.withdrawals import Withdrawn
-from soundfix.store.records import CALIBRATOR, CalibrationPart
-from soundfix.store.settings import TIES_KEY
+from soundfix.store.ledger.settings import TIES_KEY
+from soundfix.store.schema.records import CALIBRATOR, CalibrationPart
 from tests.support.calibrate import plain as plains
 from tests.support.locate.forest import CHAINSAW
 from tests.support.site.stage import Stage

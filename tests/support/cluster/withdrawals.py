@@ -3,7 +3,7 @@
 import msgspec
 
 from soundfix.model.report import Report
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 
 ROGUE, HONEST = Sender("rogue"), Sender("honest")
 

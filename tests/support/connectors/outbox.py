@@ -7,7 +7,7 @@ from soundfix.connectors.outbox import Outbox
 from soundfix.connectors.told import Place, Records
 from soundfix.model.ids import number_of
 from soundfix.site.feed.incidents import ALERT_KINDS, summarise
-from soundfix.store.queries import Line, StoredIncident
+from soundfix.store.queries.types import Line, StoredIncident
 from tests.support.web.scripted import Author
 
 DAY_S = 86_400

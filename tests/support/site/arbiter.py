@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from soundfix.feed.history import Batch
 from soundfix.locate.proposal import Fix, Proposal
 from soundfix.model.calibration import REGION, Calibration, Frame
 from soundfix.model.report import REPORT, Names, Roster
@@ -13,7 +14,6 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
-from soundfix.site.storage.history import Batch
 from soundfix.site.storage.labels import Labels
 from soundfix.site.storage.memory import MemoryHistory
 from tests.support.site.feed_rules import check_order
@@ -54,12 +54,12 @@ class Desk:
     def run(self, verb, *proposals, now_s=101.0):
         """Return the event's order of appearance, the status and the reports of each new line."""
         self.feed_writer.advance(now_s)
-        (dealer := self.feed_writer.dealer).follow()
-        dealer.resume(1)
+        (transactor := self.feed_writer.transactor).follow()
+        transactor.resume(1)
         for proposal in proposals:
-            dealer.deal(partial(getattr(self.arbiter, verb), proposal, EPOCH))
+            transactor.transact(partial(getattr(self.arbiter, verb), proposal, EPOCH))
         lines, _ = self.feed_writer.finish()
-        dealer.close(batch := Batch(1, self.feed_writer.now_s, lines))
+        transactor.close(batch := Batch(1, self.feed_writer.now_s, lines))
         self.history.commit(batch)
         self.feed += lines
         events = list(check_order(self.feed))

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.packing import pack
-from soundfix.site.storage.history import Revision
+from soundfix.feed.history import Revision
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.packing import pack
 from soundfix.store.feed.stretch import Stretch
 
 

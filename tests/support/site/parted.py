@@ -7,9 +7,9 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.assignment import share_of
 from soundfix.districts.plan import NO_DISTRICT, WHOLE_SITE, Plan
+from soundfix.feed.history import merged_regions
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from soundfix.site.storage.history import merged_regions
 from tests.support.site.feed_rules import check_order
 from tests.support.site.site import STEP_S, Run
 

@@ -21,24 +21,24 @@ from scipy.spatial import KDTree
 
 from soundfix.districts.assignment import share_of
 from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.feed.history import LAST_CURSOR
 from soundfix.model.calibration import CHANGE, ClockIndex, Reason
 from soundfix.model.ids import make_id
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.model.tables import joined
 from soundfix.simulator.truth import make_world, true_calibration
-from soundfix.site.feed import dealer
+from soundfix.site.feed import transactor
 from soundfix.site.feed.withdrawals import DONE, Withdrawn, is_withdrawn
 from soundfix.site.parts.checkpoint import withdrawals_progress
 from soundfix.site.replay import Inline
 from soundfix.site.site import Site
-from soundfix.site.storage.history import LAST_CURSOR
 from soundfix.site.storage.memory import MemoryHistory
-from soundfix.store.archive_events import as_revisions
 from soundfix.store.feed.following import Follower, Inbox
 from soundfix.store.feed.ground import GroundLines
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Feed, part_seat
-from soundfix.store.state import Setting
+from soundfix.store.queries.events import as_revisions
+from soundfix.store.schema.records import LEADER, PARTS_PLAN_KEY, Feed, part_seat
+from soundfix.store.schema.state import Setting
 from tests.support.site.feed_rules import check_order
 from tests.support.store.ledgers import Store
 
@@ -180,7 +180,7 @@ class Core:
             steps = list(encode_steps(batch, self.run.script.world.roster))
             self.run.append(self, Feed(self.term, self.sequence, steps, seat=part_seat(self.part)))
             self.sequence += 1
-            self.run.counts["hasty"] += batch.is_hasty
+            self.run.counts["pipelined"] += batch.is_pipelined
 
     def _follow_plan(self):
         run, num_arrays = self.run, len(self.run.script.xy_m)
@@ -256,7 +256,7 @@ class Run:
     def _apply(self, core, record):
         state = self.store.state
         if self.num_parts > 1 and self.draw.random() < 0.05:
-            # True races are rare. This voids every batch that has missed a line, whatever wrote its deals.
+            # True races are rare. This voids every batch that has missed a line, whatever wrote it.
             state.moments = ((state.cursor, state.published_s),)
         outcome = self.store.apply(record, core.origin)
         core.follower.hear(outcome.verdicts)
@@ -383,7 +383,9 @@ def play(script, num_parts):
     with tempfile.TemporaryDirectory() as folder, contextlib.closing(Store(Path(folder, "archive"))) as store:
         run = Run(script, store, num_parts)
         # In one seed of four, every part takes itself for the only writer at the first chance.
-        with mock.patch.object(dealer, "_ALONE_DRAFTS", 1 if script.seed % 4 == 1 else dealer._ALONE_DRAFTS):
+        with mock.patch.object(
+            transactor, "_ALONE_DRAFTS", 1 if script.seed % 4 == 1 else transactor._ALONE_DRAFTS
+        ):
             run.play()
         run.check()
         return run.figures()

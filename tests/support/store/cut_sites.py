@@ -12,13 +12,13 @@ from soundfix.cluster.roles.calibrator import CalibratorRole
 from soundfix.cluster.roles.parts_planner import PartsPlanner
 from soundfix.districts.assignment import assign
 from soundfix.districts.stitching.pieces import condense, with_clocks
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.calibration import State
 from soundfix.model.location import Ellipse
 from soundfix.site.epochs.epoch import geolocate
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.district_epochs import EpochChain, VersionChain, pack_plan
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.records import CALIBRATOR, LEADER, PART_BYTES, DistrictPart, Feed, district_seat
+from soundfix.store.schema.district_epochs import EpochChain, VersionChain, pack_plan
+from soundfix.store.schema.records import CALIBRATOR, LEADER, PART_BYTES, DistrictPart, Feed, district_seat
 from tests.support.districts.drawn import NOW_S
 from tests.support.store.ledgers import Store, location, report
 

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import msgspec
 
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import Copy, GuardedPut, GuardedReports, Regained, Reports
-from soundfix.store.settings import Token
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.settings import Token
+from soundfix.store.schema.records import Copy, GuardedPut, GuardedReports, Regained, Reports
 
 SENDERS = ["aaaaaaaaaaaa", "bbbbbbbbbbbb", "cccccccccccc", "mqtt/radio", ""]
 ARRAYS = [f"a{number}" for number in range(60)]

@@ -3,9 +3,9 @@
 import random
 
 from soundfix.model.ids import number_of
-from soundfix.store.archive_events import lines_between, read_incidents, revisions_between
-from soundfix.store.archive_search import find_events, find_incidents
-from soundfix.store.queries import Query
+from soundfix.store.queries.events import lines_between, read_incidents, revisions_between
+from soundfix.store.queries.search import find_events, find_incidents
+from soundfix.store.queries.types import Query
 from soundfix.store.segments.directory import DAY_S
 from tests.support.store.ledgers import START_S, name_of, report
 

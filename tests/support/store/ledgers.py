@@ -2,15 +2,17 @@
 
 import numpy as np
 
+from soundfix.feed.history import Batch, Revision
 from soundfix.model.location import Ellipse, Location
 from soundfix.model.report import Report
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter, create_archive
-from soundfix.store.epochs import pack_calibration
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, create_archive
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import (
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.reports.drafts import Draft
+from soundfix.store.reports.repeats import NEW, UNSURE
+from soundfix.store.schema.epochs import pack_calibration
+from soundfix.store.schema.records import (
     CALIBRATOR,
     LEADER,
     Beat,
@@ -21,8 +23,6 @@ from soundfix.store.records import (
     encode_entry,
     encode_record,
 )
-from soundfix.store.reports.drafts import Draft
-from soundfix.store.reports.repeats import NEW, UNSURE
 
 BASE = 2**48
 START_S = 1.8e9

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from soundfix.store.segments.files import folder_of, names_in, span_of
 from tests.support.store.ledgers import Store
 

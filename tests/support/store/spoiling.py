@@ -2,7 +2,7 @@
 
 import contextlib
 
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from soundfix.store.segments.directory import Role, Series
 from soundfix.store.segments.files import folder_of, name_of
 

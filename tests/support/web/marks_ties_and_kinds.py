@@ -9,7 +9,7 @@ import msgspec
 from click.testing import CliRunner
 
 from soundfix.cli.main import main
-from soundfix.store.records import GuardedPut
+from soundfix.store.schema.records import GuardedPut
 
 HEADER = "array,lat,lon,accuracy_m\n"
 

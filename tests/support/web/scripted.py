@@ -25,13 +25,13 @@ from soundfix.cluster.service import Service
 from soundfix.cluster.service_options import ServiceOptions
 from soundfix.cluster.tasks import running
 from soundfix.connectors.assembly import Radios
+from soundfix.feed.history import Batch, Revision
+from soundfix.feed.packed.packing import warm_up_packing
 from soundfix.model.location import Ellipse, Location, RegionState
-from soundfix.site.feed.packed.packing import warm_up_packing
-from soundfix.site.storage.history import Batch, Revision
-from soundfix.store.epochs import pack_calibration
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.settings import hash_token
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.ledger.settings import hash_token
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.schema.epochs import pack_calibration
 from soundfix.web.app import create_app
 from soundfix.web.filters import warm_up_filters
 

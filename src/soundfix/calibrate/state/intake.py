@@ -5,7 +5,7 @@ import numpy as np
 from soundfix.calibrate.clocks.receipts.boots import Boots, end_boots
 from soundfix.calibrate.clocks.receipts.jumps import Jumps
 from soundfix.calibrate.clocks.receipts.radio import LONGEST_DELAY_S
-from soundfix.calibrate.clocks.receipts.receipt_offsets import Leads
+from soundfix.calibrate.clocks.receipts.receipt_offsets import ApparentOffsets
 from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.state.namesakes import Namesakes
 from soundfix.calibrate.state.working_map import WorkingMap
@@ -40,7 +40,7 @@ class Intake:
         self.last_id = -1
         self._num_late, self._late_s = 0, -np.inf
         self.jumps = Jumps(working_map)
-        self.leads = Leads(working_map)
+        self.leads = ApparentOffsets(working_map)
         self._namesakes = Namesakes(working_map)
         self._boots = Boots(working_map)
         self._barred = np.zeros(MAX_ARRAYS, bool)

@@ -38,13 +38,13 @@ from soundfix.cluster.files.settings import SETTINGS_FILE, Settings, settings_in
 from soundfix.cluster.files.site_folder import FIRST_NODE
 from soundfix.cluster.quorum.rejoin import majority
 from soundfix.model.errors import InputError
-from soundfix.store.archive_files import export_archive, read_catalogue, read_state, segments_held
-from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import exclusive
-from soundfix.store.log import Entry
-from soundfix.store.salvage import Lost, salvage_archive
+from soundfix.store.log.interface import Entry
+from soundfix.store.recovery.archive_files import export_archive, read_catalogue, read_state, segments_held
+from soundfix.store.recovery.salvage import Lost, salvage_archive
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import State
 from soundfix.store.segments.files import SegmentMissing, folder_of, names_in
-from soundfix.store.state import State
 
 # Long enough for a node to start, or to outlast a disk's stall or an election.
 _FLUSH_TIMEOUT_S = 20.0

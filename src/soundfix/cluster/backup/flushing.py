@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.store.rest import Rest
+from soundfix.store.log.rest import Rest
 
 _REQUEST_PREFIX = "flush-"
 _ANSWER_EVERY_S = 0.25

@@ -16,14 +16,14 @@ from soundfix.cluster.files.carried import Carried
 from soundfix.formats.frames import decode_frame
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
-from soundfix.store.archive import Archive
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.export import StoredReport
-from soundfix.store.lacking import stored_reports
-from soundfix.store.records import encode_entry, encode_record
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.senders import HELD_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.queries.export import StoredReport
+from soundfix.store.recovery.lacking import stored_reports
 from soundfix.store.reports.drafts import Draft
-from soundfix.store.senders import HELD_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.state import Setting
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.records import encode_entry, encode_record
+from soundfix.store.schema.state import Setting
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 
 _DOUBTED = "restored/"

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from soundfix.model.errors import InputError
-from soundfix.store.senders import WITHDRAWAL_PREFIX, Places, Withdrawal, find_withdrawal, permitted
-from soundfix.store.settings import TOKEN_PREFIX, decode_token
-from soundfix.store.state import Setting
+from soundfix.store.ledger.senders import WITHDRAWAL_PREFIX, Places, Withdrawal, find_withdrawal, permitted
+from soundfix.store.ledger.settings import TOKEN_PREFIX, decode_token
+from soundfix.store.schema.state import Setting
 
 _BY = "a restore"
 

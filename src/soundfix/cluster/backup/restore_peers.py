@@ -14,8 +14,8 @@ from soundfix.cluster.backup.restore_settings import last_history, lift_doubtful
 from soundfix.cluster.backup.stopped import UNREADABLE, History, read_history, read_set_aside, read_survivors
 from soundfix.cluster.backup.told_records import later_records, pages_of
 from soundfix.cluster.files.origin import ARCHIVE_FILE, Untried
-from soundfix.store.archive_files import amend_restored
-from soundfix.store.state import Setting, State
+from soundfix.store.recovery.archive_files import amend_restored
+from soundfix.store.schema.state import Setting, State
 
 _MOST_PAGE_BYTES = 4 << 20  # That is the newest 20,000 records of what tools were told.
 
@@ -42,7 +42,7 @@ class FolderHistories:
             told[-1].pages = pages_of(served[-1], _MOST_PAGE_BYTES)
         return msgspec.msgpack.encode(told)
 
-    def heed(
+    def merge_later(
         self, untried: Untried, replicas: Sequence[bytes], workers: Sequence[bytes], majority: int
     ) -> None:
         folders, pages = [self._served()], list[tuple[History, list[Setting]]]()

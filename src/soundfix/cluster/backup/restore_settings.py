@@ -16,11 +16,11 @@ import msgspec
 from soundfix.cluster.backup.stopped import WITHHELD_PREFIX, History
 from soundfix.cluster.files.origin import TRIAL_KEY
 from soundfix.evidence.keys import EVIDENCE_KEY, REPLACED_PREFIX, secret_in_force
-from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
-from soundfix.store.retention import DAYS_KEY, days_of
-from soundfix.store.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
-from soundfix.store.settings import TOKEN_PREFIX, Role, Token, token_id_of
-from soundfix.store.state import Setting
+from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES, KeptSet, Register, Row
+from soundfix.store.ledger.senders import RETIREMENT_PREFIX, WITHDRAWAL_PREFIX, Withdrawal, read_all
+from soundfix.store.ledger.settings import TOKEN_PREFIX, Role, Token, token_id_of
+from soundfix.store.schema.retention import DAYS_KEY, days_of
+from soundfix.store.schema.state import Setting
 
 
 @dataclass(frozen=True, slots=True)

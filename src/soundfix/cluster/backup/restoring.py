@@ -60,20 +60,20 @@ from soundfix.cluster.files.site_folder import FIRST_NODE, renew_first_tokens
 from soundfix.cluster.quorum.channel import Peers
 from soundfix.formats.times import format_time
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_files import (
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.senders import SENDER_PREFIX, read_all
+from soundfix.store.ledger.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
+from soundfix.store.recovery.archive_files import (
     CLOCK_ALLOWANCE_S,
     RESTORED_POSITION,
     read_enclosure,
     restore_archive,
     restored_to,
 )
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.retention import days_of, horizon_of
-from soundfix.store.senders import SENDER_PREFIX, read_all
-from soundfix.store.settings import TOKEN_PREFIX, Role, Token, hash_token, new_secret, new_token
-from soundfix.store.state import Setting, State
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.retention import days_of, horizon_of
+from soundfix.store.schema.state import Setting, State
 
 Purpose = Literal["real", "trial"]
 

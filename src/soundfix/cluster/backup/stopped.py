@@ -27,14 +27,14 @@ from soundfix.cluster.files.origin import (
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.quorum.etcd_remains import count_members, read_remains, voted_end
 from soundfix.model.errors import InputError
-from soundfix.store.archive_checks import is_sqlite_file_sound
-from soundfix.store.archive_files import ledger_after
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.damaged import DamagedArchive
+from soundfix.store.archive.checks import is_sqlite_file_sound
 from soundfix.store.database import may_pass
-from soundfix.store.log import Entry, Trimmed
-from soundfix.store.sqlite_log import SqliteLog
-from soundfix.store.state import Setting, State
+from soundfix.store.log.interface import Entry, Trimmed
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import ledger_after
+from soundfix.store.recovery.damaged import DamagedArchive
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Setting, State
 
 WITHHELD_PREFIX = "withheld/"
 """Before a token's key: a restore left it out, and no admin revoked it. In a trial this holds the token."""

@@ -9,10 +9,10 @@ import logging
 import msgspec
 
 from soundfix.cluster.backup.stopped import UNREADABLE, History
-from soundfix.store.archive_files import ledger_after
-from soundfix.store.damaged import DamagedArchive
-from soundfix.store.settings import VALUE_PREFIX
-from soundfix.store.state import PAGE_PREFIX, Setting
+from soundfix.store.ledger.settings import VALUE_PREFIX
+from soundfix.store.recovery.archive_files import ledger_after
+from soundfix.store.recovery.damaged import DamagedArchive
+from soundfix.store.schema.state import PAGE_PREFIX, Setting
 
 _PLACES, _NOTICES = VALUE_PREFIX + "tools/", VALUE_PREFIX + "notices/"
 _READ_AT_ONCE = 256

@@ -37,14 +37,20 @@ from soundfix.cluster.files.origin import (
     write_durably,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import take_over
-from soundfix.store.archive_files import has_all_of, import_archive, read_catalogue, read_state, take_in
-from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged
+from soundfix.store.archive.checks import take_over
+from soundfix.store.archive.reader import Archive
 from soundfix.store.disk import sync_path
-from soundfix.store.etcd_log import LogReplaced
+from soundfix.store.log.etcd import LogReplaced
+from soundfix.store.recovery.archive_files import (
+    has_all_of,
+    import_archive,
+    read_catalogue,
+    read_state,
+    take_in,
+)
+from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged
+from soundfix.store.schema.state import fingerprint
 from soundfix.store.segments.files import folder_of, names_in
-from soundfix.store.state import fingerprint
 
 REFILL_PATIENCE_S = 120.0
 """How long a refill waits for one segment. A full one takes that long at 3 Mbit/s."""
@@ -373,7 +379,7 @@ class NodeFolder:
             untried.save(self.path)
             self.untried = untried
 
-    def note_heeded(self) -> None:
+    def note_merged(self) -> None:
         """Its archive has taken in what it must of the other replicas' histories."""
         assert self.untried is not None
         untried = replace(self.untried, provisional=False)

@@ -19,8 +19,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from soundfix.cluster.files.origin import write_durably
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.model.errors import InputError
-from soundfix.store.etcd_quorum import Identity
-from soundfix.store.settings import Role, hash_token
+from soundfix.store.ledger.settings import Role, hash_token
+from soundfix.store.log.etcd_quorum import Identity
 
 FIRST_TOKENS_FILE = "first-tokens.json"
 # Node names have no dot, so none can take this one.

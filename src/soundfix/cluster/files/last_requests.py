@@ -12,11 +12,11 @@ import msgspec
 
 from soundfix.cluster.files.log_end import LogEnd
 from soundfix.cluster.files.origin import ARCHIVE_FILE, LOG_END_FILE, write_durably
-from soundfix.store.archive import Archive
-from soundfix.store.archive_files import ledger_after
-from soundfix.store.blocks import seal, unseal
-from soundfix.store.export import StoredReport, as_reports
-from soundfix.store.records import GuardedPut, decode_entry
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.export import StoredReport, as_reports
+from soundfix.store.recovery.archive_files import ledger_after
+from soundfix.store.schema.blocks import seal, unseal
+from soundfix.store.schema.records import GuardedPut, decode_entry
 
 # The name begins as the log's end does, so that the file is set aside with its generation.
 _NAME = LOG_END_FILE + "-{}.requests"

@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 
 from soundfix.cluster.files.origin import LOG_END_FILE, write_durably
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal
-from soundfix.store.log import Entry
-from soundfix.store.records import (
+from soundfix.store.log.interface import Entry
+from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.schema.records import (
     PackedReports,
     Put,
     Reports,

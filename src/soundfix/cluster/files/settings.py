@@ -18,7 +18,7 @@ from soundfix.districts.options import DistrictOptions
 from soundfix.model.errors import InputError
 from soundfix.site.balancing.loads import PartOptions
 from soundfix.site.feed.incidents import ALERT_KINDS
-from soundfix.store.senders import WHOLE_SITE_MAX_UNPLACED, ArrayNames, Quota
+from soundfix.store.ledger.senders import WHOLE_SITE_MAX_UNPLACED, ArrayNames, Quota
 
 SETTINGS_FILE = "soundfix.toml"
 WAITING_FILE = "restored/settings.msgpack"

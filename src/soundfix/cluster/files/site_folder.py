@@ -22,7 +22,7 @@ from soundfix.cluster.files.settings import (
     render_settings,
 )
 from soundfix.model.errors import InputError
-from soundfix.store.settings import Role, new_secret
+from soundfix.store.ledger.settings import Role, new_secret
 
 CLUSTER_FILE = "cluster.json"
 MACHINES_FOLDER = "machines"

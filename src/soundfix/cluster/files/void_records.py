@@ -8,7 +8,7 @@ import logging
 from pathlib import Path
 
 from soundfix.cluster.files.origin import records_set_aside, set_record_aside
-from soundfix.store.inapplicable import Inapplicable, RecordId
+from soundfix.store.ledger.inapplicable import Inapplicable, RecordId
 
 _SUFFIX = ".entry"
 

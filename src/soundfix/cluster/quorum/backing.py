@@ -40,17 +40,17 @@ from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive, read_newest
-from soundfix.store.archive_files import export_state
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_log import EtcdLog
-from soundfix.store.etcd_quorum import Member
-from soundfix.store.log import Log, Trimmed, Unavailable
-from soundfix.store.rest import Rest
+from soundfix.store.archive.checks import check_archive, read_newest
+from soundfix.store.archive.reader import Archive
+from soundfix.store.log.etcd import EtcdLog
+from soundfix.store.log.etcd_quorum import Member
+from soundfix.store.log.interface import Log, Trimmed, Unavailable
+from soundfix.store.log.rest import Rest
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import export_state
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import fingerprint
 from soundfix.store.segments.files import NAME, folder_of, make_folder
-from soundfix.store.sqlite_log import SqliteLog
-from soundfix.store.state import fingerprint
 
 _RETRY_S = 0.1
 _LOOK_FOR_COPY_S = 1.0

@@ -28,8 +28,8 @@ from soundfix.cluster.quorum.rejoin import Holding
 from soundfix.cluster.serving.relay import RELAY_PATH, Relay
 from soundfix.cluster.serving.search_port import SEARCH_PATH, SearchPort
 from soundfix.cluster.tasks import running
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_quorum import Identity
+from soundfix.store.log.etcd_quorum import Identity
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 SEGMENTS_PATH = "/v1/segments"
 
@@ -102,7 +102,7 @@ class Histories(Protocol):
     def tell(self) -> bytes:
         """Returns what a restore on another machine must know of them. Raises OSError."""
 
-    def heed(
+    def merge_later(
         self, untried: Untried, replicas: Sequence[bytes], workers: Sequence[bytes], majority: int
     ) -> None:
         """Amends the restored archive by what the other nodes tell. Raises OSError."""

@@ -20,7 +20,7 @@ from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.placing import DiskTimer
 from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.tasks import running
-from soundfix.store.rest import Rest
+from soundfix.store.log.rest import Rest
 
 _LOOK_EVERY_S = 0.5
 _RESTING_LOOK_EVERY_S = 60.0  # An election wakes the node.

@@ -37,8 +37,8 @@ from soundfix.cluster.tasks import running
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.model.errors import InputError
 from soundfix.store.disk import sync_path
-from soundfix.store.etcd_log import ORIGIN_REVISION
-from soundfix.store.rest import Rest
+from soundfix.store.log.etcd import ORIGIN_REVISION
+from soundfix.store.log.rest import Rest
 
 # Enough to hand over the lead. With no majority left, etcd would go on trying for seconds.
 _STOP_GRACE_S = 1.0

@@ -17,9 +17,9 @@ from soundfix.cluster.quorum.etcd_wal import (
     read_end,
     read_requests,
 )
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_log import ORIGIN_REVISION, verified
-from soundfix.store.log import Trimmed
+from soundfix.store.log.etcd import ORIGIN_REVISION, verified
+from soundfix.store.log.interface import Trimmed
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 _TRANSACTION = 6
 

@@ -27,8 +27,8 @@ from soundfix.cluster.files.origin import archives_set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import SEGMENTS_PATH
 from soundfix.cluster.quorum.rejoin import majority
-from soundfix.store.blocks import ArchiveDamaged
 from soundfix.store.disk import holding_lock, sync_path
+from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.segments.files import (
     NOWHERE,
     folder_of,

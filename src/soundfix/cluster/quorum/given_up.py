@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from soundfix.cluster.files.origin import write_durably
-from soundfix.store.blocks import ArchiveDamaged, seal, unseal
+from soundfix.store.schema.blocks import ArchiveDamaged, seal, unseal
 
 _FILE = "given-up"
 

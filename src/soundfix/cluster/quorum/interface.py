@@ -8,10 +8,10 @@ from soundfix.cluster.quorum.spare import Spare
 from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
-from soundfix.store.log import Log
-from soundfix.store.records import SeatName
-from soundfix.store.rest import Rest
-from soundfix.store.sqlite_log import SqliteLog
+from soundfix.store.log.interface import Log
+from soundfix.store.log.rest import Rest
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.schema.records import SeatName
 
 # Gives the seats that the node's service holds, or None while it is not ready.
 Seats = Callable[[], list[SeatName] | None]

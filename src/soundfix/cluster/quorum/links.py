@@ -14,8 +14,8 @@ from typing import NoReturn
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import LogSettings, NodeSettings
-from soundfix.store.etcd_quorum import Identity
-from soundfix.store.rest import Rest
+from soundfix.store.log.etcd_quorum import Identity
+from soundfix.store.log.rest import Rest
 
 SATELLITE_S = 0.7
 """A round trip by a geostationary satellite. A command that measures none allows for this."""

@@ -10,7 +10,7 @@ from aetcd import rpc
 
 from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import Settings
-from soundfix.store.etcd_quorum import Identity, Member
+from soundfix.store.log.etcd_quorum import Identity, Member
 
 # Long enough for an election that is under way, in election timeouts.
 _SEARCH_TIMEOUT = 4

@@ -17,8 +17,8 @@ from typing import NoReturn
 
 import msgspec
 
-from soundfix.store.records import CALIBRATOR, LEADER, SeatName
-from soundfix.store.rest import Rest
+from soundfix.store.log.rest import Rest
+from soundfix.store.schema.records import CALIBRATOR, LEADER, SeatName
 
 _PROBE_FILE = "disk-probe"
 _PROBE_EVERY_S = 0.5

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.channel import Peers, Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
-from soundfix.store.etcd_quorum import Member
+from soundfix.store.log.etcd_quorum import Member
 
 
 class Roster:

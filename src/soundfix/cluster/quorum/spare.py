@@ -16,15 +16,15 @@ from typing import NamedTuple
 
 from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.origin import SPARE_FILE
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import is_sqlite_file_sound
-from soundfix.store.archive_files import export_state, read_state
-from soundfix.store.archive_writer import create_archive
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.rest import Rest
-from soundfix.store.retention import Horizon
-from soundfix.store.sqlite_log import SqliteLog
-from soundfix.store.versions import NewerFormat
+from soundfix.store.archive.checks import is_sqlite_file_sound
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
+from soundfix.store.log.rest import Rest
+from soundfix.store.log.sqlite import SqliteLog
+from soundfix.store.recovery.archive_files import export_state, read_state
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.retention import Horizon
+from soundfix.store.schema.versions import NewerFormat
 
 _QUICK_BYTES = 128 * 2**20  # A larger file is first copied while the node serves, and not before.
 _SPACE_NEEDED = 2  # With less free space than so many copies take, reports have the better claim to it.

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from soundfix.cluster.quorum.channel import Progress
 from soundfix.model.errors import InputError
-from soundfix.store.etcd_log import LogReplaced
+from soundfix.store.log.etcd import LogReplaced
 
 
 class LeftOut(InputError):

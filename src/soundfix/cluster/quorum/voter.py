@@ -31,8 +31,8 @@ from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.cluster.quorum.given_up import load_given_up, save_given_up
-from soundfix.cluster.quorum.heeding import heed
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
+from soundfix.cluster.quorum.merging_histories import merge_later
 from soundfix.cluster.quorum.rejoin import (
     Holding,
     Start,
@@ -50,10 +50,10 @@ from soundfix.cluster.quorum.rejoin import (
 from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.quorum.vacating import finish_removal, make_way, take_silent_vote
 from soundfix.cluster.tasks import running
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.etcd_log import ORIGIN_REVISION, LogReplaced, write_origin
-from soundfix.store.log import Trimmed
-from soundfix.store.rest import Rest
+from soundfix.store.log.etcd import ORIGIN_REVISION, LogReplaced, write_origin
+from soundfix.store.log.interface import Trimmed
+from soundfix.store.log.rest import Rest
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 _RETRY_S = 0.1
 # A member that has failed sits out this long, in which the others can go on without its disk.
@@ -371,7 +371,9 @@ class Voter:
         if any(
             each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
         ):
-            return await heed(self._folder, origin, self._histories, self._peers, self._replicas, heard)
+            return await merge_later(
+                self._folder, origin, self._histories, self._peers, self._replicas, heard
+            )
         if is_twin(own, answers, origin):
             self._folder.forget_untried()
         elif own.origin > origin:

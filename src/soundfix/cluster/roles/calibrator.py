@@ -25,11 +25,11 @@ from soundfix.cluster.serving.search_port import Searcher, SearchPort
 from soundfix.cluster.serving.seats import Tenure
 from soundfix.cluster.tasks import running
 from soundfix.site.balancing.loads import LARGE_ARRAYS
-from soundfix.store.fix_sets import TIES, Settings
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import CALIBRATOR as SEAT
-from soundfix.store.records import CalibrationPart, Put, Record, SeatName, seat_kind, seat_number
-from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
+from soundfix.store.ledger.fix_sets import TIES, Settings
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.settings import TEST_SOUNDS_KEY, TIES_KEY
+from soundfix.store.schema.records import CALIBRATOR as SEAT
+from soundfix.store.schema.records import CalibrationPart, Put, Record, SeatName, seat_kind, seat_number
 
 PLANNER = "calibration.planner_process"
 STITCHER = "calibration.stitcher_process"

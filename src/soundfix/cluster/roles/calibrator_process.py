@@ -17,8 +17,8 @@ from soundfix.districts.plan import WHOLE_SITE
 from soundfix.districts.version import Version
 from soundfix.model.calibration import NO_ROW, Calibration
 from soundfix.model.report import Roster
-from soundfix.store.archive import Archive
-from soundfix.store.epochs import KEY_FRAME_EVERY, pack_calibration
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.epochs import KEY_FRAME_EVERY, pack_calibration
 
 _PROGRESS_FILE = "calibrator.progress"
 # State is saved until the map has gone this long without growing by this factor in one epoch. A grown map's

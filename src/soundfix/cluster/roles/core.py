@@ -42,11 +42,11 @@ from soundfix.model.numbering import UNNUMBERED
 from soundfix.model.tables import rows_of
 from soundfix.site.feed.withdrawals import before_awaited, names_of
 from soundfix.store.feed.following import Follower
-from soundfix.store.fix_sets import TIES
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import PART_BYTES, PARTS_PLAN_KEY, Beat, Feed, SeatName, seat_number
-from soundfix.store.state import NOBODY
-from soundfix.store.tail import Tail
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.tail import Tail
+from soundfix.store.schema.records import PART_BYTES, PARTS_PLAN_KEY, Beat, Feed, SeatName, seat_number
+from soundfix.store.schema.state import NOBODY
 
 # A busy core that is silent this long loses its seat to a standby that is ready. After the next time it loses
 # it to any node, although that must first catch up, and after the last it is replaced.

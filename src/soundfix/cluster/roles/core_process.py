@@ -36,11 +36,11 @@ from soundfix.site.parts.ground import Ground
 from soundfix.site.parts.prepared import Prepared
 from soundfix.site.site import Site
 from soundfix.site.warm import warm_up
-from soundfix.store.archive import Archive, extend_roster
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive.reader import Archive, extend_roster
 from soundfix.store.feed.steps import encode_steps
-from soundfix.store.fix_sets import TIES
-from soundfix.store.rest import LOOK_S
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.log.rest import LOOK_S
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 # Longer than the gap between a busy log's entries, each of which brings a step anyway.
 _TICK_S = 0.03

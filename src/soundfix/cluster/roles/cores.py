@@ -17,9 +17,9 @@ from soundfix.cluster.roles.worker import CORE, Crashes, StartWorker, Worker, Wo
 from soundfix.cluster.serving.seats import SeatLost, Tenure
 from soundfix.cluster.tasks import running
 from soundfix.site.balancing.loads import LARGE_ARRAYS
-from soundfix.store.fix_sets import TIES
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import (
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.schema.records import (
     LEADER,
     Beat,
     Feed,

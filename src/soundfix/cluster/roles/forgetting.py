@@ -13,8 +13,8 @@ from soundfix.model.arrays import Mask
 from soundfix.model.calibration import NO_ROW, Calibration, Reason, State
 from soundfix.model.tables import renumbering
 from soundfix.site.feed.withdrawals import Withdrawn, names_of
-from soundfix.store.archive import Archive
-from soundfix.store.unfounded import unfounded
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.unfounded import unfounded
 
 
 def changes_with(withdrawals: Sequence[Withdrawn]) -> object:

@@ -19,11 +19,7 @@ from cachetools import LRUCache
 
 from soundfix.cluster.roles.pool import ProcessPool
 from soundfix.cluster.roles.priorities import use_spare_time
-from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import Calibration
-from soundfix.model.report import HEARTBEAT_KIND, REPORT
-from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
-from soundfix.site.storage.history import (
+from soundfix.feed.history import (
     LAST_CURSOR,
     SCAN_REPORTS,
     Batch,
@@ -34,11 +30,15 @@ from soundfix.site.storage.history import (
     Revision,
     showing,
 )
-from soundfix.store.archive import Archive
-from soundfix.store.blocks import ArchiveDamaged, join
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.report import HEARTBEAT_KIND, REPORT
+from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
+from soundfix.store.archive.reader import Archive
 from soundfix.store.feed.following import Inbox
 from soundfix.store.feed.ground import GroundLines
-from soundfix.store.tail import SharedReports
+from soundfix.store.ledger.tail import SharedReports
+from soundfix.store.schema.blocks import ArchiveDamaged, join
 
 _NICENESS = 10  # after live reports, and before calibration
 _PART_NICENESS = 19  # after calibration too

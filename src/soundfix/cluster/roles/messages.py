@@ -13,8 +13,8 @@ from soundfix.districts.options import DistrictOptions
 from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.arrays import Mask
 from soundfix.site.feed.withdrawals import Withdrawn
-from soundfix.store.district_epochs import Chain
-from soundfix.store.state import Setting
+from soundfix.store.schema.district_epochs import Chain
+from soundfix.store.schema.state import Setting
 
 _LENGTH_BYTES = 4
 

@@ -6,7 +6,7 @@ from soundfix.cluster.roles.calibration.precedence import Precedence
 from soundfix.cluster.serving.census import Census
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.usage import Usages
-from soundfix.store.records import CALIBRATOR, seat_kind, seat_number
+from soundfix.store.schema.records import CALIBRATOR, seat_kind, seat_number
 
 _FULL_IDLE_CORES = 0.2  # A machine is full while fewer of its cores than this are idle.
 _MAPPED_SHARE = 0.9  # A cold start lasts until this share of the arrays have places.

@@ -24,10 +24,18 @@ from soundfix.districts.plan import WHOLE_SITE, Plan
 from soundfix.model.tables import widened
 from soundfix.site.balancing.loads import LARGE_ARRAYS, Loads, PartOptions, count_reports
 from soundfix.site.balancing.planning import Survey, is_small, peak_arrays, steps_to, wanted_plan
-from soundfix.store.archive import Archive
-from soundfix.store.district_epochs import Chain
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, PARTS_PLAN_KEY, Beat, PartsPlan, Record, part_seat, seat_kind
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.schema.district_epochs import Chain
+from soundfix.store.schema.records import (
+    LEADER,
+    PARTS_PLAN_KEY,
+    Beat,
+    PartsPlan,
+    Record,
+    part_seat,
+    seat_kind,
+)
 
 _COUNT_EVERY_S = 2.0
 _RESTING_COUNT_EVERY_S = 60.0

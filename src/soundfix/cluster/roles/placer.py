@@ -21,8 +21,8 @@ from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Floats
 from soundfix.site.balancing.demands import CUTTING, HEAVY_CORES, Demand, demands_of
 from soundfix.site.balancing.placing import Job, Machine, placed
-from soundfix.store.archive import Archive
-from soundfix.store.records import (
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.records import (
     CALIBRATOR,
     LEADER,
     Beat,
@@ -33,7 +33,7 @@ from soundfix.store.records import (
     seat_kind,
     seat_number,
 )
-from soundfix.store.state import NOBODY
+from soundfix.store.schema.state import NOBODY
 
 _LOOK_EVERY_S = 0.25
 _MOVE_EVERY_S = 10.0  # The measured times have mostly followed the last moves by then.

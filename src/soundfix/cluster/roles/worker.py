@@ -22,8 +22,8 @@ from soundfix.cluster.roles.messages import Message, Status, Unframer, frame
 from soundfix.cluster.roles.priorities import DISTRICT_NICENESS
 from soundfix.cluster.vitals import LOOK_EVERY_S, Vitals
 from soundfix.districts.recovery import CRASH_MEMORY_S
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.rest import LOOK_S
+from soundfix.store.log.rest import LOOK_S
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 CORE, CALIBRATOR = "core_process", "calibrator_process"
 DISTRICTS = "calibration.districts_process"

@@ -17,8 +17,8 @@ from typing import NamedTuple
 
 from cachetools import FIFOCache
 
-from soundfix.store.records import Applied, Beat
-from soundfix.store.state import State
+from soundfix.store.schema.records import Applied, Beat
+from soundfix.store.schema.state import State
 
 # A beat comes back within seconds, and the busiest log has some hundreds of entries in each.
 _ENTRIES_REMEMBERED = 8192

@@ -10,13 +10,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from soundfix.cluster.serving.offloading import Offloaded, Terms
-from soundfix.site.feed.packed.lines import warm_up_reading
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter, write_segment_file
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.feed.packed.lines import warm_up_reading
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter, write_segment_file
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Changes
 from soundfix.store.segments.ground import Cells
 from soundfix.store.segments.sealing import Sealed
-from soundfix.store.state import Changes
 
 CLIENT_PATIENCE_S = 3.0
 """How long a client's read waits for one segment to be fetched. It then gets 503."""

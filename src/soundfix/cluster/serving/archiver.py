@@ -21,16 +21,16 @@ from soundfix.cluster.serving.archive_work import in_snapshot
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.offloading import Offloaded
 from soundfix.cluster.tasks import running
-from soundfix.store.archive import Archive
-from soundfix.store.archive_checks import check_archive
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive.checks import check_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.database import may_pass
-from soundfix.store.ledger import Ledger
-from soundfix.store.rest import Rest
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.log.rest import Rest
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.state import Changes
 from soundfix.store.segments.files import SegmentAwaited, SegmentMissing
 from soundfix.store.segments.ground import Cells
-from soundfix.store.state import Changes
 
 WRITE_EVERY_S = 0.5
 # With only beats to store, a write just moves the position on so that the log can be trimmed.

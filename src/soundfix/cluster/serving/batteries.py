@@ -10,11 +10,11 @@ import msgspec
 import numpy as np
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.cluster.serving.settings_desk import SettingsDesk
+from soundfix.cluster.serving.settings_api import SettingsApi
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.tables import extended, recast
 from soundfix.site.health.batteries import CHANGED_PERCENT, drains, is_low
-from soundfix.store.settings import VALUE_PREFIX
+from soundfix.store.ledger.settings import VALUE_PREFIX
 
 _DAY_S = 86_400.0
 _KEPT_DAYS = 21
@@ -33,8 +33,8 @@ class _Page(msgspec.Struct, array_like=True):
 class Batteries:
     """`heard` gives `LastHeard.rows`. A day's pages replace those of `_KEPT_DAYS` before."""
 
-    def __init__(self, desk: SettingsDesk, heard: Callable[[], Table], now_s: Callable[[], float]) -> None:
-        self._desk, self._heard, self._now_s = desk, heard, now_s
+    def __init__(self, api: SettingsApi, heard: Callable[[], Table], now_s: Callable[[], float]) -> None:
+        self._api, self._heard, self._now_s = api, heard, now_s
         self._forecast_day: bytes | None = None
         self._daily = self._newest = np.zeros(0)
 
@@ -54,8 +54,8 @@ class Batteries:
         percents = np.where(is_fresh, heard["battery_percent"].round(), _NO_READING).astype(np.uint8)
         for number, first in enumerate(range(0, len(percents), _PAGE_ARRAYS)):
             page = _Page(day, percents[first : first + _PAGE_ARRAYS].tobytes())
-            await self._desk.put_value(_name(day, number), msgspec.msgpack.encode(page))
-        await self._desk.put_value(_NEWEST_DAY, b"%d" % day)
+            await self._api.put_value(_name(day, number), msgspec.msgpack.encode(page))
+        await self._api.put_value(_NEWEST_DAY, b"%d" % day)
 
     async def rows(self) -> Table:
         """Return a copy of `heard`, with `battery_low`, and `battery_days`, which is NaN if unknown."""
@@ -83,7 +83,7 @@ class Batteries:
         return np.where(stored == _NO_READING, np.float32(np.nan), stored)
 
     def _value(self, name: str) -> bytes:
-        setting = self._desk.settings.get(VALUE_PREFIX + name)
+        setting = self._api.settings.get(VALUE_PREFIX + name)
         return (setting and setting.value) or b""
 
 

@@ -15,8 +15,8 @@ from collections import deque
 from collections.abc import Callable
 
 from soundfix.cluster.errors import Unavailable
-from soundfix.store.log import Log
-from soundfix.store.records import (
+from soundfix.store.log.interface import Log
+from soundfix.store.schema.records import (
     Beat,
     DistrictPart,
     Feed,

@@ -26,10 +26,9 @@ from soundfix.districts.overview import Overview
 from soundfix.model.arrays import Ints, Mask
 from soundfix.model.tables import widened
 from soundfix.site.feed.withdrawals import Withdrawn
-from soundfix.store.archive import Archive
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import Put, Record
-from soundfix.store.senders import (
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.senders import (
     HELD_PREFIX,
     NOTICE_KEY,
     RETIREMENT_PREFIX,
@@ -39,7 +38,8 @@ from soundfix.store.senders import (
     Withdrawal,
     read_all,
 )
-from soundfix.store.settings import TOKEN_PREFIX, token_id_of
+from soundfix.store.ledger.settings import TOKEN_PREFIX, token_id_of
+from soundfix.store.schema.records import Put, Record
 
 # Lapsing harms no real array, but each name leaves a row behind. At one quota a day those are few.
 LAPSE_S = 86_400.0

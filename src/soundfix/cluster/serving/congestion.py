@@ -12,8 +12,8 @@ from collections import deque
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.rates import Rate
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, Record, seat_kind
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.schema.records import LEADER, Beat, Record, seat_kind
 
 _WINDOW_S = 0.5  # The window holds so long's worth. A full machine's writes can take 0.3 s with no harm.
 _FIRST_WINDOW = 100  # It starts small, so that a sudden load makes no beat much later than the last.

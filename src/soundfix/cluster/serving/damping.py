@@ -7,7 +7,7 @@ loses its seat in turn. So, as TCP does after needless retransmissions, the node
 import math
 from collections import deque
 
-from soundfix.store.records import SeatName
+from soundfix.store.schema.records import SeatName
 
 # A takeover was needless if the same run of the former holder beats within this long of its last sign.
 # A machine that is silent for longer has had an outage, even if it comes back.

@@ -17,10 +17,10 @@ from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.agreement import Agreement
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Change, write, write_once
-from soundfix.store.archive import Archive
-from soundfix.store.retention import horizon_of
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.settings import VALUE_PREFIX
+from soundfix.store.schema.retention import horizon_of
 from soundfix.store.segments.directory import DAY_S
-from soundfix.store.settings import VALUE_PREFIX
 
 ROUND_VALUE = "day-sums"
 """Names the id below which all nodes sum the reports. Writing it again makes them begin anew."""

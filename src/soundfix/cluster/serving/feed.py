@@ -12,17 +12,17 @@ from soundfix.cluster.errors import CursorGone, Unavailable
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
+from soundfix.feed.packed.layout import STATUSES
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.ids import number_of
 from soundfix.model.location import RegionState
-from soundfix.site.feed.packed.layout import STATUSES
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.store.archive_events import lines_between, revisions_of
 from soundfix.store.feed.stretch import Stretch, unpack
-from soundfix.store.ledger import Outcome
-from soundfix.store.queries import Line
-from soundfix.store.records import Put, Record
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.settings import TOKEN_PREFIX
+from soundfix.store.queries.events import lines_between, revisions_of
+from soundfix.store.queries.types import Line
+from soundfix.store.schema.records import Put, Record
 from soundfix.store.segments.files import SegmentAwaited
-from soundfix.store.settings import TOKEN_PREFIX
 
 # Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
 _RECENT_LINES, _RECENT_S = 32_768, 12.0

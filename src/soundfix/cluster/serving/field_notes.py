@@ -15,7 +15,7 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.model.errors import InputError
-from soundfix.store.marks import (
+from soundfix.store.ledger.marks import (
     MAX_MARKS,
     Mark,
     decode_mark,
@@ -27,8 +27,8 @@ from soundfix.store.marks import (
     newest_verdict,
     next_mark_key,
 )
-from soundfix.store.queries import StoredIncident
-from soundfix.store.succession import heirs_of
+from soundfix.store.queries.succession import heirs_of
+from soundfix.store.queries.types import StoredIncident
 
 _MARK_STEP_S = 0.001  # A mark's time is given to this.
 

@@ -16,8 +16,8 @@ from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import SERVICE_ITSELF, Caller, Change, write
 from soundfix.formats.fix_files import MAX_FIXES
 from soundfix.model.errors import InputError
-from soundfix.store.fix_sets import Difference, KeptSet, Register, Row, without
-from soundfix.store.records import PART_BYTES
+from soundfix.store.ledger.fix_sets import Difference, KeptSet, Register, Row, without
+from soundfix.store.schema.records import PART_BYTES
 
 _Result = TypeVar("_Result")
 _encode = msgspec.msgpack.encode

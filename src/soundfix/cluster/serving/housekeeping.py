@@ -15,12 +15,12 @@ from typing import NoReturn
 from soundfix.cluster.serving.archive_work import seal_next
 from soundfix.cluster.serving.archiver import Archiver
 from soundfix.cluster.tasks import running
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import ArchiveWriter
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import ArchiveWriter
 from soundfix.store.disk import holding_lock
-from soundfix.store.ledger import Ledger
-from soundfix.store.retention import HORIZON_KEY
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.retention import HORIZON_KEY
 from soundfix.store.segments.directory import Series
 from soundfix.store.segments.files import delete_segment, folder_of, names_in, span_of
 from soundfix.store.segments.ground import Cells, cells_of

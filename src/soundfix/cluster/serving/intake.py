@@ -31,7 +31,7 @@ from soundfix.cluster.serving.throttle import Size, Throttle
 from soundfix.cluster.tasks import Tasks, task_group
 from soundfix.model.errors import InputError
 from soundfix.model.report import Report
-from soundfix.store.senders import NOT_ITS_ARRAY, Sender
+from soundfix.store.ledger.senders import NOT_ITS_ARRAY, Sender
 
 MAX_REQUEST_REPORTS = 10_000
 _LOOK_UP_MINUTES = 4  # Looking up reports of so few different minutes reads little of the archive.

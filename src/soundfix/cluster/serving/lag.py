@@ -15,7 +15,7 @@ import statistics
 from collections import deque
 from collections.abc import Sequence
 
-from soundfix.store.records import Beat
+from soundfix.store.schema.records import Beat
 
 # A round trip is late if it takes so many times as long as most other nodes', and this much more.
 _LATE_RATIO, _LATE_S = 2.0, 0.1

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import msgspec
 
 from soundfix.model.report import Report
-from soundfix.store.senders import Sender
+from soundfix.store.ledger.senders import Sender
 
 RECORD_REPORTS = 1000
 """Drafting this many holds the event loop for about 2 ms, and their record is far below the log's limit."""

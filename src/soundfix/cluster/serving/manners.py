@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from soundfix.store.records import CALIBRATOR, LEADER, SeatName
+from soundfix.store.schema.records import CALIBRATOR, LEADER, SeatName
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,7 +14,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from typing import Self
 
-from soundfix.store.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
+from soundfix.store.schema.records import CALIBRATOR, LEADER, Beat, SeatName, seat_kind
 
 # A node is taken to be down after this long, and so many of the log's round trips, without a beat.
 ALIVE_S = 3.0

@@ -21,10 +21,12 @@ from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.peers import ALIVE_S, PATIENT_ROUND_TRIPS, Peers
 from soundfix.cluster.serving.replica import Replica
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.store.archive import Archive
-from soundfix.store.lacking import is_at_odds_with_feed
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import (
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.settings import VALUE_PREFIX
+from soundfix.store.log.rest import LOOK_S
+from soundfix.store.recovery.lacking import is_at_odds_with_feed
+from soundfix.store.schema.records import (
     LEADER,
     Beat,
     Claim,
@@ -37,8 +39,6 @@ from soundfix.store.records import (
     Usage,
     seat_kind,
 )
-from soundfix.store.rest import LOOK_S
-from soundfix.store.settings import VALUE_PREFIX
 
 _LEADER_BEAT_S = 0.1
 _BEAT_S = 0.25

@@ -18,9 +18,9 @@ import numpy as np
 from soundfix.cluster.serving.census import Census
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.report import MAX_ARRAYS
-from soundfix.store.ledger import Ledger
-from soundfix.store.records import Quotas
-from soundfix.store.senders import Sender, over_quota
+from soundfix.store.ledger.machine import Ledger
+from soundfix.store.ledger.senders import Sender, over_quota
+from soundfix.store.schema.records import Quotas
 
 SITE_IS_FULL = f"the site already has {MAX_ARRAYS} arrays, which is its limit"
 # A count lasts this long for each array: 0.26 s on the reserve. Counting then takes 1% of a core.

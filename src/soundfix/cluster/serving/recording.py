@@ -25,15 +25,15 @@ from soundfix.model.report import Report, Roster
 from soundfix.model.tables import joined, rows_of
 from soundfix.site.feed.withdrawals import is_reserve
 from soundfix.site.storage.repeats import among
-from soundfix.store.archive import Archive
-from soundfix.store.copies import copies_among, not_in_reserve
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import DeviceHints, PackedCopies, Quotas
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.ledger.senders import Sender, over_quota
 from soundfix.store.reports.drafts import Draft, pack_copies
 from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.plain import PlainReader
 from soundfix.store.reports.repeats import COPIED, NEW, UNSURE
-from soundfix.store.senders import Sender, over_quota
+from soundfix.store.schema.copies import copies_among, not_in_reserve
+from soundfix.store.schema.records import DeviceHints, PackedCopies, Quotas
 
 
 class _Batch(Draft, ABC):

@@ -15,7 +15,7 @@ from aiohttp import web
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import Settings
 from soundfix.cluster.tasks import running
-from soundfix.store.etcd_quorum import Identity
+from soundfix.store.log.etcd_quorum import Identity
 
 RELAY_PATH = "/v1/relay"
 _CONNECT_TIMEOUT_S = 5.0  # Nothing waits for a link, and one by satellite takes seconds to open.

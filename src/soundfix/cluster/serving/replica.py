@@ -19,11 +19,19 @@ from soundfix.cluster.serving.bundler import Bundler
 from soundfix.cluster.serving.cadence import Cadence
 from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.relay import Relay
-from soundfix.store.inapplicable import WHOLE_ENTRY, Inapplicable, RecordId, is_defect
-from soundfix.store.ledger import Ledger, Outcome
-from soundfix.store.log import Log
-from soundfix.store.records import CALIBRATOR, Beat, DistrictPart, Feed, PackedReports, Record, encode_record
-from soundfix.store.state import fingerprint
+from soundfix.store.ledger.inapplicable import WHOLE_ENTRY, Inapplicable, RecordId, is_defect
+from soundfix.store.ledger.machine import Ledger, Outcome
+from soundfix.store.log.interface import Log
+from soundfix.store.schema.records import (
+    CALIBRATOR,
+    Beat,
+    DistrictPart,
+    Feed,
+    PackedReports,
+    Record,
+    encode_record,
+)
+from soundfix.store.schema.state import fingerprint
 
 # A write is given up after this long and some round trips, but never after more than the longest time.
 _TIMEOUT_S = 5.0

@@ -20,12 +20,12 @@ from soundfix.cluster.serving.metrics import Metrics
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.writes import Caller, Change, write, write_once
 from soundfix.formats.times import format_time
-from soundfix.store.blocks import ArchiveDamaged, pack_table
-from soundfix.store.deletion import plan_deletion
-from soundfix.store.growth import Room, measure_room
-from soundfix.store.marks import MARK_PREFIX, marked_incidents
-from soundfix.store.records import GuardedPut
-from soundfix.store.retention import (
+from soundfix.store.archive.growth import Room, measure_room
+from soundfix.store.ledger.marks import MARK_PREFIX, marked_incidents
+from soundfix.store.queries.deletion import plan_deletion
+from soundfix.store.schema.blocks import ArchiveDamaged, pack_table
+from soundfix.store.schema.records import GuardedPut
+from soundfix.store.schema.retention import (
     DAYS_KEY,
     DELETED_EPOCHS_PREFIX,
     DELETED_VERSIONS_PREFIX,

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from soundfix.cluster.files.keys import tls_context
 from soundfix.cluster.files.settings import Settings
-from soundfix.store.etcd_quorum import Identity
+from soundfix.store.log.etcd_quorum import Identity
 
 SEARCH_PATH = "/v1/search"
 _MAX_SEARCH_BYTES = 32 * 2**20  # One that names every array of the largest site twice has half as many.

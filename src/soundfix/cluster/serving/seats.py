@@ -30,8 +30,8 @@ from soundfix.cluster.serving.peers import SLOWEST_BEAT_S
 from soundfix.cluster.serving.presence import Presence, Standing
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.tasks import Tasks, task_group
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import (
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.schema.records import (
     CALIBRATOR,
     LEADER,
     Beat,
@@ -43,7 +43,7 @@ from soundfix.store.records import (
     SeatName,
     seat_kind,
 )
-from soundfix.store.state import NOBODY
+from soundfix.store.schema.state import NOBODY
 
 _LOOK_EVERY_S = 0.025
 # An election in etcd silences a healthy holder too. Once the log works, its beats get this long to land, or

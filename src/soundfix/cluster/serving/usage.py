@@ -20,8 +20,8 @@ from soundfix.cluster import children
 from soundfix.cluster.serving import offloading
 from soundfix.cluster.serving.replica import Replica
 from soundfix.site.balancing.capacity import Capacity, NodeLoad, capacity_of
-from soundfix.store.ledger import Outcome
-from soundfix.store.records import LEADER, Beat, Record, SeatName, Usage, seat_kind
+from soundfix.store.ledger.machine import Outcome
+from soundfix.store.schema.records import LEADER, Beat, Record, SeatName, Usage, seat_kind
 
 _EVERY_S = 2.0
 # A rate is the median of the last few looks, and needs some, so a process's start or one epoch moves no work.

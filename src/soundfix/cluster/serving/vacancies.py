@@ -8,7 +8,7 @@ from typing import NoReturn
 from soundfix.cluster.errors import Unavailable
 from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.records import Unserved, part_seat
+from soundfix.store.schema.records import Unserved, part_seat
 
 _LOOK_EVERY_S = 1.0
 # That is longer than a lone node takes to restart its core.

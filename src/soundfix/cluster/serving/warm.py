@@ -7,16 +7,16 @@ from pathlib import Path
 import numpy as np
 
 from soundfix.cluster.serving import flood_gate
+from soundfix.feed.packed import concerns, outlines, rendering
 from soundfix.model import name_table
 from soundfix.model.report import REPORT
 from soundfix.site.balancing import loads
-from soundfix.site.feed.packed import concerns, outlines, rendering
-from soundfix.store import copies
-from soundfix.store.archive import Archive
-from soundfix.store.archive_writer import create_archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.archive.writer import create_archive
 from soundfix.store.feed import races, recent, stamping
-from soundfix.store.ledger import Ledger
+from soundfix.store.ledger.machine import Ledger
 from soundfix.store.reports import index, last_heard, packing, permits, plain, repeats
+from soundfix.store.schema import copies
 
 KERNELS = (
     *(packing._pack, packing._unpack, permits._find_unproven, last_heard._note),

@@ -11,8 +11,8 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.site.feed.withdrawals import Withdrawn, is_withdrawn
-from soundfix.store.copies import standing_in
-from soundfix.store.recent import RecentCopies
+from soundfix.store.ledger.recent import RecentCopies
+from soundfix.store.schema.copies import standing_in
 
 _SLICE_CHUNKS = 2  # a millisecond or two
 

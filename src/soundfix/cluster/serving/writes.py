@@ -14,8 +14,8 @@ import msgspec
 
 from soundfix.cluster.errors import Revoked
 from soundfix.cluster.serving.replica import Replica
-from soundfix.store.records import GuardedPut
-from soundfix.store.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token, token_id_of
+from soundfix.store.ledger.settings import RECEIPT_PREFIX, TOKEN_PREFIX, hash_token, token_id_of
+from soundfix.store.schema.records import GuardedPut
 
 _RECEIPT_BYTES = 16
 

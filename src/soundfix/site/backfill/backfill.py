@@ -19,6 +19,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from soundfix.feed.history import Revision
 from soundfix.locate.locator import Locator
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Floats, Ints, Mask, Table
@@ -55,7 +56,6 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter
 from soundfix.site.jobs import Jobs, Steps
 from soundfix.site.parts.checkpoint import Checkpoint, pack_numbers, unpack_numbers
-from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
 # A neighbour's locator may own the report's sound, and its clock may be some seconds further on.
@@ -392,7 +392,7 @@ class Backfill:
         for sound in found.sounds:
             for _ in self._arbiter.prepare(sound.time_s, np.array([*map(receipts_s.get, sound.report_ids)])):
                 yield True
-            self._arbiter.dealer.deal(partial(self._offer_one, sound, found))
+            self._arbiter.transactor.transact(partial(self._offer_one, sound, found))
             if self._is_outdated(found):
                 break
             # A contest may need a refit, which reads the archive. In a crowd most sounds have one.

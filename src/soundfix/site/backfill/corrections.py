@@ -8,6 +8,7 @@ all, all the reports there are then owed one.
 
 from collections.abc import Callable
 
+from soundfix.feed.history import Revision, is_deleted
 from soundfix.locate.proposal import Proposal
 from soundfix.site.backfill.missing_clocks import are_unjudged, solving_epoch
 from soundfix.site.backfill.second_look import look_round
@@ -17,7 +18,6 @@ from soundfix.site.feed.arbiter import Arbiter, Refit, sort_of
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import read_reports, refit
 from soundfix.site.jobs import Jobs, Steps
-from soundfix.site.storage.history import Revision, is_deleted
 
 Found = tuple[Proposal, Epoch]
 
@@ -71,7 +71,7 @@ class Corrections:
     def put_right(self, event: Revision, good_ids: list[int], found: Found | None = None) -> Steps[None]:
         """Revise or retract a standing event, unless something else revises it meanwhile.
 
-        These steps must be among those given to `Dealer.until_it_stands`.
+        These steps must be among those given to `Transactor.until_it_stands`.
         """
         found = found or self._refit(good_ids, sort_of(event))
         if not found and event.location.status == "located":

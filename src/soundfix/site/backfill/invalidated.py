@@ -6,6 +6,7 @@ import numpy as np
 
 from soundfix.calibrate.clocks.receipts.one_report_clocks import cover_one_report
 from soundfix.calibrate.state.working_map import site_time_s
+from soundfix.feed.history import History
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import NO_ROW, SHIFT_BY_SLOPE, Reason
 from soundfix.model.report import REPORT
@@ -14,7 +15,6 @@ from soundfix.site.backfill.past_calibration import reading_error_s
 from soundfix.site.backfill.seams import GROSS_STRAIN_M, SLIGHT_STRAIN_M, joined_seams, mended_seams
 from soundfix.site.backfill.unread_reports import GROSS_S, MISREAD_S
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History
 
 _LOOK_BACK_REPORTS = 600  # An array sends so many in twelve minutes at peak, which outlasts a cold start.
 _LEAST_LOOK_BACK_REPORTS = 1_000_000  # This is half an hour of Fernmoor's peak, and weeks of a usual forest.

@@ -8,10 +8,10 @@ they are none.
 
 import numpy as np
 
+from soundfix.feed.history import History
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import HEARTBEAT_KIND
-from soundfix.site.storage.history import History
 
 # An array that has delivered within this long is running. Heartbeats are seldom over 15 minutes apart.
 _LATELY_S = 1000.0

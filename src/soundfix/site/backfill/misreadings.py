@@ -11,6 +11,7 @@ from functools import partial
 
 import numpy as np
 
+from soundfix.feed.history import CLOCK_SLACK_S, History, Revision
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex
 from soundfix.site.backfill.backfill_queue import BackfillQueue, as_spans, in_spans
@@ -25,7 +26,6 @@ from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.refit import read_reports
 from soundfix.site.health.regions import UNPLACED
 from soundfix.site.jobs import Jobs, Opener, Steps
-from soundfix.site.storage.history import CLOCK_SLACK_S, History, Revision
 
 _IN_FLIGHT_S = 3.0  # the locators may still propose what they read by the old clocks
 _RETRY_S = 30.0
@@ -113,15 +113,15 @@ class Misreadings:
             return  # They have become another part's meanwhile.
         self._checking, self._gross_checking = self._waiting, self._gross_waiting
         self._waiting, self._gross_waiting = {}, False
-        spans, dealer = as_spans(self._checking), self._feed_writer.dealer
-        cursor = yield from dealer.bookmark().until_in(self._history)
+        spans, transactor = as_spans(self._checking), self._feed_writer.transactor
+        cursor = yield from transactor.bookmark().until_in(self._history)
         while cursor:
             if not (done := (yield from self._jobs.run(find_misread, spans, cursor))):
                 self._waiting, self._retry_s = self.suspects, self._now_s + _RETRY_S
                 self._gross_waiting |= self._gross_checking
                 break
             (lines, cursor), _ = done
-            yield from dealer.until_it_stands(partial(self._put_right, spans), lines)
+            yield from transactor.until_it_stands(partial(self._put_right, spans), lines)
         yield from self._copies.merge(waiting=True)
         self._checking, self._gross_checking = {}, False
 

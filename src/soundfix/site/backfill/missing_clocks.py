@@ -6,11 +6,11 @@ of the last seconds before a move. That says nothing against an event that measu
 
 import numpy as np
 
+from soundfix.feed.history import History, Revision
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW, ClockIndex
 from soundfix.site.backfill.past_calibration import suited_to
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History, Revision
 
 
 def solving_epoch(event: Revision, history: History) -> Epoch | None:

@@ -8,10 +8,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
+from soundfix.feed.history import Revision
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.location import Ellipse, Location
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import Revision
 
 _LEAST_CLASHES = 2  # So many arrays with a report in each of two events show that there were two sounds.
 

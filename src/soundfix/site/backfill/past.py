@@ -9,6 +9,7 @@ from scipy.spatial import KDTree
 
 from soundfix.calibrate.state.slices import associate_in_slices
 from soundfix.calibrate.workers import Workers
+from soundfix.feed.history import History, Revision
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Floats, Ints, Mask
@@ -20,7 +21,6 @@ from soundfix.site.backfill.mixtures import is_elsewhere, without_mixtures
 from soundfix.site.backfill.past_calibration import as_of, postdated
 from soundfix.site.backfill.windows import AFTER_S, BEFORE_S, Window, arrays_round, heard_around
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History, Revision
 
 Box = tuple[float, float, float]
 """Half sides: two in half-ranges, and one in seconds."""

@@ -11,10 +11,10 @@ from dataclasses import replace
 import numpy as np
 
 from soundfix.calibrate.state.working_map import SHARED_DRIFT_SIGMA
+from soundfix.feed.history import History
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import NO_ROW, Calibration, ClockIndex, Reason, clock_sigma_s
 from soundfix.model.tables import equal_pairs, joined
-from soundfix.site.storage.history import History
 
 # The epochs in force this long after a sound are consulted, newest first. A clock that was lost may take a
 # quiet site a day to find.

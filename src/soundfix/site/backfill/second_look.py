@@ -12,6 +12,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from soundfix.calibrate.workers import Workers
+from soundfix.feed.history import History, Revision
 from soundfix.locate.proposal import Proposal, Sort
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.calibration import Calibration
@@ -25,7 +26,6 @@ from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.epochs.restating import LEAST_SHARED, EpochPlacements, Passage
 from soundfix.site.feed.refit import read_reports
 from soundfix.site.jobs import Opener
-from soundfix.site.storage.history import History, Revision
 
 _MOST_LONE_REPORTS = 50  # More detections in one window are not worth testing for being far apart.
 _BEYOND_CHANCE = 5  # so many reports of different sounds hardly ever fit one place

@@ -9,12 +9,12 @@ import math
 
 import numpy as np
 
+from soundfix.feed.history import History
 from soundfix.model.arrays import Floats, Table
 from soundfix.model.calibration import NO_ROW, clock_sigma_s
 from soundfix.model.location import Location
 from soundfix.model.tables import equal_pairs
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History
 
 # An array's neighbouring reports are sought this far either side, which spans the usual heartbeat.
 _AROUND_S = 60.0

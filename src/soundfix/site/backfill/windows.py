@@ -6,13 +6,13 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
+from soundfix.feed.history import History
 from soundfix.locate.locator import Locator
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.tables import joined
 from soundfix.site.backfill.past_calibration import shown_at
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.refit import read_reports
-from soundfix.site.storage.history import History
 
 BEFORE_S, AFTER_S = 6.0, 4.0
 """The other reports of a sound, and of any sound that it may be an echo of, lie within this span of one."""

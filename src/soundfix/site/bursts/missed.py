@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from soundfix.feed.history import CLOCK_SLACK_S, History
 from soundfix.model.arrays import Floats
 from soundfix.model.report import HEARTBEAT_KIND
 from soundfix.site.bursts.background import KEPT_S
@@ -13,7 +14,6 @@ from soundfix.site.bursts.backlog import AreHeld
 from soundfix.site.bursts.live import Bursts
 from soundfix.site.bursts.search import LEAST_HEARERS, Burst, Role
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import CLOCK_SLACK_S, History
 
 _AROUND = 2000  # So many reports are read to either side. They show the background.
 _MOST_READ = 25_000  # This holds all that a `Backlog` keeps.

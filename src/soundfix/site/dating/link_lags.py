@@ -87,7 +87,7 @@ def _is_recovery(link: Record, rise_s: float, reach_s: float) -> bool:
 
 
 @kernel
-def heed_proof(link: Record, proven_lag: tuple[float, float], tolerance_s: float) -> None:
+def apply_proof(link: Record, proven_lag: tuple[float, float], tolerance_s: float) -> None:
     """Give up a link's last fall if it is `Calibration.proven_lag`."""
     at_s, size_s = proven_lag
     was_then = link["fell_after_s"] - _PROOF_REACH_S < at_s < link["fell_before_s"] + _PROOF_REACH_S
@@ -96,14 +96,14 @@ def heed_proof(link: Record, proven_lag: tuple[float, float], tolerance_s: float
 
 
 @compiled
-def heed_proof_in_all(rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
-    """Do `heed_proof` for the `link` of each row."""
+def apply_proof_in_all(rows: Table, proven_lag: tuple[float, float], tolerance_s: float) -> None:
+    """Do `apply_proof` for the `link` of each row."""
     for index in range(len(rows)):
-        heed_proof(rows[index]["link"], proven_lag, tolerance_s)
+        apply_proof(rows[index]["link"], proven_lag, tolerance_s)
 
 
 @kernel
-def heed_sound(link: Record, time_s: float, allowed_s: float, shared_s: float, tolerance_s: float) -> None:
+def apply_sound(link: Record, time_s: float, allowed_s: float, shared_s: float, tolerance_s: float) -> None:
     """Take a sound that the array has lately reported, and the longest lag that the sound's bounds allow it.
 
     `shared_s` is the lag of the arrays that those bounds rest on. No link is given less, since the radio's

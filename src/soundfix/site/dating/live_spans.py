@@ -27,9 +27,9 @@ from soundfix.model.tables import widened
 from soundfix.site.dating.link_lags import (
     LINK_LAG,
     LONGEST_FALL_S,
+    apply_proof,
+    apply_proof_in_all,
     follow_lead,
-    heed_proof,
-    heed_proof_in_all,
     most_lag_s,
     raise_unseen,
 )
@@ -172,7 +172,7 @@ class LiveSpans:
         self.rows["ignores_boots"][: len(calibration.arrays)] = calibration.arrays["boot"] == EVERY_BOOT
         if calibration.proven_lag and calibration.proven_lag != self._proven_lag:
             self._proven_lag = calibration.proven_lag
-            heed_proof_in_all(self.rows, self._proven_lag, self.radio.tolerance_s)
+            apply_proof_in_all(self.rows, self._proven_lag, self.radio.tolerance_s)
 
     def observe(self, reports: Table) -> None:
         """Take `REPORT` rows in order of id, heartbeats too."""
@@ -377,7 +377,7 @@ def _follow(
             # Earlier ages say nothing of a lead that begins without a stated wait.
             row["link"]["states_ages"] &= report["age_s"] > _LONGEST_AIRTIME_S
         follow_lead(row["link"], row["spans"][row["count"] - 1]["lead_s"], heard_s, tolerance_s)
-        heed_proof(row["link"], proven_lag, tolerance_s)
+        apply_proof(row["link"], proven_lag, tolerance_s)
         row["num_off"], row["boot"] = 0, report["boot"]
 
 

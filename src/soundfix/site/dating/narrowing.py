@@ -7,12 +7,12 @@ wait for that are kept in memory alone: after a change of leader they stay wide,
 import math
 from functools import partial
 
+from soundfix.feed.history import Revision
 from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.time_bounds import Bounds, Onsets
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
-from soundfix.site.storage.history import Revision
 
 _NARROWER_SHARE = 0.5  # bounds are worth a revision at this share of their published width
 _LINES_A_STEP = 50  # as many as one step of the backfill
@@ -56,7 +56,7 @@ class Narrowing:
                 del wide[key]
             elif bounds.latest_s - bounds.earliest_s < _NARROWER_SHARE * width_s:
                 del wide[key]
-                self._feed_writer.dealer.deal(partial(self._narrow, line, onsets, bounds))
+                self._feed_writer.transactor.transact(partial(self._narrow, line, onsets, bounds))
             elif not bounds.is_open:
                 del wide[key]
 

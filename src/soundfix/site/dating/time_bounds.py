@@ -19,7 +19,7 @@ from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.jit import brief
 from soundfix.model.location import Ellipse
-from soundfix.site.dating.link_lags import heed_sound, most_lag_s
+from soundfix.site.dating.link_lags import apply_sound, most_lag_s
 from soundfix.site.dating.live_spans import LiveSpans, has_open_break, made_between
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.plausibility import confidence, source_level_db
@@ -223,7 +223,7 @@ def _errors_s(
     for i in range(count):
         link = rows[reports[i]["array"]]["link"]
         if max(link["fell_before_s"], link["raised_s"]) <= reports[i]["received_s"] <= link["heard_s"]:
-            heed_sound(link, time_s, delays_s[i] - usual_s + before_s, shared_s, tolerance_s)
+            apply_sound(link, time_s, delays_s[i] - usual_s + before_s, shared_s, tolerance_s)
     return before_s, _ranked(afters_s, rank, room), is_open, num_aged
 
 

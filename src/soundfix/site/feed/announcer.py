@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from soundfix.feed.history import Revision
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.location import MayBe
 from soundfix.site.bursts.dissent import point_alike
@@ -25,7 +26,6 @@ from soundfix.site.feed.places import SAW
 from soundfix.site.feed.published import Published
 from soundfix.site.health.lost_sounds import mapped
 from soundfix.site.health.regions import UNPLACED
-from soundfix.site.storage.history import Revision
 
 FLIGHT_S = 1.5
 """from a sound to its median hearer, and over the radio at its quickest"""
@@ -40,7 +40,7 @@ _BACKLOG_AT_ONCE = 5  # A backlog's sounds wait their turn, and leave the rest o
 
 
 class Announcer:
-    """One leader's. Call it only from work that the dealer is doing."""
+    """One leader's. Call it only from work that the transactor is doing."""
 
     def __init__(
         self,

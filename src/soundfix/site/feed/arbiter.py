@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from operator import attrgetter
 
+from soundfix.feed.history import Revision
 from soundfix.locate.clutter.detectors import SAME_PULSE_S
 from soundfix.locate.proposal import SORT_NAMES, Proposal, Sort
 from soundfix.model.arrays import Floats
@@ -24,7 +25,6 @@ from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.followed import NEVER
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import in_place_of
-from soundfix.site.storage.history import Revision
 
 Refit = Callable[[list[int], Sort], tuple[Proposal, Epoch] | None]
 """Locates a sound of this sort from some of these reports and no others, if they are enough."""
@@ -41,13 +41,13 @@ _MISTIMED_S = 0.5  # two fixes of one sound differ by this much only if its cloc
 
 
 class Arbiter:
-    """Turns proposals into lines. Call it only from work that the `dealer` is doing."""
+    """Turns proposals into lines. Call it only from work that the `transactor` is doing."""
 
     def __init__(self, published: Published, feed_writer: FeedWriter, refit: Refit) -> None:
         self._published = published
         self._feed_writer = feed_writer
         self._refit = refit
-        self.dealer = feed_writer.dealer
+        self.transactor = feed_writer.transactor
         self._track_lines: OrderedDict[int, Location] = OrderedDict()
         """A line of each track's event. It is kept for its id, which the ledger may yet change."""
 

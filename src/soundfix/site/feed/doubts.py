@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.feed.history import Revision
 from soundfix.locate.proposal import Proposal
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.location import Location, MayBe
@@ -19,7 +20,6 @@ from soundfix.site.feed.incidents import ALERT_KINDS, agree
 from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.storms import RUMBLE_S, Bang, Peal, Storms
-from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
 # Four ghosts in five have no more reports than this and lower log odds, as has one real first line in sixty.

@@ -2,8 +2,8 @@
 
 from collections.abc import Set
 
+from soundfix.feed.history import Revision
 from soundfix.model.location import Ellipse, Location
-from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
 EARSHOT_M = 700.0

@@ -12,6 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import force_setattr, replace
 
+from soundfix.feed.history import Head, Revision, Transactions
+from soundfix.feed.packed.layout import ANY_ARRAY
 from soundfix.locate.proposal import SORT_NAMES, Proposal
 from soundfix.model.calibration import Calibration
 from soundfix.model.ids import make_id
@@ -21,16 +23,14 @@ from soundfix.site.dating.live_spans import LiveSpans
 from soundfix.site.dating.outages import USUAL_DOUBT_S, Outages
 from soundfix.site.dating.time_bounds import Bounds, Dated, Onsets
 from soundfix.site.epochs.epoch import Epoch, geolocate
-from soundfix.site.feed.dealer import Dealer
 from soundfix.site.feed.doubts import Doubts, Later
 from soundfix.site.feed.earshot import is_widened, rests_on_doubted_map, widened_to_earshot
-from soundfix.site.feed.packed.layout import ANY_ARRAY
 from soundfix.site.feed.plausibility import MOST_CONFIDENCE
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.repeats import Repeats
+from soundfix.site.feed.transactor import Transactor
 from soundfix.site.health.lost_sounds import LostSounds
 from soundfix.site.health.regions import UNPLACED, region_boxes
-from soundfix.site.storage.history import Deals, Head, Revision
 from soundfix.site.storage.labels import Labels
 
 PROMISE_S = 2.0
@@ -58,7 +58,7 @@ class Unlocated(NamedTuple):
 
 
 class FeedWriter:
-    """One leader's. Only work that its `dealer` is doing may write."""
+    """One leader's. Only work that its `transactor` is doing may write."""
 
     def __init__(
         self, head: Head, roster: Roster, labels: Labels, spans: LiveSpans, published: Published
@@ -68,7 +68,7 @@ class FeedWriter:
         self._kinds = roster.kinds.names
         self.labels = labels
         self._published = published
-        self.dealer = Dealer(published)
+        self.transactor = Transactor(published)
         self.epoch = head.epoch
         self.now_s = head.published_s
         self.degraded: Set[str] = frozenset()
@@ -89,24 +89,24 @@ class FeedWriter:
         self._date()
         return self._wide
 
-    def finish(self) -> tuple[list[Revision], Deals]:
+    def finish(self) -> tuple[list[Revision], Transactions]:
         """Complete the lines that have not been sent, and return them as a batch has them."""
         self._date()
-        unsent = slice(self.dealer.num_sent, None)
-        lines, deals = self._published.draft[unsent], Deals(self.dealer.joined, {}, [])
+        unsent = slice(self.transactor.num_sent, None)
+        lines, transactions = self._published.draft[unsent], Transactions(self.transactor.joined, {}, [])
         for row, (line, old) in enumerate(zip(lines, self._published.replaced[unsent], strict=True)):
             if old is None:
                 continue
             if old.location.status != "located":
-                deals.first_fixes.append(row)
+                transactions.first_fixes.append(row)
             if old.report_ids == line.report_ids[: len(old.report_ids)]:
                 continue
             if freed := set(old.report_ids).difference(line.report_ids):
-                deals.freed[row] = sorted(freed)
+                transactions.freed[row] = sorted(freed)
                 force_setattr(
                     line, "freed_arrays", sorted(old.arrays - line.arrays if old.labels else [ANY_ARRAY])
                 )
-        return self._named(lines) if self.labels.are_named and lines else lines, deals
+        return self._named(lines) if self.labels.are_named and lines else lines, transactions
 
     def advance(self, now_s: float) -> None:
         """Stamp further lines with this time, unless it is earlier than the last."""

@@ -5,8 +5,8 @@ An event's id names the cursor of its first line. The newest are remembered, and
 
 from collections import OrderedDict
 
+from soundfix.feed.history import History, Revision
 from soundfix.model.ids import number_of
-from soundfix.site.storage.history import History, Revision
 
 _MOST_EVENTS = 20_000  # At the largest part's peak these are of 25 s, and they take 3 MB.
 _LINES_AHEAD = 100  # Old events are mostly revised in order, so one page serves the next few too.

@@ -4,8 +4,8 @@ from itertools import compress
 
 import numpy as np
 
+from soundfix.feed.history import LABEL_BYTES, Following, Revision, arrays_listed
 from soundfix.model.arrays import Ints, Mask
-from soundfix.site.storage.history import LABEL_BYTES, Following, Revision, arrays_listed
 
 NEVER = np.iinfo(np.int64).max
 

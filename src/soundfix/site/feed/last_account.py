@@ -4,6 +4,7 @@ from itertools import accumulate, chain, compress, filterfalse, pairwise
 
 import numpy as np
 
+from soundfix.feed.history import Revision
 from soundfix.model.arrays import Table
 from soundfix.site.bursts.dissent import may_hear, point_alike, with_redated
 from soundfix.site.bursts.further_shots import (
@@ -24,7 +25,6 @@ from soundfix.site.feed.announcer import Announcer, is_unplaced
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.places import SAW
 from soundfix.site.feed.published import Published
-from soundfix.site.storage.history import Revision
 
 _SAW_LINES_S = 60.0  # A saw that goes on with no position gets a line this often.
 # Among more events at once, some would explain any burst by chance. A busy part may have thousands.
@@ -32,7 +32,7 @@ _MOST_SHOTS, _MOST_ENGINES = 40, 200
 
 
 class LastAccount:
-    """One leader's. Call it only from work that the dealer is doing."""
+    """One leader's. Call it only from work that the transactor is doing."""
 
     def __init__(
         self, kinds: list[str], feed_writer: FeedWriter, published: Published, announcer: Announcer

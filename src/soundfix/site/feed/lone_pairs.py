@@ -6,7 +6,7 @@ that, so the copies would never be compared. A busy site notices the step itself
 
 import math
 
-from soundfix.site.storage.history import Revision
+from soundfix.feed.history import Revision
 
 _ALONE_S = 10.0  # the events are the part's only ones within this
 _MOST_EVENTS = 3  # a third may be an echo, or a third copy

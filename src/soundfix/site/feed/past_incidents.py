@@ -5,8 +5,8 @@ from collections import deque
 from collections.abc import Iterator
 from itertools import pairwise
 
+from soundfix.feed.history import CLOCK_SLACK_S
 from soundfix.site.feed.grouping import LONGEST_GAP_S
-from soundfix.site.storage.history import CLOCK_SLACK_S
 
 _STRETCH_S = 4.0
 _REACH = math.ceil(LONGEST_GAP_S / _STRETCH_S) + 1

@@ -17,13 +17,13 @@ from typing import NamedTuple
 
 from msgspec.structs import force_setattr
 
+from soundfix.feed.history import CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
 from soundfix.model.ids import make_id, number_of
 from soundfix.model.location import Location
 from soundfix.site.feed.first_lines import FirstLines
 from soundfix.site.feed.followed import Followed
 from soundfix.site.feed.grouping import Incidents
 from soundfix.site.feed.past_incidents import INCIDENT_AGES, PastIncidents
-from soundfix.site.storage.history import CLOCK_SLACK_S, Batch, Following, History, Revision, Verdict
 
 # Live reports wait while a bucket is loaded or dropped. At the largest part's peak this is 400 events.
 _BUCKET_S = 0.5

@@ -5,6 +5,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from soundfix.feed.history import History
 from soundfix.locate.batch import BATCH_OPTIONS, associate
 from soundfix.locate.options import LocatorOptions
 from soundfix.locate.proposal import Proposal, Sort
@@ -14,7 +15,6 @@ from soundfix.model.calibration import ARRAY, NO_ROW, ClockIndex
 from soundfix.model.report import GUNSHOT_KIND
 from soundfix.site.backfill.past_calibration import postdated, suited_to
 from soundfix.site.epochs.epoch import Epoch
-from soundfix.site.storage.history import History
 
 # The sound was published already, and may be on a hill.
 _OPTIONS = replace(BATCH_OPTIONS, hill_reach=LocatorOptions().hill_reach)

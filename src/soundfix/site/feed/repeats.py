@@ -16,13 +16,13 @@ from collections import deque
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.feed.history import Revision
 from soundfix.locate.clutter.retriggers import LONGEST_GAP_S
 from soundfix.model.location import Location, MayBe
 from soundfix.site.dating.link_lags import LONGEST_FALL_S
 from soundfix.site.feed.grouping import VAGUE_CLOCKS_M
 from soundfix.site.feed.places import SHOT
 from soundfix.site.feed.published import Published
-from soundfix.site.storage.history import Revision
 from soundfix.site.storage.labels import Labels
 
 _MOMENT_S = 2.0  # Two events of one sound are within this time, unless receipts show their clocks' step.

@@ -12,6 +12,7 @@ from functools import partial
 
 import numpy as np
 
+from soundfix.feed.history import History, Revision
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import NO_ROW
 from soundfix.model.report import Roster
@@ -33,7 +34,6 @@ from soundfix.site.feed.places import SAW, SHOT
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.unsettled import UNPLACED_WAIT_S
 from soundfix.site.feed.withdrawals import Withdrawals
-from soundfix.site.storage.history import History, Revision
 
 _BACKLOG_STEPS = 20  # So many steps of its search take about 10 ms.
 # So many arrays outweigh echoes and a bullet's cracks, if they are also this share of those that agree.
@@ -112,11 +112,11 @@ class Unplaced:
 
         Say whether the backfill has located all that it can.
         """
-        deal, self._is_quiet = self._feed_writer.dealer.deal, bursts.is_sparse
+        transaction, self._is_quiet = self._feed_writer.transactor.transact, bursts.is_sparse
         if bursts.is_due:
             places.update(epoch)
             for burst in bursts.find(places.xyz_m, self._published.owners):
-                deal(partial(self._judge, burst, places, epoch))
+                transaction(partial(self._judge, burst, places, epoch))
         if bursts.missed_ids:
             self.owe(bursts.missed_ids)
         are_held = partial(self._find_held, epoch)
@@ -134,7 +134,7 @@ class Unplaced:
             turn_s = self._announcer.turn_s
             self.idle_until_s = turn_s if self.pending else bursts.backlog.due_s
             if (
-                not (self._late and is_swept and self._feed_writer.dealer.is_open)
+                not (self._late and is_swept and self._feed_writer.transactor.is_open)
                 or self._feed_writer.now_s < turn_s
                 or self._is_reading
             ):
@@ -167,7 +167,7 @@ class Unplaced:
                         epoch, self._feed_writer.labels.reports(burst.report_ids), burst.heard_s
                     )
                 )
-                self._feed_writer.dealer.deal(partial(self._judge_late, burst, places, epoch))
+                self._feed_writer.transactor.transact(partial(self._judge_late, burst, places, epoch))
             yield True
 
     def _judge(self, burst: Burst, places: Places, epoch: Epoch) -> None:

@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
+from soundfix.feed.history import History, Revision
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.health.regions import UNPLACED
-from soundfix.site.storage.history import History, Revision
 
 # One is retracted once its region has been healthy this long, and what had come in by then is swept.
 _BACKLOG_WAIT_S = 60.0
@@ -93,7 +93,7 @@ class Unsettled:
         for time_s, event in ready[:_RETRACTIONS_A_SECOND]:
             if time_s > ready[0][0] + min(_RETRACT_SPAN_S, _RETRACT_STEPS * self._published.step_s):
                 break
-            self._feed_writer.dealer.deal(partial(self._retract, event, time_s))
+            self._feed_writer.transactor.transact(partial(self._retract, event, time_s))
 
     def _retract(self, event: str, time_s: float) -> None:
         """It stays open until its retraction has been committed."""

@@ -13,17 +13,17 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 import numpy as np
 
+from soundfix.feed.history import CLOCK_SLACK_S, History, Page, Revision
 from soundfix.locate.proposal import Proposal
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.site.backfill.corrections import Corrections
 from soundfix.site.epochs.epoch import Epoch
 from soundfix.site.feed.arbiter import Arbiter, Refit
-from soundfix.site.feed.dealer import Bookmark
 from soundfix.site.feed.feed_writer import FeedWriter
 from soundfix.site.feed.published import Published
 from soundfix.site.feed.refit import in_place_of, read_reports
+from soundfix.site.feed.transactor import Bookmark
 from soundfix.site.jobs import Steps
-from soundfix.site.storage.history import CLOCK_SLACK_S, History, Page, Revision
 
 DONE = 0
 """In place of a cursor, once a withdrawal has been carried out."""
@@ -173,7 +173,7 @@ class Withdrawals:
         cancelled = [each for each in undone if each.cancelled and each.name not in self._readings]
         self._readings = {
             each.name: self._readings.get(each.name)
-            or self._read_back(each, self._feed_writer.dealer.bookmark())
+            or self._read_back(each, self._feed_writer.transactor.bookmark())
             for each in undone
         }
         for each in self._all if names_of(earlier) != names_of(self._all) else ():
@@ -243,7 +243,7 @@ class Withdrawals:
             cursor, published_s = page.cursor, page.published_s
             for line in self._resting_on(withdrawn, page):
                 (own if writer.labels.is_home(line) else others).append(line)
-            yield from writer.dealer.until_it_stands(self._put_right, own)
+            yield from writer.transactor.until_it_stands(self._put_right, own)
             if len(others) >= _MOST_LEFT:
                 yield from self._see_to(others)
             if not others:
@@ -256,7 +256,7 @@ class Withdrawals:
         due_s = self._feed_writer.now_s + _HOME_S
         while others and self._feed_writer.now_s < due_s:
             yield False
-        yield from self._feed_writer.dealer.until_it_stands(self._put_right, others)
+        yield from self._feed_writer.transactor.until_it_stands(self._put_right, others)
         others.clear()
 
     def _resting_on(self, withdrawn: Withdrawn, page: Page) -> list[Revision]:

@@ -9,10 +9,10 @@ from collections.abc import Mapping, Set
 import msgspec
 import numpy as np
 
+from soundfix.feed.history import merged_regions
 from soundfix.model.calibration import NO_ROW, REGION_LETTER, Calibration
 from soundfix.model.location import RegionReason, RegionState
 from soundfix.site.health.regions import UNPLACED
-from soundfix.site.storage.history import merged_regions
 
 # A region that may have gone to another part stays listed for this long, so that clients never miss it.
 _HANDOVER_S = 15.0

@@ -12,6 +12,7 @@ import numpy as np
 
 from soundfix.districts.assignment import Assignment, share_of
 from soundfix.districts.plan import WHOLE_SITE, Plan
+from soundfix.feed.history import Batch, History
 from soundfix.model.arrays import Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.model.report import Roster
@@ -21,7 +22,6 @@ from soundfix.site.balancing.planning import Survey, is_small, steps_to, wanted_
 from soundfix.site.leader import OPEN_S
 from soundfix.site.parts.tracks import CUT_SHORT_S
 from soundfix.site.site import Site
-from soundfix.site.storage.history import Batch, History
 from soundfix.site.storage.memory import MemoryHistory, MemoryView
 
 # The plan is looked at this often. By then a part has heard the whole of its future arrays' open sounds.

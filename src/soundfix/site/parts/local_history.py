@@ -8,11 +8,11 @@ import msgspec
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.feed.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.calibration import Calibration
 from soundfix.site.feed.withdrawals import Withdrawn
 from soundfix.site.parts.ground import Ground
-from soundfix.site.storage.history import LAST_CURSOR, Batch, Head, History, News, Page, Revision
 
 _CACHED_EPOCHS = 4  # One look at the past consults three.
 

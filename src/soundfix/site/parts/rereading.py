@@ -5,8 +5,8 @@ Sounds in the first part of it are cut short, so their tracks are left to the ba
 
 import numpy as np
 
+from soundfix.feed.history import History
 from soundfix.model.arrays import Table
-from soundfix.site.storage.history import History
 
 REREAD_S = 10.0
 """A new core reads this much."""

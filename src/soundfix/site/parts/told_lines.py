@@ -5,9 +5,9 @@ from collections import OrderedDict
 from collections.abc import Callable
 from operator import attrgetter
 
+from soundfix.feed.history import Revision
 from soundfix.locate.state.told import Told
 from soundfix.model.location import SIGMAS_95
-from soundfix.site.storage.history import Revision
 
 _FIRST_REPORTS = 4  # An event's first line seldom lists more than so many.
 _MOST_EVENTS = 20_000  # That is over 15 s of the busiest part, by when an event's track has closed.

@@ -8,12 +8,12 @@ from itertools import chain
 
 import numpy as np
 
+from soundfix.feed.history import LABEL_BYTES, History, Revision
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import rows_of
 from soundfix.site.parts.ground import Ground
-from soundfix.site.storage.history import LABEL_BYTES, History, Revision
 
 Label = tuple[str, int, int]
 

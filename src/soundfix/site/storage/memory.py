@@ -11,11 +11,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from soundfix.model.arrays import Floats, Ints, Mask, Table
-from soundfix.model.calibration import Calibration
-from soundfix.model.ids import number_of
-from soundfix.model.tables import ranks
-from soundfix.site.storage.history import (
+from soundfix.feed.history import (
     LAST_CURSOR,
     SCAN_REPORTS,
     Batch,
@@ -28,6 +24,10 @@ from soundfix.site.storage.history import (
     Verdict,
     showing,
 )
+from soundfix.model.arrays import Floats, Ints, Mask, Table
+from soundfix.model.calibration import Calibration
+from soundfix.model.ids import number_of
+from soundfix.model.tables import ranks
 
 _BUCKET_S = 0.5
 # A report whose own time is this near its receipt is found by its receipt. Only the others are indexed.

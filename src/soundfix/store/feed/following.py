@@ -11,13 +11,13 @@ from functools import reduce
 import msgspec
 import numpy as np
 
+from soundfix.feed.history import Batch, Following, News, Verdict
+from soundfix.feed.packed.layout import HEAD
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Mask
-from soundfix.site.feed.packed.layout import HEAD
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.storage.history import Batch, Following, News, Verdict
-from soundfix.store.archive_events import as_revisions
 from soundfix.store.feed.ledger import FeedLedger
-from soundfix.store.state import State
+from soundfix.store.queries.events import as_revisions
+from soundfix.store.schema.state import State
 
 
 class _Change(msgspec.Struct, array_like=True, frozen=True, gc=False):

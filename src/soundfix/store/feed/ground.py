@@ -5,12 +5,12 @@ import math
 import numpy as np
 from cachetools import LRUCache
 
+from soundfix.feed.history import Page, Revision
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Ints, Mask
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.storage.history import Page, Revision
-from soundfix.store.archive import Archive
-from soundfix.store.archive_events import as_revisions, revisions_between, rows_between
-from soundfix.store.event_index import standing
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.event_index import standing
+from soundfix.store.queries.events import as_revisions, revisions_between, rows_between
 from soundfix.store.segments.lines import CHUNK_LINES
 
 _KEPT_CHUNKS = 4096  # The largest site publishes so many in 48 s, and a part has 3 kB of each.

@@ -11,17 +11,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soundfix.feed.history import Transactions, Verdict
+from soundfix.feed.packed.lines import NO_LINES, PackedLines, warm_up_reading
+from soundfix.feed.packed.packing import keep_json
 from soundfix.model.location import RegionState
-from soundfix.site.feed.packed.lines import NO_LINES, PackedLines, warm_up_reading
-from soundfix.site.feed.packed.packing import keep_json
-from soundfix.site.storage.history import Deals, Verdict
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
 from soundfix.store.feed import races
 from soundfix.store.feed.recent import RecentLines
 from soundfix.store.feed.stamping import stamped
 from soundfix.store.feed.steps import ENDS, OldStep, PackedBatch, decode_batch, decode_old_step
-from soundfix.store.records import LEADER, SeatName, part_seat, seat_kind, seat_number
-from soundfix.store.state import MOST_EPOCHS_BEHIND, NOBODY, Changes, Seat, State
+from soundfix.store.schema.records import LEADER, SeatName, part_seat, seat_kind, seat_number
+from soundfix.store.schema.state import MOST_EPOCHS_BEHIND, NOBODY, Changes, Seat, State
 
 # Verdicts rest on this, so it is part of the log's format.
 _MOMENT_S = 10.0  # A batch that has missed a line for one to two times this long is void.
@@ -51,7 +51,7 @@ class FeedLedger:
         self._touches.add(self.lines.between(state.least_seen, state.cursor))
         # The compiled code is loaded now, so that the first batch does not wait for it.
         warm_up_reading()
-        stamped(NO_LINES, self._touches.standing(NO_LINES, Deals(), 0), [], 0, 0, 0.0)
+        stamped(NO_LINES, self._touches.standing(NO_LINES, Transactions(), 0), [], 0, 0, 0.0)
 
     def found(self, cursor_base: int) -> None:
         """Begin a new site's feed, whose first line will have the next cursor."""
@@ -85,7 +85,7 @@ class FeedLedger:
         verdicts = [self._add_lines(batch, state.seats[part_seat(part)])] if batch.heads else []
         if batch.regions is not None:
             state.put_regions(part, batch.regions.changed, batch.regions.gone)
-        # A checkpoint takes all of its batch's deals as done.
+        # A checkpoint takes all of its batch's transactions as done.
         if batch.checkpoint is not None and all(all(each.cursors) for each in verdicts):
             state.put_checkpoint(part, batch.checkpoint)
             state.checkpoint_plans = state.checkpoint_plans | {part: batch.plan}
@@ -95,14 +95,16 @@ class FeedLedger:
     def _add_lines(self, batch: PackedBatch, seat: Seat) -> Verdict:
         state, lines, least_epoch = self.state, batch.lines(), self._least_epoch(batch)
         is_founded = state.least_seen <= batch.seen <= state.cursor and (
-            seat.stood_as_written or not batch.is_hasty
+            seat.stood_as_written or not batch.is_pipelined
         )
         if is_founded and least_epoch <= batch.epoch <= state.epoch:
-            stands = self._touches.standing(lines, batch.deals, batch.seen)
+            stands = self._touches.standing(lines, batch.transactions, batch.seen)
         else:
             stands = np.zeros(len(lines), np.bool_)
         stamps = state.epoch, state.published_s
-        lines, cursors, is_marked = stamped(lines, stands, batch.deals.first_fixes, state.cursor, *stamps)
+        lines, cursors, is_marked = stamped(
+            lines, stands, batch.transactions.first_fixes, state.cursor, *stamps
+        )
         self._append(lines)
         marked = is_marked.nonzero()[0].tolist()
         seat.stood_as_written = len(lines) == len(cursors) == state.cursor - batch.seen and not marked

@@ -1,26 +1,26 @@
 """Judges the lines of a writer that others may have overtaken.
 
 A writer marks its batch with the cursor that it had *seen*, and numbers its lines from the next. So an id
-above that cursor names a new event or incident by its row in the batch. A *deal* is the lines that one
+above that cursor names a new event or incident by its row in the batch. A *transaction* is the lines that one
 proposal led to, and it stands or is void as a whole. A line *touches* its event, its `merged_into` and its
 reports.
 
-A deal is void if a line after the seen cursor touched anything that it touches, or if it rests on a void
-deal. It does so if it touches anything that an earlier void deal touches or frees, or if it joins an
-incident that one began.
+A transaction is void if a line after the seen cursor touched anything that it touches, or if it rests on a
+void transaction. It does so if it touches anything that an earlier void transaction touches or frees, or if
+it joins an incident that one began.
 
-Every deal that stands was therefore made with the truth about all that it touches. If each writer's view was
-complete, a report is then in at most one live event, and an event's revisions rise by one.
+Every transaction that stands was therefore made with the truth about all that it touches. If each writer's
+view was complete, a report is then in at most one live event, and an event's revisions rise by one.
 """
 
 import numpy as np
 
+from soundfix.feed.history import Transactions
+from soundfix.feed.packed.integers import Bytes
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.rendering import read_report_ids
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.jit import brief, inlined
-from soundfix.site.feed.packed.integers import Bytes
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.rendering import read_report_ids
-from soundfix.site.storage.history import Deals
 
 MOST_UNSEEN_TOUCHES = 2**19
 """A batch is void if the lines that it has missed touch more things than this. A usual line touches ten.
@@ -46,12 +46,15 @@ class Touches:
         """Take the feed's next lines."""
         self._count = _add(self._ring, self._chains, self._count, lines.heads, lines.bodies)
 
-    def standing(self, lines: PackedLines, deals: Deals, seen: int) -> Mask:
+    def standing(self, lines: PackedLines, transactions: Transactions, seen: int) -> Mask:
         """Return which of a batch's lines stand. It must have been given every line after `seen`."""
         freed = [
-            number for row, ids in sorted(deals.freed.items()) for each in ids for number in (row, ~each)
+            number
+            for row, ids in sorted(transactions.freed.items())
+            for each in ids
+            for number in (row, ~each)
         ]
-        rows = np.array(deals.joined, np.int64), np.array(freed, np.int64)
+        rows = np.array(transactions.joined, np.int64), np.array(freed, np.int64)
         return _standing(self._ring, self._chains, self._count, lines.heads, lines.bodies, seen, *rows)
 
 
@@ -123,7 +126,7 @@ def _last_touch_through(ring: Ints, count: int, cursor: int) -> int:
 def _spread(
     heads: Table, starts: Ints, keys: Ints, seen: int, joined: Ints, freed: Ints, stands: Mask
 ) -> None:
-    """Void each deal that has a void line, or that rests on a void deal."""
+    """Void each transaction that has a void line, or that rests on a void transaction."""
     is_joined, first, next_freed = np.zeros(len(heads) + 1, np.bool_), 0, 0
     for row in joined:
         is_joined[row] = True

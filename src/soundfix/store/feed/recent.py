@@ -5,12 +5,12 @@ import itertools
 
 import numpy as np
 
+from soundfix.feed.packed.layout import HEAD
+from soundfix.feed.packed.lines import NO_LINES, PackedLines, copy_lines
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
-from soundfix.site.feed.packed.layout import HEAD
-from soundfix.site.feed.packed.lines import NO_LINES, PackedLines, copy_lines
-from soundfix.store.archive import Archive
-from soundfix.store.event_index import rows_of_events
+from soundfix.store.archive.reader import Archive
+from soundfix.store.queries.event_index import rows_of_events
 
 _PAGE_LINES = 16_384  # That is under a second of the largest site, so a revision's past is on a few pages.
 _PAGE_BYTES = 128 * _PAGE_LINES

@@ -4,15 +4,15 @@ import math
 
 import numpy as np
 
+from soundfix.feed.packed.integers import Bytes, get_varint, has_bytes, put_bytes, put_varint
+from soundfix.feed.packed.layout import EDGES, FIXED_TEXT, MASKS, USUAL_MASK, piece_of
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.rendering import is_spelt, skip_ids
 from soundfix.locate.kernels.kernel import Record, kernel
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.jit import brief
 from soundfix.site.dating.outages import USUAL_DOUBT_S
 from soundfix.site.feed.feed_writer import PROMISE_S
-from soundfix.site.feed.packed.integers import Bytes, get_varint, has_bytes, put_bytes, put_varint
-from soundfix.site.feed.packed.layout import EDGES, FIXED_TEXT, MASKS, USUAL_MASK, piece_of
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.rendering import is_spelt, skip_ids
 from soundfix.site.feed.spots import final_id
 
 _PROMPT = piece_of(',"delayed":false')
@@ -23,7 +23,7 @@ _LIMIT_S = PROMISE_S - USUAL_DOUBT_S
 def stamped(
     lines: PackedLines, stands: Mask, first_fixes: list[int], after: int, epoch: int, published_s: float
 ) -> tuple[PackedLines, Ints, Mask]:
-    """Return the lines of a batch that stand, numbered to follow a cursor. See `Deals.first_fixes`.
+    """Return the lines of a batch that stand, numbered to follow a cursor. See `Transactions.first_fixes`.
 
     Then, by row of the batch, the cursor, which is 0 if the line is void, and whether it gained the mark.
     """

@@ -9,12 +9,12 @@ from collections.abc import Iterator
 
 import msgspec
 
+from soundfix.feed.history import Batch, Transactions
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.packing import JsonLine, pack
 from soundfix.model.location import RegionState
 from soundfix.model.report import Roster
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.packing import JsonLine, pack
-from soundfix.site.storage.history import Batch, Deals
-from soundfix.store.records import PART_BYTES
+from soundfix.store.schema.records import PART_BYTES
 
 GOES_ON = 0
 ENDS = 1
@@ -38,13 +38,13 @@ class PackedBatch(msgspec.Struct, array_like=True, frozen=True, gc=False):
     heads: bytes = b""
     bodies: bytes = b""
     """These two are as `PackedLines.encode` gives them."""
-    deals: Deals = Deals()
+    transactions: Transactions = Transactions()
     frames: list[str] = []
     """Those of its lines, but for the retractions."""
     regions: RegionChanges | None = None
     checkpoint: bytes | None = None
     plan: int = 0
-    is_hasty: bool = False
+    is_pipelined: bool = False
 
     def lines(self) -> PackedLines:
         """Return its lines with their writer's own numbers."""
@@ -87,7 +87,14 @@ def encode_steps(batch: Batch, roster: Roster | None = None) -> Iterator[bytes]:
     assert not revisions or int(revisions[-1].location.cursor) == seen + len(revisions), "a cursor is skipped"
     heads, bodies = pack(revisions, names, batch.epoch, batch.published_s).encode()
     frames = {each.location.frame or "" for each in revisions if each.report_ids}
-    rest = batch.deals, sorted(frames), _region_changes(batch), batch.checkpoint, batch.plan, batch.is_hasty
+    rest = (
+        batch.transactions,
+        sorted(frames),
+        _region_changes(batch),
+        batch.checkpoint,
+        batch.plan,
+        batch.is_pipelined,
+    )
     return PackedBatch(batch.epoch, batch.published_s, seen, heads, bodies, *rest).steps()
 
 

@@ -6,13 +6,13 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 import numpy as np
 
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.outlines import Outlines
+from soundfix.feed.packed.packing import decode_location
 from soundfix.model.arrays import Floats, Ints
 from soundfix.model.location import Location
 from soundfix.model.name_table import NameTable
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.outlines import Outlines
-from soundfix.site.feed.packed.packing import decode_location
-from soundfix.store.queries import Line
+from soundfix.store.queries.types import Line
 
 
 def unpack(lines: PackedLines, array_names: Sequence[str] | NameTable) -> list[Line]:

@@ -20,18 +20,8 @@ from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import joined, rows_of
 from soundfix.site.feed.withdrawals import without_withdrawn
-from soundfix.store.archive import Archive
-from soundfix.store.copies import copies_among, not_in_reserve
-from soundfix.store.records import PackedReports, Quotas, Regained, Reports
-from soundfix.store.reports.drafts import NAMED_COLUMNS, size_of
-from soundfix.store.reports.index import IndexedReports
-from soundfix.store.reports.last_heard import LastHeard
-from soundfix.store.reports.marks import MarkGatherer
-from soundfix.store.reports.opening import open_record
-from soundfix.store.reports.permits import Permits
-from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
-from soundfix.store.retention import HORIZON_KEY, decode_horizon
-from soundfix.store.senders import (
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.senders import (
     REGAINED_PREFIX,
     RETIREMENT_PREFIX,
     RETURN_PREFIX,
@@ -39,8 +29,18 @@ from soundfix.store.senders import (
     Retirement,
     read_all,
 )
-from soundfix.store.settings import TOKEN_PREFIX
-from soundfix.store.state import Changes, Setting, State
+from soundfix.store.ledger.settings import TOKEN_PREFIX
+from soundfix.store.reports.drafts import NAMED_COLUMNS, size_of
+from soundfix.store.reports.index import IndexedReports
+from soundfix.store.reports.last_heard import LastHeard
+from soundfix.store.reports.marks import MarkGatherer
+from soundfix.store.reports.opening import open_record
+from soundfix.store.reports.permits import Permits
+from soundfix.store.reports.repeats import NEW, UNSURE, Repeats, split_new
+from soundfix.store.schema.copies import copies_among, not_in_reserve
+from soundfix.store.schema.records import PackedReports, Quotas, Regained, Reports
+from soundfix.store.schema.retention import HORIZON_KEY, decode_horizon
+from soundfix.store.schema.state import Changes, Setting, State
 
 # A record counts at least until either of these has passed since its check, and at most twice that.
 # Both are part of the format. The bytes are those of 2 s of the reserve's reports, in memory.

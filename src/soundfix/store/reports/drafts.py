@@ -13,9 +13,9 @@ import numpy as np
 from soundfix.model.arrays import Table
 from soundfix.model.kinds import kind_of
 from soundfix.model.report import Names, Report, Roster, unnumbered_rows
-from soundfix.store.copies import COPY
-from soundfix.store.records import PackedCopies, PackedReports, RosterSize
 from soundfix.store.reports.packing import pack_rows, round_measurements
+from soundfix.store.schema.copies import COPY
+from soundfix.store.schema.records import PackedCopies, PackedReports, RosterSize
 
 NAMED_COLUMNS = ("array", "kind", "sender")
 ORIGINAL = np.dtype([(name, COPY[name]) for name in ("id", "owner", "first_s", "differs")])

@@ -10,9 +10,9 @@ from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.report import REPORT
 from soundfix.site.storage.repeats import is_same_report
-from soundfix.store.archive import Archive
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.recent import RecentReports
 from soundfix.store.mappings import Ring
-from soundfix.store.recent import RecentReports
 from soundfix.store.reports.repeats import NEW, REPEAT, UNSURE
 
 _BUCKET_BITS = 18  # At the reserve's peak a bucket then holds three reports, and the table fits the cache.

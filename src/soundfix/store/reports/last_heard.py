@@ -14,8 +14,8 @@ from soundfix.model.jit import brief
 from soundfix.model.name_table import hash_names
 from soundfix.model.report import Report, Roster
 from soundfix.model.tables import extended, joined, recast
-from soundfix.store.records import DeviceHints
-from soundfix.store.state import LAST_HEARD
+from soundfix.store.schema.records import DeviceHints
+from soundfix.store.schema.state import LAST_HEARD
 
 # A reading of a battery is noisy, so it is kept only once it is this far from the one that is known.
 LEAST_CHANGE_PERCENT = 2.0

@@ -11,8 +11,8 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.store.reports.repeats import Repeats
+from soundfix.store.schema.state import LAST_HEARD, MARK, STORED_MARK, State
 from soundfix.store.segments.directory import DAY_S
-from soundfix.store.state import LAST_HEARD, MARK, STORED_MARK, State
 
 # They are due after so many reports, and so many for each array. Storing them then costs a report under
 # 0.2 µs, and a start reads for about 0.1 s on a small site, and 2 s on the reserve.

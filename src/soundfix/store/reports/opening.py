@@ -10,10 +10,10 @@ import numpy as np
 
 from soundfix.model.arrays import Table
 from soundfix.model.report import REPORT, Names
-from soundfix.store.copies import COPY
-from soundfix.store.records import Copy, GuardedReports, PackedReports, Quotas, Reports, RosterSize
 from soundfix.store.reports.drafts import ORIGINAL
 from soundfix.store.reports.packing import unpack_rows
+from soundfix.store.schema.copies import COPY
+from soundfix.store.schema.records import Copy, GuardedReports, PackedReports, Quotas, Reports, RosterSize
 
 # A report in the earlier formats. `array` and `kind` index the record's own lists of names.
 _EARLIER_ROW = np.dtype(

@@ -17,10 +17,10 @@ Nothing is lost of a row that has been through `round_measurements`.
 import numpy as np
 from numpy.typing import NDArray
 
+from soundfix.feed.packed.integers import get_varint
 from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.report import NUM_MEASUREMENTS, REPORT, REPORT_BITS
-from soundfix.site.feed.packed.integers import get_varint
 
 _NUM_DIRECTIONAL = 4
 # The low four flags say which measurements follow: those of the direction, and then each of the others.

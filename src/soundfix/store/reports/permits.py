@@ -11,10 +11,10 @@ import numpy as np
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.model.report import Names
+from soundfix.store.ledger.senders import NOT_ITS_ARRAY, REVOKED, Sender
+from soundfix.store.ledger.settings import TOKEN_PREFIX, decode_token, token_id_of
 from soundfix.store.mappings import Growing
-from soundfix.store.senders import NOT_ITS_ARRAY, REVOKED, Sender
-from soundfix.store.settings import TOKEN_PREFIX, decode_token, token_id_of
-from soundfix.store.state import Setting
+from soundfix.store.schema.state import Setting
 
 _TOKENS_REMEMBERED = 4  # Few arrays are in reach of more gateways.
 _UNLIMITED = 0

@@ -19,7 +19,7 @@ from soundfix.model.arrays import Table
 from soundfix.model.jit import brief, inlined
 from soundfix.model.tables import recast
 from soundfix.store.mappings import Growing
-from soundfix.store.state import MARK
+from soundfix.store.schema.state import MARK
 
 NEW, REPEAT, UNSURE, COPIED = 0, 1, 2, 3
 

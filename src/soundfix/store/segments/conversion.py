@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from soundfix.feed.packed.packing import JsonLine, keep_json
 from soundfix.model.report import REPORT
-from soundfix.site.feed.packed.packing import JsonLine, keep_json
-from soundfix.store.blocks import join, unseal, verify
-from soundfix.store.mirrors import add_mirrors
+from soundfix.store.schema.blocks import join, unseal, verify
+from soundfix.store.schema.mirrors import add_mirrors
 from soundfix.store.segments.directory import END
 from soundfix.store.segments.epochs import add_epoch
 from soundfix.store.segments.frozen import FROZEN_TABLES, OLD_CHUNK_REPORTS, Frozen

@@ -32,9 +32,9 @@ from cachetools import LRUCache
 
 from soundfix.model.arrays import Table
 from soundfix.model.tables import recast
-from soundfix.store.blocks import ArchiveDamaged, OldBlockDamaged, pack_table, unpack_table
 from soundfix.store.database import Database
 from soundfix.store.disk import holding_lock, replacing, sync_path
+from soundfix.store.schema.blocks import ArchiveDamaged, OldBlockDamaged, pack_table, unpack_table
 from soundfix.store.segments.carriers import Carriers
 from soundfix.store.segments.directory import ENTRY, Column, Directory, Series, Unit
 from soundfix.store.segments.parity import parity_path, rebuilt, store_parity

@@ -19,12 +19,12 @@ from typing import Any
 
 import numpy as np
 
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Floats, Ints, Table
 from soundfix.model.report import REPORT
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.database import Database, as_json
-from soundfix.store.mirrors import check_mirror
+from soundfix.store.schema.blocks import ArchiveDamaged, join
+from soundfix.store.schema.mirrors import check_mirror
 from soundfix.store.segments.directory import DAY_S
 from soundfix.store.segments.lines import LINE, code_of, index_rows, kind_code, unpack_json_lines
 from soundfix.store.segments.reader import BlockReader

@@ -11,13 +11,13 @@ from collections.abc import Callable, Iterator
 import msgspec
 import numpy as np
 
+from soundfix.feed.packed.layout import RETRACTED
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.feed.packed.packing import JsonLine, keep_json
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.kinds import kind_key
 from soundfix.model.tables import recast
-from soundfix.site.feed.packed.layout import RETRACTED
-from soundfix.site.feed.packed.lines import PackedLines
-from soundfix.site.feed.packed.packing import JsonLine, keep_json
-from soundfix.store.blocks import Columns, join, pack_table, seal, unpack_table, unseal
+from soundfix.store.schema.blocks import Columns, join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,

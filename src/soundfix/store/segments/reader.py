@@ -15,8 +15,8 @@ import numpy as np
 from cachetools import LRUCache
 
 from soundfix.model.arrays import Mask, Table
-from soundfix.store.blocks import ArchiveDamaged, join
 from soundfix.store.database import Database
+from soundfix.store.schema.blocks import ArchiveDamaged, join
 from soundfix.store.segments.directory import ENTRY, Directory, Series, Unit
 from soundfix.store.segments.files import (
     SegmentAwaited,

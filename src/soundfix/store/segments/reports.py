@@ -15,7 +15,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import recast
-from soundfix.store.blocks import join, pack_table, seal, unpack_table, unseal
+from soundfix.store.schema.blocks import join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,

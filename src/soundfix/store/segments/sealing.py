@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soundfix.model.arrays import Table
-from soundfix.store.blocks import ArchiveDamaged, join
+from soundfix.store.schema.blocks import ArchiveDamaged, join
 from soundfix.store.segments.directory import (
     ENTRY,
     Column,

@@ -4,8 +4,8 @@ import zlib
 
 import msgspec
 
-from soundfix.store.blocks import ArchiveDamaged
-from soundfix.store.district_state import Link
+from soundfix.store.schema.blocks import ArchiveDamaged
+from soundfix.store.schema.district_state import Link
 from soundfix.store.segments.directory import Column, NewBlock, Role, Series, one_range
 from soundfix.store.segments.reader import BlockReader
 from soundfix.store.segments.writer import BlockWriter

@@ -1,4 +1,4 @@
-// What an incident's marks amount to. This is `store/marks.py` over again, so that the page is right between
+// What an incident's marks amount to. This is `store/ledger/marks.py` over again, so that the page is right between
 // the service's answers and with no network. A test compares the two on random histories.
 
 /** A mark that covers no sound is only a note. */

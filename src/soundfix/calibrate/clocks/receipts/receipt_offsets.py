@@ -72,7 +72,7 @@ _LEADS = np.dtype(
 )
 
 
-class Leads:
+class ApparentOffsets:
     """Follows the present boot of each array of a working map."""
 
     def __init__(self, working_map: WorkingMap) -> None:

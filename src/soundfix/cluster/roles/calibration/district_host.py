@@ -18,8 +18,8 @@ from soundfix.model.arrays import Ints
 from soundfix.model.report import REPORT, Roster
 from soundfix.model.tables import joined
 from soundfix.site.feed.withdrawals import without_withdrawn
-from soundfix.store.archive import Archive
-from soundfix.store.district_epochs import VersionChain
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.district_epochs import VersionChain
 from soundfix.store.segments.reader import KeptTables
 
 _ENDED_PAUSE_S = 1.0  # The node closes the seat of a district that has ended sooner than this.

@@ -10,7 +10,7 @@ from typing import NamedTuple, NoReturn
 from soundfix.cluster.roles.calibration.supervisor import HostNode, Start, Supervisor
 from soundfix.cluster.roles.messages import Calibrated
 from soundfix.cluster.serving.seats import Tenure
-from soundfix.store.records import DistrictPart
+from soundfix.store.schema.records import DistrictPart
 
 _GRACE_S = 5.0  # By then another node has taken the seat, if this one has not.
 

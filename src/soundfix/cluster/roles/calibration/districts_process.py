@@ -26,7 +26,7 @@ from soundfix.cluster.roles.messages import (
 from soundfix.cluster.roles.priorities import use_spare_time
 from soundfix.cluster.roles.worker import Parent, run_child
 from soundfix.model.report import REPORT, Roster
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.segments.reader import KeptTables
 
 _Result = TypeVar("_Result")

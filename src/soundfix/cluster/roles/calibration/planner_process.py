@@ -18,9 +18,9 @@ from soundfix.districts.cutting.site_map import SiteMap
 from soundfix.districts.plan import Plan, Planner
 from soundfix.model.report import HEARTBEAT_KIND, Roster
 from soundfix.site.feed.withdrawals import without_withdrawn
-from soundfix.store.archive import Archive
-from soundfix.store.district_epochs import Chain
-from soundfix.store.fix_sets import TIES
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.fix_sets import TIES
+from soundfix.store.schema.district_epochs import Chain
 
 _PAUSE_S = 2.0  # The planner itself decides how seldom it really looks.
 _REREAD_AN_ARRAY = 100  # A planner that starts is given about so many reports of each, enough for a screen.

@@ -24,8 +24,8 @@ from soundfix.model.numbering import Numbering, arrays_named
 from soundfix.model.report import Roster
 from soundfix.site.epochs.state_times import with_state_times
 from soundfix.site.feed.withdrawals import before_awaited, without_withdrawn
-from soundfix.store.archive import Archive, extend_roster
-from soundfix.store.fix_sets import KNOWN_SOUNDS, TIES, Register, Row
+from soundfix.store.archive.reader import Archive, extend_roster
+from soundfix.store.ledger.fix_sets import KNOWN_SOUNDS, TIES, Register, Row
 from soundfix.store.segments.reports import CHUNK_REPORTS
 
 _SLICE_REPORTS = 32 * CHUNK_REPORTS

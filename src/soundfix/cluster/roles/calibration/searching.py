@@ -11,8 +11,8 @@ from soundfix.cluster.roles.worker import Parent
 from soundfix.districts.cutting.search import PAIRING, Search, find_edges
 from soundfix.model.arrays import Ints, Table
 from soundfix.site.feed.withdrawals import without_withdrawn
-from soundfix.store.archive import Archive
-from soundfix.store.district_epochs import Chain
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.district_epochs import Chain
 
 
 def search_through(parent: Parent, searches: Sequence[Search]) -> list[Table]:

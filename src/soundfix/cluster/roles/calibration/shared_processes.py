@@ -16,7 +16,7 @@ from soundfix.cluster.roles.calibration.supervisor import Start
 from soundfix.cluster.roles.messages import Addressed, Failed, Message, Prepare, Unframer, frame
 from soundfix.cluster.roles.worker import Worker, WorkerEnded
 from soundfix.cluster.tasks import running, task_group
-from soundfix.store.blocks import ArchiveDamaged
+from soundfix.store.schema.blocks import ArchiveDamaged
 
 # A process is home to no more arrays than this. With margins, full memories and a solve, they take 2 GB.
 _MOST_OWN_ARRAYS = 4000

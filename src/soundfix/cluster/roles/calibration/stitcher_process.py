@@ -12,9 +12,9 @@ from soundfix.districts.epochs import EpochMaker
 from soundfix.districts.handover import heirs_of, with_homes_kept
 from soundfix.districts.plan import Plan
 from soundfix.model.arrays import Ints
-from soundfix.store.archive import Archive
-from soundfix.store.district_epochs import Chain, EpochChain, pack_plan
-from soundfix.store.epochs import TABLES
+from soundfix.store.archive.reader import Archive
+from soundfix.store.schema.district_epochs import Chain, EpochChain, pack_plan
+from soundfix.store.schema.epochs import TABLES
 
 _NICENESS = 5  # Every district's repairs wait for this process, so it comes before them.
 

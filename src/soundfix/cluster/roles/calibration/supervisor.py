@@ -24,8 +24,8 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.cluster.serving.seats import SeatLost
 from soundfix.districts.recovery import Recovery
-from soundfix.store.records import CALIBRATOR
-from soundfix.store.settings import TEST_SOUNDS_KEY, TIES_KEY
+from soundfix.store.ledger.settings import TEST_SOUNDS_KEY, TIES_KEY
+from soundfix.store.schema.records import CALIBRATOR
 
 STUCK_S = 1800.0
 """Far longer than any round, with compiling."""

@@ -1,0 +1,1 @@
+"""The feed's format: what `site` writes, and `store` keeps."""

@@ -1,0 +1,1 @@
+"""Each node's archive: reading, writing and checking it."""

@@ -1,0 +1,1 @@
+"""The state machine that every node runs over the log."""

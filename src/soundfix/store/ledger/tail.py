@@ -1,0 +1,90 @@
+"""The reports that a node's archive may still lack, in memory that the node shares with its children.
+
+A core is sent only the reports of its own ground. Its history must answer for any report all the same.
+"""
+
+import mmap
+import os
+from collections import deque
+from pathlib import Path
+
+import numpy as np
+
+from soundfix.model.arrays import Table
+from soundfix.model.report import REPORT
+from soundfix.store.archive.reader import Archive
+from soundfix.store.ledger.recent import AllReports, RecentReports
+from soundfix.store.schema.blocks import join
+
+# The file's first page has the lowest id that is still in the file. The rows follow, each at its id.
+_ID_BYTES = 8
+# Rows stay for this many more writes to the archive, since a child learns of each write a little late.
+_WRITES_KEPT = 4
+
+
+class Tail:
+    """The node's end: a sparse file in memory, which its children open by `path`."""
+
+    def __init__(self, reports: RecentReports, first_id: int) -> None:
+        self._reports, self._next_id = reports, first_id
+        self._file = os.memfd_create("soundfix-reports")
+        self.path = f"/proc/{os.getpid()}/fd/{self._file}"
+        self._archived_ids = deque([first_id], _WRITES_KEPT + 1)
+        os.ftruncate(self._file, _offset(first_id))
+        self._header = np.frombuffer(mmap.mmap(self._file, _ID_BYTES), np.int64)
+        self._header[0] = first_id
+
+    def catch_up(self) -> None:
+        """Take the ledger's new reports. Call it before a child is told of them."""
+        if self._next_id < (stop_id := self._reports.next_id):
+            os.pwrite(self._file, self._reports.view(self._next_id, stop_id).data, _offset(self._next_id))
+            self._next_id = stop_id
+
+    def note_archived(self, stop_id: int) -> None:
+        """Say that the archive now has the reports below this id. Children are told that first."""
+        if self._next_id < stop_id:
+            self._next_id = stop_id
+            os.ftruncate(self._file, _offset(stop_id))
+        start = _offset(self._archived_ids[0]) // mmap.PAGESIZE * mmap.PAGESIZE
+        self._archived_ids.append(stop_id)
+        # The header goes first, so a child that reads it after its rows knows which of them were whole.
+        self._header[0] = self._archived_ids[0]
+        if size := _offset(self._archived_ids[0]) // mmap.PAGESIZE * mmap.PAGESIZE - start:
+            with mmap.mmap(self._file, size, offset=start) as pages:
+                pages.madvise(mmap.MADV_REMOVE)
+
+    def close(self) -> None:
+        """Release the memory."""
+        del self._header
+        os.close(self._file)
+
+
+class SharedReports(AllReports):
+    """A child's end. It is told how far the reports go, by `next_id`, and how far the archive does."""
+
+    def __init__(self, archive: Archive, first_id: int, tail: str) -> None:
+        super().__init__(archive, first_id)
+        self.tail = tail
+        """The path of the node's `Tail`."""
+
+    def forget(self, stop_id: int) -> None:
+        self.first_id = max(self.first_id, min(stop_id, self.next_id))
+
+    def by_id(self, first_id: int, stop_id: int) -> Table:
+        return self.stored(first_id, min(stop_id, self.next_id))
+
+    def stored(self, first_id: int, stop_id: int) -> Table:
+        """Return reports that the node has applied. Another part's line may list some beyond `next_id`."""
+        recent = np.zeros(0, REPORT)
+        if (start := max(first_id, self.first_id)) < stop_id:
+            with Path(self.tail).open("rb", buffering=0) as file:
+                recent = np.fromfile(file, REPORT, stop_id - start, offset=_offset(start))
+                kept_id = np.frombuffer(os.pread(file.fileno(), _ID_BYTES, 0), np.int64).item()
+            recent = recent[max(kept_id - start, 0) :]
+        if max(first_id, 0) >= stop_id - len(recent):
+            return recent
+        return join([self._archive.reports_by_id(max(first_id, 0), stop_id - len(recent)), recent], REPORT)
+
+
+def _offset(report_id: int) -> int:
+    return mmap.PAGESIZE + report_id * REPORT.itemsize

@@ -1,0 +1,1 @@
+"""The one ordered log of a site, in etcd or in SQLite."""

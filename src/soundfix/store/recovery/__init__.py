@@ -1,0 +1,1 @@
+"""Copying, restoring, comparing and salvaging whole archives."""

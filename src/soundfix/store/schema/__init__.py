@@ -1,0 +1,1 @@
+"""The shapes of what is stored: records, state, blocks and tables."""
