@@ -18,7 +18,7 @@ for 1,454 core-seconds. A province's district gets a third of a core at most. Ea
 The first three were mended together, so their gains are not known apart. With all the changes, an uneven site of 12,000 arrays on a third
 of a core took 319 s with hints. With no hints, and before the tracker's turns, it took 415 s.
 
-The rows for seeds 43 and 51, and that with 8,100 ties, in `docs/method-districts.md` were run with replay's steps lengthened from 15 s to 20 or 30 s,
+The rows for seeds 43 and 51, and that with 8,100 ties, in `docs/internals/districts.md` were run with replay's steps lengthened from 15 s to 20 or 30 s,
 so that the hosts waited less for each other. That delays each plan. Only the districts' rows with 8 ties for seeds 41 and 43 are of the final code.
 
 ## Options tried, on single districts at a third of a core
@@ -57,7 +57,7 @@ placement that a sample had left with few observations. With turns, fewer such s
 Those three were not timed apart. [An earlier sampler](a-settled-calibrator.md) had saved nothing, since it thinned only the tracker.
 The budget is 45 µs for each own report, which is about 30 µs for each that is read, so it is missed by about 40% while solves are frequent.
 
-Three faults of the turns were found by measuring them, and each has a test or a figure in `docs/method-large-maps.md`:
+Three faults of the turns were found by measuring them, and each has a test or a figure in `docs/internals/large-maps.md`:
 
 - A young map's checker is nearly always alert somewhere, so a rule that an alert forbids rests meant that there were none.
 - A rest kept only sounds that a needy array had matched. An array with no clock matches none, so reboots took 25 to 63 s.

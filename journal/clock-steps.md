@@ -30,7 +30,7 @@ under a millisecond each time at 150 arrays.
 
 Withdrawing on suspicion was the simple way, and was not built: a gateway that slows by a second in a burst of traffic would take its district off the
 feed, and if it were the whole site's, the clocks would be found again a second wrong. So a step needs one of three proofs, which
-`docs/method-tracking.md` lists. For the first, the suspects' reports vote against sounds located by the other arrays alone: for no
+`docs/internals/tracking.md` lists. For the first, the suspects' reports vote against sounds located by the other arrays alone: for no
 step, or for each step near what the receipts say. The votes are compared with each other, not with how many sounds an array should have heard, since
 rain halves that.
 
@@ -93,7 +93,7 @@ clocks to agree with, the receipts' median will do.
 
 ## Results
 
-`docs/method-tracking.md` has the table. All 40 runs of `steps` and `leap` on seeds 2000 to 2004 met every Must, with 0.4 to 0.8% and 0.1 to 0.4% ever published twice.
+`docs/internals/tracking.md` has the table. All 40 runs of `steps` and `leap` on seeds 2000 to 2004 met every Must, with 0.4 to 0.8% and 0.1 to 0.4% ever published twice.
 With `rain`, `dawn`, `saws` or `flat` on top (seed 5), it was under 1% too. But when the leap came in heavy rain, the check of the frame's bonds withdrew nearly every clock first, and they were slow to return.
 
 ## What is left

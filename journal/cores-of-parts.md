@@ -1,7 +1,7 @@
 # The core of one part
 
 **Problem.** One process arbitrated and backfilled for the whole site, and every core held tables for every array. More machines held no more
-than about 20,000 arrays, and a core with a map of 260,000 took 13 GB. The design is in `docs/parts.md`. It replaces that of
+than about 20,000 arrays, and a core with a map of 260,000 took 13 GB. The design is in `docs/internals/parts.md`. It replaces that of
 [crews.md](crews.md), whose code and benches were last in 46e0feda.
 
 Times are CPU times from single runs, on a shared machine.

@@ -7,7 +7,7 @@ for 205 s, had 90% of the arrays at 344 s, and took 1.6 GB. A review (by a model
 commit 400a5a8 joins independent calibrators' maps well, and that it lacks time: with districts 0.15 s apart,
 a quarter of the sounds on borders came out twice.
 
-[docs/method-districts.md](../docs/method-districts.md) describes what was built. The machine was shared and
+[docs/internals/districts.md](../docs/internals/districts.md) describes what was built. The machine was shared and
 heavily loaded, so CPU times are good to about a fifth. Each figure is of one seed.
 
 ## Against one calibrator

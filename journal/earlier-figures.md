@@ -547,7 +547,7 @@ No run broke an order rule.
 ## Kind forests
 
 The same command with `--first-seed 2001 --seeds 5`, at each scenario's own size, but for the last worlds of `rollout`. Both releases replayed the same worlds, and one scorer judged them.
-Untied ellipses are longer because they now [allow for warm thermometers](../docs/method-ellipses.md).
+Untied ellipses are longer because they now [allow for warm thermometers](../docs/internals/ellipses.md).
 
 | Scenario | Release | Runs right | Misses | Semi-major: untied; tied | Recall | Ghosts | Twins | Cold start, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 The map from ties had grown one guard for each bug, to 7,400 lines. It fitted arrays and sounds in turn, so it needed separate
 code for everything that arrays share: slopes, a lag that grows across a site, gales, seams. Six of its own 34 quiet conditions
-failed. One joint Gaussian belief has now replaced it, as [the method page](../docs/method-ties.md) describes. Its work on
+failed. One joint Gaussian belief has now replaced it, as [the method page](../docs/internals/map-from-ties.md) describes. Its work on
 [busy ground, real shots and cost](estimator-cost-and-crowds.md) has its own page.
 
 The two maps together had 13,200 lines. When the former one went, 9,600 were left.

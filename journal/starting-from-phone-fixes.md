@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.5.0 located none of 72 shots in 12 days on 60 arrays that all had a phone's fix. Its map needed 12 sounds a km² within six hours, and the
-fixes played no part in starting one. A second calibrator did start from them, but only with true clocks. The method now is in [method-ties.md](../docs/method-ties.md).
+fixes played no part in starting one. A second calibrator did start from them, but only with true clocks. The method now is in [method-ties.md](../docs/internals/map-from-ties.md).
 
 ## Where the priors go
 

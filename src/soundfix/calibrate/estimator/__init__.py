@@ -1,1 +1,1 @@
-"""One Bayesian estimator of a site's map, for sites where sounds are rare. See docs/method-ties.md."""
+"""One Bayesian estimator of the map of a site where sounds are rare. See docs/internals/map-from-ties.md."""
