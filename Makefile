@@ -5,7 +5,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 # These depend on etcd's files and protocols, so they run again on its next minor version.
 ETCD_TESTS := tests/store/test_log.py $(patsubst %,tests/cluster/test_%.py,etcd_damage etcd_peers going_on members stopped_replicas voter)
 
-.PHONY: bench check demo install lint test lock
+.PHONY: bench check demo install lint test lock wheel
 
 demo: .venv/installed
 	$(BIN)/soundfix demo
@@ -19,6 +19,9 @@ install: .venv/installed
 	$(BIN)/python -m pip install --quiet --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
 	touch $@
+
+wheel: .venv/installed
+	scripts/build-wheel
 
 lint: .venv/installed
 	$(BIN)/ruff check .

@@ -7,9 +7,10 @@ SCRIPT = """
 from soundfix.calibrate.estimator import beam
 from soundfix.calibrate.link import headings
 from soundfix.calibrate.tracking import plain_sounds
-from soundfix.cli.compile import warm_up_other_sites
+from soundfix.cli.compile import WARM_UPS
 
-warm_up_other_sites()
+for warm_up in WARM_UPS:
+    warm_up()
 assert beam._search.signatures and headings._bearing_odds.signatures and plain_sounds._find.signatures
 """
 

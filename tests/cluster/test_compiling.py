@@ -3,10 +3,14 @@
 import os
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import llvmlite.binding
 import msgspec
 import pytest
 
+from soundfix.cluster import compiling
 from soundfix.cluster.compiling import compile_locator
 from soundfix.cluster.serving.warm import KERNELS
 from soundfix.compiler.cache import is_cached
@@ -112,3 +116,37 @@ def test_compiled_code_never_writes_past_a_table_even_where_unchecked_code_is_ca
     (script := tmp_path / "overrun.py").write_text(OVERRUN)
     assert run(NUMBA_BOUNDSCHECK="0") == "1.0\n" * 6
     assert run() == "refused 0.0\n" * 6
+
+
+@pytest.mark.skipif(not llvmlite.binding.get_host_cpu_features().get("avx2"), reason="wheels need AVX2")
+def test_code_that_a_wheel_carries_is_loaded_though_it_was_not_compiled_for_this_processor(tmp_path):
+    def run(cache, **more):
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / cache), **more}
+        command = [sys.executable, "-B", "entry.py"]
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+
+    ship = "from pathlib import Path\nfrom soundfix.compiler import cache\ncache.SHIPPED = Path('shipped')"
+    (tmp_path / "entry.py").write_text(ship + ENTRY)
+    (tmp_path / "steps.py").write_text(STEPS)
+    assert run("shipped", NUMBA_CPU_NAME="x86-64-v3", NUMBA_CPU_FEATURES="") == "21 compiled\n"
+    assert run("empty") == "21 loaded\n"
+    (tmp_path / "steps.py").write_text(STEPS.replace("+ 1", "+ 5"))
+    assert run("empty") == "25 compiled\n"
+
+
+def test_commands_that_start_together_share_one_compile(tmp_path, monkeypatch):
+    together, jobs, done = threading.Barrier(3), ["advance"], []
+
+    def compile_jobs(waiting, _):
+        done.extend(waiting)
+        subprocess.run(["true"], check=True)  # This lets the other threads run.
+        jobs.clear()
+
+    monkeypatch.setattr(compiling, "lacking", jobs.copy)
+    monkeypatch.setattr(compiling, "writable_folder", lambda: tmp_path)
+    monkeypatch.setattr(compiling, "_compile_side_by_side", compile_jobs)
+    monkeypatch.setattr(compiling, "ENTRY_POINTS", {})
+    monkeypatch.setattr(compiling, "KERNELS", ())
+    with ThreadPoolExecutor(3) as pool:
+        assert all(pool.map(compile_locator, [lambda _: together.wait()] * 3))
+    assert done == ["advance"]

@@ -3,8 +3,9 @@
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import click
@@ -15,9 +16,10 @@ from soundfix.calibrate.stage_options import SAMPLING
 from soundfix.calibrate.tied.calibrator import SiteCalibrator
 from soundfix.cluster import children
 from soundfix.cluster.compiling import compile_locator
+from soundfix.cluster.helpers import Helper
 from soundfix.districts.cutting.warm import warm_up_planner
 from soundfix.model.calibration import Calibration
-from soundfix.simulator.truth import make_world, true_calibration
+from soundfix.simulator.truth import World, make_world, true_calibration
 from soundfix.web.filters import warm_up_filters
 
 # Long enough for the sample forest to calibrate itself, which calls on every solver.
@@ -30,31 +32,61 @@ _LARGE_ARRAYS = SAMPLING.large_arrays + 100
 @click.command()
 def compile() -> None:
     """Compile the numerical code now, so that no start waits for it. Only what has changed is compiled."""
-    compile_locator(click.echo)
-    warm_up_filters()
-    warm_up_planner()
-    click.echo("Replaying some small forests, to compile the calibrator.")
-    with sample_replaying() as replay:
-        warm_up_other_sites()
-        if replay.wait():
-            raise click.ClickException("the sample forest could not be replayed")
-
-
-def warm_up_other_sites() -> None:
-    """Run what the sample forest does not: a quiet site, a large one that starts from fixes, and its rest."""
-    quiet = make_world("forest", 1, num_arrays=20, duration_s=7200.0, events_per_array_s=1e-4, drop_share=0.0)
-    large = make_world("fernmoor", 1, num_arrays=_LARGE_ARRAYS, duration_s=_LARGE_S, fix_share=1.0)
-    for world, previous in (quiet, Calibration()), (large, Calibration()), (large, true_calibration(large)):
-        calibrator = SiteCalibrator(world.roster, previous, CalibratorOptions())
-        calibrator.set_ties(world.ties)
-        for reports in np.array_split(world.reports, _LARGE_S // _ROUND_S):
-            calibrator.observe(reports)
-            calibrator.run(float(reports["received_s"][-1]))
+    with calibrator_compiling() as helpers:
+        compile_locator(click.echo)
+        click.echo("Replaying some small forests, to compile the calibrator.")
+        _replay_sample()
+        for helper in helpers:
+            helper.process.join()
+        if any(helper.process.exitcode for helper in helpers):
+            raise click.ClickException("the calibrator could not be compiled")
 
 
 @contextmanager
-def sample_replaying() -> Iterator[subprocess.Popen[bytes]]:
-    """Replay a small forest in another process, which leaves the calibrator's code in the cache."""
+def calibrator_compiling() -> Iterator[list[Helper]]:
+    """Calibrate each kind of site in a process of its own, which leaves that code in the cache."""
+    with ExitStack() as stack:
+        yield [stack.enter_context(closing(Helper(_run, job))) for job in WARM_UPS]
+
+
+def _run(_: Connection, job: Callable[[], None]) -> None:
+    job()
+
+
+def _calibrate(world: World, previous: Calibration, num_rounds: int = _LARGE_S // _ROUND_S) -> None:
+    calibrator = SiteCalibrator(world.roster, previous, CalibratorOptions())
+    calibrator.set_ties(world.ties)
+    for reports in np.array_split(world.reports, num_rounds):
+        calibrator.observe(reports)
+        calibrator.run(float(reports["received_s"][-1]))
+
+
+def _warm_up_grove() -> None:
+    _calibrate(make_world("grove", 1, duration_s=_SAMPLE_S), Calibration(), int(_SAMPLE_S) // _ROUND_S)
+
+
+def _warm_up_quiet_site() -> None:
+    quiet = make_world("forest", 1, num_arrays=20, duration_s=7200.0, events_per_array_s=1e-4, drop_share=0.0)
+    _calibrate(quiet, Calibration())
+
+
+def _warm_up_large_site() -> None:
+    """It starts from fixes, and then from its true map, on which it rests."""
+    large = make_world("fernmoor", 1, num_arrays=_LARGE_ARRAYS, duration_s=_LARGE_S, fix_share=1.0)
+    _calibrate(large, Calibration())
+    _calibrate(large, true_calibration(large))
+
+
+def _warm_up_filters_and_planner() -> None:
+    warm_up_filters()
+    warm_up_planner()
+
+
+WARM_UPS = (_warm_up_grove, _warm_up_quiet_site, _warm_up_large_site, _warm_up_filters_and_planner)
+
+
+def _replay_sample() -> None:
+    """Run the calibrator and the locator together, as only a whole site does."""
     with tempfile.TemporaryDirectory(prefix="soundfix-sample-") as name:
         folder = Path(name)
         make_world("grove", 1, folder, duration_s=_SAMPLE_S)
@@ -62,6 +94,7 @@ def sample_replaying() -> Iterator[subprocess.Popen[bytes]]:
         command += ["--ties", str(folder / "ties.csv"), "--out", str(folder / "result")]
         with children.spawn(command, stdout=subprocess.DEVNULL, start_new_session=True) as replay:
             try:
-                yield replay
+                if replay.wait():
+                    raise click.ClickException("the sample forest could not be replayed")
             finally:
                 replay.kill()

@@ -17,11 +17,11 @@ from typing import Any
 import click
 import msgspec
 
-from soundfix.cli.compile import sample_replaying
+from soundfix.cli.compile import calibrator_compiling
 from soundfix.cli.demo_truth import truth_overlay
 from soundfix.cli.logs import log_to_stderr
 from soundfix.client import Client, Unreachable
-from soundfix.cluster.compiling import compile_locator
+from soundfix.cluster.compiling import compile_locator, lacking
 from soundfix.cluster.launcher import Plan, site_running
 from soundfix.cluster.tasks import run_until_signalled, running
 from soundfix.simulator.folder import ties_csv
@@ -32,6 +32,7 @@ from soundfix.simulator.stage import Stage, draw_stage
 _OVERLAY_PERIOD_S = 2.0
 _MAX_ARRAYS = 2000  # about what one laptop can both simulate and serve
 _PROGRESS_STEPS = 10
+_FIX_SHARE = 0.95
 
 
 @click.command()
@@ -53,7 +54,7 @@ _PROGRESS_STEPS = 10
     show_default=True,
     help="Stop after this many seconds.",
 )
-@click.option("--ties/--no-ties", default=True, help="Whether eight phone fixes put the map on the Earth.")
+@click.option("--ties/--no-ties", default=True, help="Whether most arrays have a rough fix from a phone.")
 @click.option("--nodes", type=click.IntRange(1, 5), default=1, show_default=True, help="3 or more need etcd.")
 @click.option(
     "--host", help="The address to listen on, such as 0.0.0.0 for a phone. By default loopback only."
@@ -71,16 +72,16 @@ def demo(
 ) -> None:
     """Start the service and a simulated forest, and print the map's address.
 
-    The arrays know nothing of their places, headings or clocks. Ctrl-C stops it all and leaves no files.
+    The arrays know nothing of their headings or clocks. Ctrl-C stops it all and leaves no files.
     """
     chosen = SCENARIOS[scenario]
     forest = replace(chosen, num_arrays=num_arrays or chosen.num_arrays, duration_s=duration_s)
+    forest = replace(forest, fix_share=_FIX_SHARE) if ties else forest
     log_to_stderr("demo")
-    is_first_start = compile_locator(click.echo)
-    click.echo("Starting the service.")
-    # The calibrator's code is compiled on another core while the arrays hear their first sounds.
-    compiling = sample_replaying() if is_first_start else contextlib.nullcontext()
+    compiling = calibrator_compiling() if lacking() else contextlib.nullcontext()
     with compiling, tempfile.TemporaryDirectory(prefix="soundfix-demo-") as folder:
+        compile_locator(click.echo)
+        click.echo("Starting the service.")
         # Its tokens guard only a simulated forest, so they may travel in clear.
         run_until_signalled(
             _run(Plan(Path(folder), nodes, None, host, port, plain_http=True), forest, seed, ties)
@@ -99,7 +100,8 @@ async def _run(plan: Plan, forest: Scenario, seed: int, ties: bool) -> None:
             # Under `make demo`, no other terminal has `soundfix` on its PATH.
             watch = shlex.join([sys.executable, "-m", "soundfix", "watch", "--dir", str(plan.site_dir)])
             click.echo(f"In another terminal, try:  {watch}\n")
-            click.echo("The arrays find their places in a minute or two. Ctrl-C stops the demo.\n")
+            wait = "half a minute" if ties else "a minute or two"
+            click.echo(f"The first sounds are located in {wait}. Ctrl-C stops the demo.\n")
             async with running(_show_truth(client, stage)):
                 await play(stage, Playback(urls=urls, token=cluster.tokens["device"]))
 

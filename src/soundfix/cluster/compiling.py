@@ -15,7 +15,7 @@ import numpy as np
 
 from soundfix.cluster.helpers import Helper
 from soundfix.cluster.serving.warm import KERNELS, compile_kernels
-from soundfix.compiler.cache import can_keep_code, is_cached
+from soundfix.compiler.cache import is_cached, sole_compiler, writable_folder
 from soundfix.site.warm import ENTRY_POINTS, warm_up
 
 _TELL_EVERY_S = 10.0
@@ -25,15 +25,25 @@ _NODE = "node"  # The name of the job that compiles all the kernels of the node'
 
 def compile_locator(tell: Callable[[str], None]) -> bool:
     """Fill the cache with whatever it lacks, and tell of the progress. Return whether there was any work."""
-    waiting = [name for name, entry in ENTRY_POINTS.items() if not is_cached(entry)]
-    waiting += [_NODE] * (not all(map(is_cached, KERNELS)))
-    if not waiting:
+    if not lacking():
         return False
-    num_cores = len(os.sched_getaffinity(0))
-    if not can_keep_code():
+    if (folder := writable_folder()) is None:
         tell("No folder can keep compiled code, so each start compiles for minutes. Set NUMBA_CACHE_DIR.")
         return False
-    tell(f"Compiling the locator, once. That takes about {'a minute' if num_cores > 2 else 'three minutes'}.")
+    tell("Compiling the locator, once. That takes two or three minutes.")
+    with sole_compiler(folder, [*ENTRY_POINTS.values(), *KERNELS]):
+        _compile_side_by_side(lacking(), tell)
+    return True
+
+
+def lacking() -> list[str]:
+    """Return the names of the jobs whose code has not been compiled."""
+    entries = [name for name, entry in ENTRY_POINTS.items() if not is_cached(entry)]
+    return entries + [_NODE] * (not all(map(is_cached, KERNELS)))
+
+
+def _compile_side_by_side(waiting: list[str], tell: Callable[[str], None]) -> None:
+    num_cores = len(os.sched_getaffinity(0))
     began_s = told_s = time.monotonic()
     total, running = len(waiting), list[Helper]()
     try:
@@ -51,7 +61,6 @@ def compile_locator(tell: Callable[[str], None]) -> bool:
     finally:
         for helper in running:
             helper.close()
-    return True
 
 
 def _compile(_: Connection, name: str) -> None:

@@ -4,10 +4,14 @@ Numba's own cache looks only at the file that defines a function. It goes stale 
 from there changes, or a constant does, and it is thrown away when a comment changes. The digest here covers
 the code of the function and of all that it calls, the constants that they name, the types of the arguments,
 and the compiler. A file therefore never changes, and many processes and checkouts can share a folder.
+
+A wheel also carries such files, compiled for any x86-64 processor with AVX2. See `scripts/build-wheel`.
 """
 
 import contextlib
 import enum
+import fcntl
+import functools
 import hashlib
 import inspect
 import os
@@ -15,11 +19,12 @@ import pickle
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+import llvmlite.binding
 import numba
 import numpy as np
 from numba.core import caching, compiler, serialize
@@ -29,6 +34,9 @@ from numba.core.types.containers import BaseTuple
 # Code that was compiled from an earlier source is kept this long, for whoever switches between branches.
 _KEEP_S = 7 * 86400.0
 _LIBRARIES = frozenset({"numba", "numpy", "scipy", *sys.stdlib_module_names})
+SHIPPED = Path(__file__).with_name("shipped")
+_SHIPPED_CPU = "x86-64-v3"
+_SHIPPED_FEATURES = ("avx", "avx2", "bmi", "bmi2", "f16c", "fma", "lzcnt", "movbe", "xsave")
 
 
 def cache_folders() -> list[Path]:
@@ -39,20 +47,35 @@ def cache_folders() -> list[Path]:
     return [Path(__file__).parents[1] / "__pycache__" / "compiled", Path(home) / "soundfix"]
 
 
-def can_keep_code() -> bool:
-    """Return whether this user can write to any of the folders."""
+def writable_folder() -> Path | None:
+    """Return the first of the folders to which this user can write."""
     for folder in cache_folders():
         with contextlib.suppress(OSError):
             folder.mkdir(parents=True, exist_ok=True)
             tempfile.TemporaryFile(dir=folder).close()
-            return True
-    return False
+            return folder
+    return None
 
 
 def is_cached(dispatcher: Any) -> bool:
     """Return whether the function's present code has been compiled, for any types of argument."""
-    prefix = dispatcher._cache.prefix(dispatcher.targetctx.codegen())
-    return any(any(folder.glob(f"{prefix}-*")) for folder in cache_folders() if os.access(folder, os.R_OK))
+    places = dispatcher._cache.places(dispatcher.targetctx.codegen())
+    return any(any(folder.glob(f"{prefix}-*")) for folder, prefix in places if os.access(folder, os.R_OK))
+
+
+@contextlib.contextmanager
+def sole_compiler(folder: Path, dispatchers: Iterable[Any]) -> Iterator[None]:
+    """Wait until no other process is compiling the same code for the same folder."""
+    name = _digest(*(each._cache.prefix(each.targetctx.codegen().magic_tuple()) for each in dispatchers))
+    with (folder / f"{name}.lock").open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+@functools.cache
+def _runs_shipped_code() -> bool:
+    features = llvmlite.binding.get_host_cpu_features()
+    return SHIPPED.is_dir() and all(features.get(name) for name in _SHIPPED_FEATURES)
 
 
 class DigestCache(caching.NullCache):  # type: ignore[misc]
@@ -65,8 +88,8 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         context.refresh()
-        name = self._file_name(signature, context.codegen())
-        for folder in cache_folders():
+        for folder, prefix in self.places(context.codegen()):
+            name = _file_name(prefix, signature)
             # A file that a power cut left short is compiled again.
             with contextlib.suppress(OSError, EOFError, pickle.UnpicklingError):
                 return compiler.CompileResult._rebuild(context, *pickle.loads((folder / name).read_bytes()))
@@ -75,8 +98,8 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
     def save_overload(self, signature: Any, result: Any) -> None:
         if result.library.has_dynamic_globals:
             return
-        name, data = self._file_name(signature, result.codegen), serialize.dumps(result._reduce())
-        prefix = self.prefix(result.codegen)
+        prefix = self.prefix(result.codegen.magic_tuple())
+        name, data = _file_name(prefix, signature), serialize.dumps(result._reduce())
         for folder in cache_folders():
             # A user with no home, as the service's is, may have nowhere to write. Each run then compiles.
             with contextlib.suppress(OSError):
@@ -86,16 +109,25 @@ class DigestCache(caching.NullCache):  # type: ignore[misc]
                         path.unlink()
                 return
 
-    def prefix(self, codegen: Any) -> str:
-        """Return how the names begin of the files that hold the function's present code."""
-        target = (sys.version_info[:2], numba.__version__, np.__version__, codegen.magic_tuple())
+    def places(self, codegen: Any) -> Iterator[tuple[Path, str]]:
+        """Yield each folder that may have code for this machine, and how its files' names would begin."""
+        machine = codegen.magic_tuple()
+        if _runs_shipped_code():
+            yield SHIPPED, self.prefix((machine[0], _SHIPPED_CPU, ""))
+        prefix = self.prefix(machine)
+        yield from ((folder, prefix) for folder in cache_folders())
+
+    def prefix(self, machine: tuple[str, str, str]) -> str:
+        """Return how the names begin of the files with its present code, for a system, CPU and features."""
+        target = (sys.version_info[:2], numba.__version__, np.__version__, machine)
         options = self._options, numba.config.BOUNDSCHECK  # The environment can overrule that option.
         code = _digest(repr(target), repr(options), *describe(self._function, set()))
         return f"{self._name}-{code}"
 
-    def _file_name(self, signature: Any, codegen: Any) -> str:
-        arguments, _ = numba.core.sigutils.normalize_signature(signature)
-        return f"{self.prefix(codegen)}-{_digest(*map(_describe_type, arguments))}.nbc"
+
+def _file_name(prefix: str, signature: Any) -> str:
+    arguments, _ = numba.core.sigutils.normalize_signature(signature)
+    return f"{prefix}-{_digest(*map(_describe_type, arguments))}.nbc"
 
 
 def describe(value: object, seen: set[object]) -> Iterator[str]:
