@@ -267,7 +267,7 @@ async def answering(relay, own):
 
 async def serve(options, settings, folder, pipe):
     bundler._BUSY_SPACING_S = SPACING_S * options.slow
-    for name in ("_ARCHIVIST", "_SEALER"):
+    for name in ("_ARCHIVIST", "_SEALER", "_READER"):
         terms = getattr(archive_work, name)
         free_cores = {"auto": terms.free_cores / options.slow, "always": 0.0, "never": math.inf}[
             options.helpers

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from soundfix.cluster.serving.archive_work import in_snapshot, open_reader
+from soundfix.cluster.serving.archive_work import in_snapshot, open_historian
 from soundfix.model.errors import InputError
 from soundfix.store.archive.reader import Archive
 from soundfix.store.archive.writer import create_archive
@@ -19,7 +19,7 @@ from tests.support.cluster.logs import DEADLINE_S
 @pytest.fixture
 def searcher(tmp_path):
     create_archive(tmp_path / "archive.sqlite")
-    with contextlib.closing(open_reader(tmp_path / "archive.sqlite")) as searcher:
+    with contextlib.closing(open_historian(tmp_path / "archive.sqlite")) as searcher:
         yield searcher
 
 

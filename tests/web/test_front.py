@@ -1,5 +1,6 @@
 """A front process changes no answer, and losing it costs time but never a report."""
 
+import asyncio
 import contextlib
 import http.client
 import json
@@ -18,7 +19,7 @@ from soundfix.cluster.front import lender
 from soundfix.cluster.serving import archive_work
 from soundfix.web import diverting, lean
 from tests.support.connectors.certificates import issue
-from tests.support.web.lean_path import Link, line, request
+from tests.support.web.lean_path import BY_AIOHTTP, Link, line, request
 from tests.support.web.scripted import Node, cursors, wait_for
 
 
@@ -128,6 +129,39 @@ def test_a_revoked_token_brings_nothing_more(node, served):
         assert link.ask(request(line(1), token=issued["token"]))[0] == 401
         assert other.ask(request(line(2, "elm")))[0] == 200 and diverted(other, served, "elm")
     assert stored(node) == [("oak", 0), ("elm", 0), ("elm", 2)]
+
+
+@pytest.mark.parametrize("way", ["front", "lean", "aiohttp"])
+@pytest.mark.parametrize("change", ["narrowed", "revoked"])
+def test_a_stored_report_is_acknowledged_though_its_token_then_changes(
+    node, served, monkeypatch, way, change
+):
+    limits = {"role": "device", "label": "gateway", "arrays": ["oak"]}
+    issued = node.ask("POST", "/v1/tokens", json.dumps(limits)).json
+    options = {"token": issued["token"], "headers": BY_AIOHTTP * (way == "aiohttp")}
+    recorder, path = node.service.intake._recorder, f"/v1/tokens/{issued['id']}"
+    commit = recorder._commit
+
+    async def commit_and_change(*arguments):
+        await commit(*arguments)
+        monkeypatch.setattr(recorder, "_commit", commit)
+        asked = ("DELETE", path) if change == "revoked" else ("PATCH", path, json.dumps({"arrays": ["elm"]}))
+        assert (await asyncio.to_thread(node.ask, *asked)).status < 300
+
+    with Link(node) as first, Link(node) as link:
+        for seq in (0, 3):  # The second shows that the token allows the name, which the first enrols.
+            first.ask(request(line(seq), **options))
+        if way == "front":
+            diverted(link, served, **options)
+        monkeypatch.setattr(recorder, "_commit", commit_and_change)
+        status, _, body = link.ask(request(line(1), **options))
+        assert (status, json.loads(body)) == (200, {"accepted": 1, "rejected": []})
+        status, _, body = link.ask(request(line(1) + b"\n" + line(2), **options))
+    if change == "revoked":
+        assert status == 401
+    else:  # A resend is refused only for what is not stored.
+        assert [each["line"] for each in json.loads(body)["rejected"]] == [2]
+    assert stored(node) == [("oak", 0), ("oak", 3), ("oak", 1)]
 
 
 @pytest.mark.parametrize("has_front", [False, True])

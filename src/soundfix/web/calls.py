@@ -39,6 +39,8 @@ from soundfix.store.ledger.settings import Role, Token
 SERVICE = web.AppKey("service", Service)
 TOKEN = web.RequestKey("token", Token)
 CALLER = web.RequestKey("caller", Caller)
+IS_JUDGED = web.RequestKey("is_judged", bool)
+"""Whether the ledger has judged a request's token, as it made the request's change."""
 """Of a viewer's or an admin's request that changes something."""
 _BODY = web.RequestKey("body", bytes)
 
@@ -109,12 +111,12 @@ class Call:
         if self.role != "device":
             if self.method != hdrs.METH_GET:
                 request[_BODY] = await read_body(request, self.max_body_bytes)
-                request[CALLER] = _caller(request)
+                request[CALLER], request[IS_JUDGED] = _caller(request), True
             await self._catch_up(request.app[SERVICE])
             check_token(request)
         response = await self.handler(request)
         # An answer may be newer than the check. A change was judged with its token, and may have revoked it.
-        if CALLER not in request and not response.prepared:
+        if not (request.get(IS_JUDGED) or response.prepared):
             check_token(request)
         return response
 

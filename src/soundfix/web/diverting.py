@@ -72,13 +72,13 @@ class Diverter:
                 self._lender.wanted.set()
         return self._lender.is_up
 
-    def _check_tokens(self) -> int:
+    def _check_tokens(self) -> None:
         if self._num_token_changes != (num_changes := self._service.num_token_changes):
             self._num_token_changes, self._senders = num_changes, {}
-        return num_changes
 
     def _take(self, labels: list[bytes], bodies: list[bytes], came_s: float, settle: Settle) -> None:
-        respond = functools.partial(self._settle, settle, self._check_tokens())
+        self._check_tokens()
+        respond = functools.partial(self._settle, settle)
         bundle = Bundle(bodies, list(map(self._senders.get, labels)), came_s, respond)
         self._service.intake.plain.offer_bundle(bundle)
         self._used.update(labels)
@@ -87,7 +87,6 @@ class Diverter:
                 note_use()
             self._used, self._told_s = set(), came_s
 
-    def _settle(self, settle: Settle, num_token_changes: int, counts: list[int]) -> None:
-        """A token may have been revoked while its request was on its way."""
-        is_current = num_token_changes == self._service.num_token_changes
-        settle(counts, {count: self._answer(count) for count in set(counts) if count and is_current})
+    def _settle(self, settle: Settle, counts: list[int]) -> None:
+        """The ledger judged the tokens as it stored the reports, so a later change of one does not count."""
+        settle(counts, {count: self._answer(count) for count in set(counts) if count})

@@ -16,7 +16,18 @@ from soundfix.model.firmware_json import as_json_lines
 from soundfix.model.report import OnFault, Rejection, Report, parse_reports
 from soundfix.store.ledger.senders import Sender
 from soundfix.web.admission import Admission
-from soundfix.web.calls import SERVICE, TOKEN, Calls, Taker, answer_by, can_wait, read_body, reply, too_large
+from soundfix.web.calls import (
+    IS_JUDGED,
+    SERVICE,
+    TOKEN,
+    Calls,
+    Taker,
+    answer_by,
+    can_wait,
+    read_body,
+    reply,
+    too_large,
+)
 from soundfix.web.devices import FAULTS
 
 MAX_BODY_BYTES = 8 << 20
@@ -79,6 +90,11 @@ def plain_receipt(count: int) -> msgspec.Raw:
     return msgspec.Raw(msgspec.json.encode(Receipt(count, [])))
 
 
+def is_all_stored(answer: object) -> bool:
+    """Return whether an answer confirms every report. It stands even if its token has since been revoked."""
+    return isinstance(answer, msgspec.Raw) or (isinstance(answer, Receipt) and not answer.rejected)
+
+
 class _Reader:
     """The steps from a body to its receipt."""
 
@@ -137,7 +153,9 @@ async def post_reports(request: web.Request) -> web.Response:
     with request.app[BODIES].holding() as hold:
         body = await read_body(request, MAX_BODY_BYTES, hold)
         take, is_backlog = request.app[_TAKER], can_wait(request.headers.get("Priority", ""))
-        return reply(*await answer_by(take, request[TOKEN].sender, body, is_backlog))
+        answer, status = await answer_by(take, request[TOKEN].sender, body, is_backlog)
+        request[IS_JUDGED] = is_all_stored(answer)
+        return reply(answer, status)
 
 
 def _as_lines(body: bytes) -> tuple[bytes, int]:

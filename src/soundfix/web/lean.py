@@ -43,7 +43,7 @@ from soundfix.web.calls import (
 )
 from soundfix.web.devices import FAULTS, note_refusal
 from soundfix.web.diverting import Diverter
-from soundfix.web.ingest import plain_receipt
+from soundfix.web.ingest import is_all_stored, plain_receipt
 
 MAX_BODY_BYTES = 64 << 10
 _MAX_HEAD_BYTES = 2048
@@ -287,6 +287,8 @@ class _Connection(asyncio.Protocol):
         if not isinstance(value, Exception):
             if self._has_token():
                 return self._accept(value, status)
+            if is_all_stored(value):
+                return self._answer(status, b"", _encode(value))
             value = Revoked()  # The token was revoked while the request was on its way.
         status, headers, failure = self._refusal(value)
         answer = status, _header_lines(headers), _encode(failure)

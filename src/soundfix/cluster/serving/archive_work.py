@@ -1,7 +1,8 @@
-"""A node's three heavy jobs on its archive, each of which gets a process once it is worth one.
+"""A node's heavy jobs on its archive, each of which gets a process once it is worth one.
 
-The *historian* searches, the *archivist* writes, and the *sealer* makes the files of complete segments. See
-`offloading.py`. Whatever a process had in hand when it was lost is done again, and that must be harmless.
+The *historian* searches, the *archivist* writes, the *sealer* makes the files of complete segments, and two
+*readers* look up repeats and epochs. See `offloading.py`. Whatever a process had in hand when it was lost is
+done again, and that must be harmless.
 """
 
 import functools
@@ -21,7 +22,7 @@ from soundfix.store.segments.sealing import Sealed
 CLIENT_PATIENCE_S = 3.0
 """How long a client's read waits for one segment to be fetched. It then gets 503."""
 EARLY_HELPERS_ARRAYS = 30_000
-"""With more arrays than this, the archivist and the front start at once. A peak is no time to load code."""
+"""With more arrays than this, all but the historian start at once. A peak is no time to load code."""
 
 # These two come after live reports, and before the backfill.
 _HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)
@@ -30,18 +31,28 @@ _SEALER = Terms(worth_s=2.0, free_cores=0.012, niceness=5)
 # machine a thread may lose its processor while it has Python's lock, and the event loop then waits too.
 # It is looked at often, since a node stops serving if one write takes 5 s.
 _ARCHIVIST = Terms(worth_s=1.0, free_cores=0.035, niceness=0, look_every_s=0.2)
+_READER = Terms(worth_s=1.0, free_cores=0.035, niceness=0)
 
 _Result = TypeVar("_Result")
 
 
-def open_reader(path: Path, terms: Terms | None = None) -> Offloaded[Archive]:
-    """Return a connection that reads. With no terms it is the historian's."""
-    return Offloaded(functools.partial(Archive, path, CLIENT_PATIENCE_S), terms or _HISTORIAN)
+def _open(path: Path, terms: Terms) -> Offloaded[Archive]:
+    return Offloaded(functools.partial(Archive, path, CLIENT_PATIENCE_S), terms)
+
+
+def open_reader(path: Path, is_slow: bool) -> Offloaded[Archive]:
+    """Return the connection for short reads, or for those that are seldom waited for."""
+    return _open(path, _READER._replace(niceness=_HISTORIAN.niceness) if is_slow else _READER)
+
+
+def open_historian(path: Path) -> Offloaded[Archive]:
+    """Return the connection for searches."""
+    return _open(path, _HISTORIAN)
 
 
 def open_sealer(path: Path) -> Offloaded[Archive]:
     """Return the connection for chores."""
-    return open_reader(path, _SEALER)
+    return _open(path, _SEALER)
 
 
 def open_writer(path: Path, has_peers: bool) -> Offloaded[ArchiveWriter]:

@@ -66,6 +66,10 @@ class _Thread(Generic[_Resource]):
         run = connection.elsewhere if is_long else connection.anywhere if may_move else connection.here
         return await asyncio.get_running_loop().run_in_executor(self._executor, run, work, *arguments)
 
+    def keep_helper(self) -> None:
+        """Start its process now, and keep it."""
+        self._executor.submit(self.connection.keep_helper)
+
     def stop(self) -> None:
         self._executor.shutdown(cancel_futures=True)
 
@@ -99,10 +103,11 @@ class Archiver:
             self._writer = opened(archive_work.open_writer(path, has_peers))
             self._writer.connection.resource.sync()
             # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
-            self._historian = opened(archive_work.open_reader(path))
-            self._readers = {slow: opened(archive_work.open_reader(path)) for slow in (False, True)}
+            self._historian = opened(archive_work.open_historian(path))
+            self._readers = {slow: opened(archive_work.open_reader(path, slow)) for slow in (False, True)}
             self._chores = opened(archive_work.open_sealer(path))
             self._files = files.pop_all()
+        self._keeps_helpers = False
         self._refusal: str | None = None
         self._writing_since_s = math.inf
         self._num_reading = 0
@@ -163,18 +168,24 @@ class Archiver:
         except TimeoutError:
             raise Unavailable(_TOO_SLOW) from None
 
-    async def read(self, work: Callable[..., _Result], *arguments: Any, slow: bool = False) -> _Result:
-        """Return `work(archive, *arguments)`, run in a thread on one moment of the archive."""
-        return await self._read(lambda: self._readers[slow].call(in_snapshot, work, arguments))
+    async def read(
+        self, work: Callable[..., _Result], *arguments: Any, slow: bool = False, may_move: bool = False
+    ) -> _Result:
+        """Return `work(archive, *arguments)`, run in a thread on one moment of the archive.
+
+        If it `may_move` to a process, its arguments and result may have to be pickled.
+        """
+        reader = self._readers[slow]
+        return await self._read(lambda: reader.call(in_snapshot, work, arguments, may_move=may_move))
 
     async def search(self, work: Callable[..., _Result], *arguments: Any, is_long: bool = False) -> _Result:
-        """Like `read`, for work that may be long. Its arguments and result may have to be pickled."""
+        """Like `read`, for work that may be long. It may always move."""
         return await self._read(
             lambda: self._historian.call(in_snapshot, work, arguments, may_move=True, is_long=is_long)
         )
 
     async def chore(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
-        """Return `work(archive, *arguments)`, run where no client waits. If it `may_move`, as `search`."""
+        """Return `work(archive, *arguments)`, run where no client waits. See `read` for `may_move`."""
         return await self._chores.call(work, *arguments, may_move=may_move)
 
     async def change(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
@@ -248,8 +259,10 @@ class Archiver:
             tell()
 
     async def _try_writing(self, changes: Changes) -> None:
-        if len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS:
-            self._writer.connection.keep_helper()
+        if not self._keeps_helpers and len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS:
+            self._keeps_helpers = True
+            for thread in (self._writer, self._chores, *self._readers.values()):
+                thread.keep_helper()
         # Only the position can show whether a lost process has done a write.
         if changes.state.position > self.stored.position:
             await self._writer.call(archive_work.write_once, changes, self.cells, may_move=True)

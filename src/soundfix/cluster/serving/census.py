@@ -123,7 +123,7 @@ class Census:
         epoch = archiver.stored.stored_epoch
         if epoch != self._epoch and np.count_nonzero(self._placed) < len(self._ledger.roster.arrays):
             self._epoch_read_s = time.monotonic()
-            self._note_placed(await archiver.read(Archive.overview, epoch, slow=True))
+            self._note_placed(await archiver.read(Archive.overview, epoch, slow=True, may_move=True))
             self._epoch = epoch
 
     def retired(self, arrays: Ints | None = None) -> Mask:

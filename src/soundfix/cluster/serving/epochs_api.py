@@ -43,7 +43,7 @@ class EpochsApi:
     async def overview(self) -> Overview:
         """Return the epoch in force in brief."""
         if (epoch := await self.in_force()) != self._overview.number:
-            self._overview = await self._archiver.read(Archive.overview, epoch, slow=True)
+            self._overview = await self._archiver.read(Archive.overview, epoch, slow=True, may_move=True)
         return self._overview
 
     async def read(self, work: Callable[..., _Result], *arguments: Any) -> _Result:

@@ -11,6 +11,7 @@ was set back must be looked up in the archive, so those have a lane of their own
 
 import asyncio
 import functools
+import itertools
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -202,11 +203,11 @@ class Intake:
             request.answer.set_result(self._refusals(request) if request.refused else {})
 
     def _refusals(self, request: Request) -> dict[int, str]:
-        return {
-            index: cause
-            for index, report in enumerate(request.reports)
-            if (cause := request.refused.get(report.array))
-        }
+        """A report that was stored before its token's limit narrowed is a repeat, and is not refused."""
+        reports, causes = request.reports, request.refused
+        refused = [index for index, report in enumerate(reports) if report.array in causes]
+        is_stored = self._recorder.has_from(request.sender, [reports[index] for index in refused])
+        return {index: causes[reports[index].array] for index in itertools.compress(refused, ~is_stored)}
 
     async def _keep_trying_again(self) -> NoReturn:
         """Nobody sends a refused line again, and this node may have missed the change that allows it."""

@@ -83,9 +83,10 @@ class Offloaded(Generic[_Resource]):
         return self.anywhere(work, *arguments)
 
     def keep_helper(self) -> None:
-        """Have the next work start a process, and keep it. Any thread may call this."""
-        if not self._is_kept:
-            self._is_kept, self._spent_s = True, self._terms.worth_s
+        """Start a process, and keep it however little work there is."""
+        self._is_kept = True
+        with contextlib.suppress(OSError):
+            self._helper = self._helper or self._new_helper()
 
     def close(self) -> None:
         """End the process, and release the resource."""

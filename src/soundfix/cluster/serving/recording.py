@@ -31,7 +31,7 @@ from soundfix.store.ledger.senders import Sender, over_quota
 from soundfix.store.reports.drafts import Draft, pack_copies
 from soundfix.store.reports.last_heard import LastHeard
 from soundfix.store.reports.plain import PlainReader
-from soundfix.store.reports.repeats import COPIED, NEW, UNSURE
+from soundfix.store.reports.repeats import COPIED, NEW, REPEAT, UNSURE
 from soundfix.store.schema.copies import copies_among, not_in_reserve
 from soundfix.store.schema.records import DeviceHints, PackedCopies, Quotas
 
@@ -148,6 +148,14 @@ class Recorder:
             rows, counts = rows_of(rows, np.flatnonzero(np.repeat(kept, counts))), kept
         return PlainBatch(rows, counts, roster)
 
+    def has_from(self, sender: Sender, reports: Sequence[Report]) -> Mask:
+        """Return which of these reports memory shows to be stored as this sender's."""
+        ledger = self._ledger
+        rows = Draft(reports, [sender.name] * len(reports), ledger.roster).rows
+        stored = ledger.reports.repeated_by(rows)
+        stored = stored[stored["sender"] == ledger.roster.senders.index.get(sender.name, 0)]
+        return np.asarray((ledger.applier.repeats.peek(rows) == REPEAT) | among(rows, stored))
+
     async def store_plain(self, batch: PlainBatch) -> None:
         """Return once the reports are durable, but for those of the bodies that are not then `settled`."""
         await self._commit(batch, None, None, False)
@@ -182,10 +190,11 @@ class Recorder:
         if not len(rows := rows[~_have_originals(rows, recent.repeated_by(rows))]):
             return None
         stop_id = archiver.stored.next_report_id
-        older = await archiver.read(Archive.repeated_by, rows, slow=slow)
+        older = await archiver.read(Archive.repeated_by, rows, slow=slow, may_move=True)
         while stop_id < recent.first_id:  # That took so long that later reports have left memory too.
             first_id, stop_id = stop_id, archiver.stored.next_report_id
-            later = await archiver.read(Archive.reports_of, np.unique(rows["array"]), first_id, stop_id)
+            wanted = np.unique(rows["array"]), first_id, stop_id
+            later = await archiver.read(Archive.reports_of, *wanted, may_move=True)
             older = joined(older, later[among(later, rows)])
         return rows, older
 
