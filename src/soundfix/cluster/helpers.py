@@ -50,7 +50,9 @@ class Helper:
         with self._watched(math.inf):
             self.pipe.send((data, [buffer.raw().nbytes for buffer in buffers]))
             for buffer in buffers:
-                self.pipe.send_bytes(buffer.raw())
+                rest = buffer.raw()
+                while rest:
+                    rest = rest[os.write(self.pipe.fileno(), rest) :]
 
     def receive(self, patience_s: float = math.inf) -> Any:
         """Raises EOFError or OSError if the process has ended or stalled, or has worked for too long."""
@@ -109,8 +111,12 @@ class Stream(Helper, Generic[_Item]):
 def receive_large(pipe: Connection) -> Any:
     """In a helper, return what `Helper.send_large` was given."""
     data, sizes = pipe.recv()
-    for buffer in (buffers := [bytearray(size) for size in sizes]):
-        pipe.recv_bytes_into(buffer)
+    with open(pipe.fileno(), "rb", buffering=0, closefd=False) as stream:
+        for rest in (buffers := [memoryview(bytearray(size)) for size in sizes]):
+            while rest:
+                if not (count := stream.readinto(rest)):
+                    raise EOFError
+                rest = rest[count:]
     return pickle.loads(data, buffers=buffers)
 
 

@@ -3,12 +3,16 @@
 Each lives in a private mapping, whose pages take no memory until they are written.
 """
 
+import contextlib
 import mmap
 from typing import Any
 
 import numpy as np
 
 from soundfix.model.arrays import Table
+
+# A window of this share of its ring soon comes round again. Taking its pages anew would cost 50 ns a report.
+_BUSY_SHARE = 1 / 8
 
 
 def _mapping(num_bytes: int) -> mmap.mmap:
@@ -30,27 +34,35 @@ class Growing:
             self._pages.resize(2 * count * self._dtype.itemsize)
             self.rows = np.frombuffer(self._pages, self._dtype)
 
+    def prefer_huge_pages(self) -> None:
+        """Make rows quicker to reach at random. The first that is written in a page then takes 2 MB."""
+        with contextlib.suppress(OSError):  # A kernel may be built without them.
+            self._pages.madvise(mmap.MADV_HUGEPAGE)
+
 
 class Ring:
-    """A window on numbered rows. Row n is `rows[n % len(rows)]`, and only the window takes memory."""
+    """A window on numbered rows. Row n is `rows[n % len(rows)]`, and a small window takes little memory."""
 
     def __init__(self, dtype: np.dtype[Any], capacity: int) -> None:
         self._pages = _mapping(capacity * dtype.itemsize)
         self.rows: Table = np.frombuffer(self._pages, dtype)
 
-    def write(self, first: int, data: bytes | bytearray) -> None:
+    def write(self, first: int, data: bytes) -> None:
         """Put rows in, from this number on."""
         rest = memoryview(data)
         for start, stop in self._spans(first, first + len(data) // self.rows.itemsize):
             self._pages[start:stop], rest = rest[: stop - start], rest[stop - start :]
 
-    def read(self, first: int, stop: int) -> bytearray:
+    def read(self, first: int, stop: int) -> Table:
         """Return a copy of the rows with first <= number < stop."""
-        with memoryview(self._pages) as pages:
-            return bytearray().join([pages[start:end] for start, end in self._spans(first, stop)])
+        data = self.rows.view(np.uint8)
+        parts = [data[start:end] for start, end in self._spans(first, stop)]
+        return np.concatenate(parts).view(self.rows.dtype)
 
     def release(self, first: int, stop: int) -> None:
-        """Give back the pages that hold only rows with first <= number < stop."""
+        """Give back the pages that hold only rows with first <= number < stop, unless the ring is busy."""
+        if stop - first < (1 - _BUSY_SHARE) * len(self.rows):
+            return
         for start, end in self._spans(first, stop):
             start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE
             if start < end:

@@ -261,7 +261,8 @@ class Archiver:
     async def _try_writing(self, changes: Changes) -> None:
         if not self._keeps_helpers and len(self._ledger.roster.arrays) > archive_work.EARLY_HELPERS_ARRAYS:
             self._keeps_helpers = True
-            for thread in (self._writer, self._chores, *self._readers.values()):
+            self._writer.keep_helper()
+            for thread in (self._chores, *self._readers.values()):
                 thread.keep_helper()
         # Only the position can show whether a lost process has done a write.
         if changes.state.position > self.stored.position:

@@ -3,8 +3,6 @@
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 
-import numpy as np
-
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.report import REPORT
 from soundfix.store.archive.reader import Archive, around
@@ -64,7 +62,7 @@ class RecentReports(AllReports):
             self._ring.read(self.first_id, self.next_id),
             Ring(REPORT, 1 << needed.bit_length()),
         )
-        self._ring.write(self.first_id, rows)
+        self._ring.write(self.first_id, rows.tobytes())
         return True
 
     def view(self, first_id: int, stop_id: int) -> Table:
@@ -74,9 +72,7 @@ class RecentReports(AllReports):
         return rows[start : start + stop_id - first_id] if is_in_place else self.by_id(first_id, stop_id)
 
     def by_id(self, first_id: int, stop_id: int) -> Table:
-        recent = np.frombuffer(
-            self._ring.read(max(first_id, self.first_id), min(stop_id, self.next_id)), REPORT
-        )
+        recent = self._ring.read(max(first_id, self.first_id), min(stop_id, self.next_id))
         if first_id >= self.first_id:
             return recent
         older = self._archive.reports_by_id(max(first_id, 0), min(stop_id, self.first_id))

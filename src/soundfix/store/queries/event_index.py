@@ -14,9 +14,9 @@ import numpy as np
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.tables import rows_of
 from soundfix.store.archive.reader import Archive
-from soundfix.store.schema.blocks import join
+from soundfix.store.schema.blocks import Columns, join
 from soundfix.store.segments.directory import END, Column, Directory, Role, Series, Unit
-from soundfix.store.segments.lines import LINE, unpack_index, unpack_index_where
+from soundfix.store.segments.lines import LINE, ids_in, unpack_index, unpack_index_where
 from soundfix.store.segments.reader import Segment, Test
 
 _KEPT_BLOCKS = 32  # A reader's cache holds about so many. Of further ones, a look-up unpacks only its rows.
@@ -90,7 +90,7 @@ def _rows_with(archive: Archive, field: str, column: Column, wanted: Ints) -> Ta
         directory = segment.directory
         for unit in directory.chosen(directory.meeting(column, ends, ends) & directory.of_role(Role.INDEX)):
             # On a busy site a block's ranges hold far more ids than it has.
-            if not _are_among(keys, archive.blocks.keys(segment, unit, unpack_index, _KEYS[field])).any():
+            if not _are_among(keys, archive.blocks.keys(segment, unit, _KEYS[field])).any():
                 continue
             if len(found) < _KEPT_BLOCKS:
                 rows = archive.blocks.table(segment, unit, unpack_index)
@@ -102,8 +102,8 @@ def _rows_with(archive: Archive, field: str, column: Column, wanted: Ints) -> Ta
     return join(found, LINE)
 
 
-def _keys_of(field: str, rows: Table) -> Table:
-    keys = np.sort(rows[field].astype(np.uint32))
+def _keys_of(field: str, block: bytes) -> Table:
+    keys = np.sort(ids_in(Columns(block), field).astype(np.uint32))
     return keys.compress(np.append(True, keys[1:] != keys[:-1]))
 
 

@@ -26,7 +26,7 @@ NEW, REPEAT, UNSURE, COPIED = 0, 1, 2, 3
 # Over a minute of one array's reports at peak, which covers all but a radio's outages.
 _KEPT = 64
 # The n-th kept reports of so many arrays lie together, so one that has reported once takes little memory.
-_BLOCK_ARRAYS = 256
+_BLOCK_ARRAYS = 16_384  # The rows of so many are more than a processor has small pages at hand for.
 _AHEAD = 6  # So many rows take about as long as one miss of the cache.
 _KEY = np.dtype([("array_time_s", "f8"), ("boot", "i8"), ("seq", "i8"), ("sender", "i4")])
 _ARRAY = np.dtype([("everything", MARK), ("forgotten", MARK), ("num_noted", "i8"), ("highs", "i8")])
@@ -67,6 +67,9 @@ class Repeats:
         if num_arrays > self._num_arrays:
             self._arrays.make_room(num_arrays)
             self._kept.make_room(num_arrays // _BLOCK_ARRAYS + 1)
+            if self._num_arrays <= _BLOCK_ARRAYS < num_arrays:
+                self._arrays.prefer_huge_pages()
+                self._kept.prefer_huge_pages()
             self._num_arrays = num_arrays
 
 

@@ -155,10 +155,15 @@ def unpack_index(block: bytes) -> Table:
     return _toggle_ids(recast(unpack_table(block), LINE))
 
 
+def ids_in(index: Columns, field: str) -> Ints:
+    """Return the `event` or the `incident` of each row in a block of the index."""
+    return np.asarray(index.column(field) ^ index.column("cursor"))
+
+
 def unpack_index_where(block: bytes, field: str, is_wanted: Callable[[Ints], Mask]) -> Table:
     """Return just those of a block's `LINE` rows whose `event` or `incident` is wanted."""
     columns = Columns(block)
-    rows = np.flatnonzero(is_wanted(np.bitwise_xor(columns.column(field), columns.column("cursor"))))
+    rows = np.flatnonzero(is_wanted(ids_in(columns, field)))
     return _toggle_ids(recast(columns.rows(rows), LINE))
 
 

@@ -171,12 +171,10 @@ class BlockReader:
         """Return a block unpacked. The caller must not change it."""
         return self.cached((unpack, unit.first, unit.stop, unit.crc), lambda: unpack(segment.read(unit)))
 
-    def keys(
-        self, segment: Segment, unit: Unit, unpack: Callable[[bytes], Table], make: Callable[[Table], Table]
-    ) -> Table:
-        """Return what `make` gives of a block's `table`. It is kept where no block crowds it out."""
+    def keys(self, segment: Segment, unit: Unit, make: Callable[[bytes], Table]) -> Table:
+        """Return what `make` gives of a block. It is kept where no whole `table` crowds it out."""
         if (keys := self._keys.get(name := (make, unit.first, unit.stop, unit.crc))) is None:
-            keys = self._keys[name] = make(self.table(segment, unit, unpack))
+            keys = self._keys[name] = make(segment.read(unit))
         return keys
 
     def cached(self, key: Hashable, make: Callable[[], Table]) -> Table:

@@ -15,7 +15,7 @@ import numpy as np
 from soundfix.model.arrays import Floats, Ints, Mask, Table
 from soundfix.model.report import HEARTBEAT_KIND, REPORT
 from soundfix.model.tables import recast
-from soundfix.store.schema.blocks import join, pack_table, seal, unpack_table, unseal
+from soundfix.store.schema.blocks import Columns, join, pack_table, seal, unpack_table, unseal
 from soundfix.store.segments.directory import (
     DAY_S,
     Column,
@@ -154,10 +154,14 @@ def _late_keys_in(block: bytes) -> Table:
     return _keys_of(rows.compress(rows["received_s"] > rows["array_time_s"] + _LATE_S))
 
 
-def _time_keys(reports: Table) -> Table:
+def _time_keys(arrays: Ints, times_s: Floats) -> Table:
     """A reader can keep 20 times as many of these as of tiles, and resends come many at a time."""
     # Adding zero makes the bits of -0.0 those of 0.0, which equals it.
-    return np.sort(hashes_of(reports["array"], reports["array_time_s"] + 0.0).astype(np.uint32))
+    return np.sort(hashes_of(arrays.astype(np.int64), times_s + 0.0).astype(np.uint32))
+
+
+def _time_keys_in(tile: bytes) -> Table:
+    return _time_keys(*map(Columns(tile).column, ("array", "array_time_s")))
 
 
 def read_blocks(
@@ -212,14 +216,15 @@ def showing_times(lows_s: Floats, highs_s: Floats, directory: Directory) -> Mask
 def read_possible_originals(reader: BlockReader, reports: Table) -> Iterator[Table]:
     """Yield each block that may have a report which one of these repeats."""
     times_s, keys = np.unique(reports["array_time_s"]), _keys_of(reports)
-    on_their_ground, time_keys = with_arrays(reader, reports["array"]), _time_keys(reports)
+    on_their_ground = with_arrays(reader, reports["array"])
+    time_keys = _time_keys(reports["array"], reports["array_time_s"])
 
     def narrow(segment: Segment, passed: Mask) -> Mask:
         directory, passed = segment.directory, on_their_ground(segment, passed)
         wanted = directory.meeting(Column.ARRAY_TIME_S, times_s, times_s) & passed
         # The clocks of a tile's many arrays differ, so its ranges hold far more times than it has.
         for row in np.flatnonzero(wanted & directory.of_role(Role.TILE)).tolist():
-            own = reader.keys(segment, Unit._make(directory.units[row].item()), unpack_reports, _time_keys)
+            own = reader.keys(segment, Unit._make(directory.units[row].item()), _time_keys_in)
             wanted[row] = (own.take(own.searchsorted(time_keys), mode="clip") == time_keys).any()
         for unit in directory.chosen(directory.of_role(Role.INDEX)):
             index = reader.table(segment, unit, unpack_table)
@@ -227,8 +232,10 @@ def read_possible_originals(reader: BlockReader, reports: Table) -> Iterator[Tab
                 wanted |= directory.between(first, stop)
             return np.asarray(wanted & passed)
         # Open blocks have no index yet, so each reader works out their keys once.
-        for unit in directory.chosen(passed & ~wanted):
-            if np.isin(keys, reader.table(segment, unit, _late_keys_in)).any():
+        for unit in directory.chosen(
+            passed & ~wanted & directory.meeting(Column.LATE_TIME_S, times_s, times_s)
+        ):
+            if np.isin(keys, reader.keys(segment, unit, _late_keys_in)).any():
                 wanted |= directory.units["place"] == unit.place
         return wanted
 
