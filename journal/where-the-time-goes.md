@@ -232,3 +232,9 @@ It must cost only that client's ground, and run outside the node's process. The 
 In the second, the first node fell behind while it led, and its gateways left it. The client of the whole feed was 4 s late until that node was lost, so it probably stayed there.
 That node still called itself the leader, so the script stopped both it and the true one. Ten machines then had 99.9% on time in the last half minute.
 Sealing segments and looking for repeats still ran in the nodes' own processes, and were a fifth of their samples.
+
+## Questions for the reserve's machines
+
+1. Once catching up costs only a client's own ground, and the node seals and looks up repeats elsewhere, do twelve machines hold 130,000 arrays with 2,000 clients? One machine has too few cores for that site.
+2. If they do, or if what gives is only CPU: do twenty hold the reserve, and what gives first?
+3. After each change to the cold start, do six machines map a province within 420 s, and locate from fixes within 30 s?
