@@ -129,7 +129,7 @@ async def serve_queues(node):
 async def measure(folder, site, design, num_clients, duration_s, seed):
     node, stopwatch = Node(folder), Stopwatch()
     async with node.serving():
-        node.service._feed.listeners.insert(0, stopwatch)
+        node.service.feed.listeners.insert(0, stopwatch)
         port = await serve_queues(node) if design == "queues" else node.port
         ours, theirs = multiprocessing.Pipe()
         clients = multiprocessing.get_context("spawn").Process(

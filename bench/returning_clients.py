@@ -8,6 +8,7 @@ that has been silent for 0.6 s. Unlike the product's client, it never backs off.
 
 import asyncio
 import contextlib
+import itertools
 import random
 import re
 import tempfile
@@ -18,24 +19,30 @@ from pathlib import Path
 import uvloop
 
 from bench import whole_node
+from bench.thin_log import SPACING_M
 from bench.whole_node import AREA_M, measure, use
 from tests.support.web.scripted import region
 
 NUM_CLIENTS, STAY_S, SILENCE_S = 500, 1.5, 0.6
-REGION_M, REGIONS_A_SIDE = 3000, 23
+REGION_M = 3000
+
+
+def side_m(options):
+    return round(SPACING_M * options.arrays**0.5)
 
 
 async def measure_with_regions(options, service):
-    corners = [(x * REGION_M, y * REGION_M) for x in range(REGIONS_A_SIDE) for y in range(REGIONS_A_SIDE)]
+    corners = itertools.product(range(0, side_m(options), REGION_M), repeat=2)
     regions = [region(f"r{x}-{y}", box_m=(x, y, x + REGION_M, y + REGION_M)) for x, y in corners]
-    for listener in service._feed.listeners:
+    for listener in service.feed.listeners:
         listener.regions(regions)
     await measure(options, service)
 
 
-async def keep_returning(port, from_s, until_s, counts):
+async def keep_returning(options, port, from_s, counts):
+    until_s = from_s + options.duration - 2
     await asyncio.sleep(from_s - time.time() + random.uniform(0, 0.3))
-    x, y, after = *(random.uniform(0, REGION_M * REGIONS_A_SIDE) for _ in "xy"), ""
+    x, y, after = *(random.uniform(0, side_m(options)) for _ in "xy"), ""
     query = f"frame=f1&bbox={x},{y},{x + AREA_M},{y + AREA_M}&regions=near&keepalive=0.2"
     while (opened_s := time.time()) < until_s:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
@@ -54,7 +61,7 @@ async def keep_returning(port, from_s, until_s, counts):
 
 async def use_with_crowd(options, settings, port, start_s):
     counts, from_s = Counter(), start_s + options.warm_up
-    crowd = (keep_returning(port, from_s, from_s + options.duration - 2, counts) for _ in range(NUM_CLIENTS))
+    crowd = (keep_returning(options, port, from_s, counts) for _ in range(NUM_CLIENTS))
     await asyncio.gather(use(options, settings, port, start_s), *crowd)
     print(f"Of {counts['streams']:,} streams, {counts['silent']:,} fell silent")
 

@@ -16,7 +16,7 @@ class Queues:
         self._clients = {}
 
     def lines(self, lines):
-        for line, event in zip(lines, location_events(lines, list(range(len(lines))), "viewer"), strict=True):
+        for line, event in zip(lines, location_events(lines.lines, [], "viewer"), strict=True):
             places = [(revision.x, revision.y) for revision in (*line.earlier, line.location)]
             for queue, box in self._clients.items():
                 if box is None or any(box[0] <= x <= box[2] and box[1] <= y <= box[3] for x, y in places):

@@ -7,9 +7,8 @@ import time
 
 import pytest
 
-from soundfix.cluster.serving import feed as tail
 from soundfix.web import feed, pacing
-from tests.support.web.feed_stream import BULK
+from tests.support.web.feed_stream import BULK, forget
 from tests.support.web.scripted import Listener, cursors, region, wait_for
 
 
@@ -183,22 +182,25 @@ def test_a_standard_client_with_no_cursor_learns_its_place_with_its_first_event(
 
 
 def test_clients_that_are_behind_take_turns(node, monkeypatch):
-    lines = node.publish(*(node.line() for _ in range(3)))
-    lines_after, go_on, asked = node.service.lines_after, threading.Event(), []
+    lines = node.publish(*(node.line() for _ in range(40)))
+    forget(node, lines[-1])
+    replay, go_on, asked = node.service._archiver.replay, threading.Event(), []
 
     async def held(*arguments):
         asked.append(arguments)
         while not go_on.is_set():
             await asyncio.sleep(0.01)
-        return await lines_after(*arguments)
+        return await replay(*arguments)
 
-    monkeypatch.setattr(node.service, "lines_after", held)
-    behind, live = [node.follow("after=0") for _ in range(40)], node.follow()
+    monkeypatch.setattr(node.service._archiver, "replay", held)
+    filters = ["", "&kind=gunshot"] * 20
+    behind = [node.follow(f"after={line.cursor}{more}") for line, more in zip(lines, filters, strict=True)]
+    live = node.follow()
     lines += node.publish(node.line())
     assert live.cursors_until(lines[-1]) == cursors(lines[-1:])
-    assert len(asked) <= 8
+    assert len(asked) == 1
     go_on.set()
-    assert all(each.cursors_until(lines[-1]) == cursors(lines) for each in behind)
+    assert all(each.cursors_until(lines[-1]) == cursors(lines[row:]) for row, each in enumerate(behind, 1))
 
 
 def test_a_client_that_is_behind_catches_a_feed_that_grows_by_300_lines_during_each_read(node, monkeypatch):
@@ -218,33 +220,12 @@ def test_a_client_that_is_behind_catches_a_feed_that_grows_by_300_lines_during_e
     assert len(reads) < 6
 
 
-def test_clients_of_areas_share_each_read_of_the_archive_and_get_just_their_lines(node, monkeypatch):
-    for name, size in (("_FAR_PAGE_LINES", 256), ("_NEAR_PAGE_LINES", 32), ("_MOST_SENT_LINES", 50)):
-        monkeypatch.setattr(feed, name, size)
-    lines, reads, read = (
-        node.publish(*(node.line(x=number % 10) for number in range(2000))),
-        [],
-        tail.lines_between,
-    )
-    monkeypatch.setattr(tail, "lines_between", lambda *given: reads.append(given[1:]) or read(*given))
-    node.ask("GET", "/v1/events")
-    node.on_loop(node.service._replica.ledger.feed.lines.forget, int(lines[-100].cursor))
-    wishes = [(start, 1 + start % 10) for start in range(0, 2000, 67)]
-    listeners = [
-        node.follow(f"after={lines[start].cursor}&frame=f1&bbox=0,0,{width - 0.5},900&keepalive=0.2")
-        for start, width in wishes
-    ]
-    for listener, (start, width) in zip(listeners, wishes, strict=True):
-        assert listener.cursors_until(lines[-1]) == cursors(at for at in lines[start + 1 :] if at.x < width)
-    assert len(reads) == len(set(reads)) > 6
-
-
 def test_lines_that_wait_to_be_handed_on_reach_every_stream_once(node):
     before = node.publish(*(node.line() for _ in range(3)))
     with contextlib.closing((live := node.follow()).response):
-        node.service._replica.cadence.tellers.remove(node.service._feed.tell_lines)
+        node.service._replica.cadence.tellers.remove(node.service.feed.tell_lines)
         node.decide(waiting := [node.line() for _ in range(3)])
-        wait_for(lambda: node.service._state.cursor == node.cursor and node.service._feed._untold)
+        wait_for(lambda: node.service._state.cursor == node.cursor and node.service.feed._untold)
         assert node.service.cursor == int(before[-1].cursor)
         resumed = node.follow(f"after={waiting[1].cursor}")
         assert resumed.cursors_until(waiting[-1]) == cursors(waiting[2:])

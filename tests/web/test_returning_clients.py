@@ -23,11 +23,11 @@ def test_a_region_is_written_out_once_for_any_number_of_new_streams(node, monkey
 
 def test_a_client_that_waits_its_turn_hears_its_own_place_and_then_every_line(node):
     first, *later = node.publish(*(node.line() for _ in range(5)))
-    turn = node.app[HUB].catching_up._next
-    asyncio.run_coroutine_threadsafe(turn.acquire(), node._loop).result()
+    catching_up, gate = node.app[HUB].catching_up, asyncio.Event()
+    catching_up.step = gate.wait
     feed = node.follow(f"after={first.cursor}&keepalive=0.2")
     assert [feed.event() for _ in range(3)] == [{"": f"cursor {first.cursor}"}] * 3
-    node.on_loop(turn.release)
+    node.on_loop(gate.set)
     assert feed.cursors_until(later[-1]) == cursors(later)
 
 
@@ -36,8 +36,8 @@ def test_a_crowd_gets_a_fifth_of_a_busy_loop_and_all_of_an_idle_one(monkeypatch)
 
     async def catch_up(catching_up):
         nonlocal now_s
-        async with catching_up.step():
-            now_s += 0.004
+        await catching_up.step()
+        now_s += 0.004
 
     async def took_s(work_s):
         nonlocal now_s

@@ -43,7 +43,7 @@ class HistoryApi:
     retention: Retention
     roster: Roster
     _archiver: Archiver
-    _feed: FeedTail
+    feed: FeedTail
     _replica: Replica
     _state: State
 
@@ -65,12 +65,12 @@ class HistoryApi:
     async def barrier(self) -> None:
         """Return once this node has applied everything that any node may have answered with."""
         await self._replica.barrier()
-        self._feed.tell_lines()
+        self.feed.tell_lines()
 
     async def event(self, event: str) -> Line | None:
         """Return an event's newest revision, by the epoch in force. So is all the history below."""
         await self.barrier()
-        line = await self._feed.newest(event) if is_id(event, "e") else None
+        line = await self.feed.newest(event) if is_id(event, "e") else None
         return None if line is None else await self.restated(line)
 
     async def restated(self, line: Line) -> Line:

@@ -128,7 +128,7 @@ class Service(SendersApi, HistoryApi):
         holds = functools.partial(must_hold_old_debts, presence, census, usages, host.precedence)
         surroundings = Surroundings(replica, presence, census, metrics, tail, holds_old_debts=holds)
         self._core: CoreRole = CoreRole(surroundings, options.start_worker)
-        self._feed = FeedTail(replica, presence, metrics)
+        self.feed = FeedTail(replica, presence, metrics)
         self.marks = Marks(replica, presence)
         self.ties = Fixes(TIES, replica, presence.now_s)
         self.test_sounds = Fixes(KNOWN_SOUNDS, replica, presence.now_s)
@@ -225,7 +225,7 @@ class Service(SendersApi, HistoryApi):
     @property
     def cursor(self) -> int:
         """The last line given to listeners."""
-        return self._feed.cursor
+        return self.feed.cursor
 
     @property
     def floor_cursor(self) -> int:
@@ -237,7 +237,7 @@ class Service(SendersApi, HistoryApi):
         """Rises as a token is issued, revoked or expires, before listeners hear of any later line."""
         if self._next_expiry_s < math.inf and self._presence.now_s() >= self._next_expiry_s:
             self._num_expiries, self._next_expiry_s = self._num_expiries + 1, math.inf
-        return self._feed.num_token_changes + self._num_expiries
+        return self.feed.num_token_changes + self._num_expiries
 
     def token_with(self, digest: str) -> Token | None:
         """Its caller may go by the answer for as long as `num_token_changes` stands."""
@@ -300,27 +300,21 @@ class Service(SendersApi, HistoryApi):
 
     def subscribe(self, listener: Listener) -> Callable[[], None]:
         """Tell the listener of everything after `cursor`. Call the result to stop."""
-        self._feed.listeners.append(listener)
-        return lambda: self._feed.listeners.remove(listener)
+        self.feed.listeners.append(listener)
+        return lambda: self.feed.listeners.remove(listener)
 
     async def resolve_cursor(self, text: str | None) -> int:
         """Return where a feed resumes: "0" is the start and None the present end. Raises `CursorGone`."""
         # From a cursor that this node has reached, the stream brings everything later whenever it is applied.
         if text is not None and self.ready:
             with contextlib.suppress(CursorGone):
-                return self._feed.resolve(text)
+                return self.feed.resolve(text)
         await self.barrier()
-        return self.cursor if text is None else self._feed.resolve(text)
+        return self.cursor if text is None else self.feed.resolve(text)
 
     async def lines_after(self, cursor: int, limit: int = 500) -> Stretch:
         """Return the next lines. A client that is given none joins the live ones with no gap."""
-        return await self._feed.lines_after(cursor, limit)
-
-    async def page_around(self, cursor: int, size: int) -> Stretch:
-        """Return the lines between the two multiples of a size round a cursor. Readers share them."""
-        start = self._feed.page_start(cursor, size)
-        lines = await self.lines_after(start, size - start % size)
-        return lines if lines and lines.last_cursor > cursor else await self.lines_after(cursor)
+        return await self.feed.lines_after(cursor, limit)
 
     async def _compare_histories(self) -> None:
         options = self._options
@@ -362,5 +356,5 @@ class Service(SendersApi, HistoryApi):
             self._presence.ready = ready
             self.rest.wake()
             if not ready:
-                for listener in list(self._feed.listeners):
+                for listener in list(self.feed.listeners):
                     listener.cut_off()

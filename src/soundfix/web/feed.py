@@ -9,11 +9,12 @@ from prometheus_client import Counter, Gauge
 
 from soundfix.cluster.errors import CursorGone, Overloaded, Unavailable
 from soundfix.cluster.service import Service
+from soundfix.feed.packed.lines import NO_LINES, PackedLines
 from soundfix.model.errors import InputError
-from soundfix.store.feed.stretch import Stretch
 from soundfix.web import params
+from soundfix.web.archived_shares import Share
 from soundfix.web.calls import SERVICE, TOKEN, Calls, bearer, check_token
-from soundfix.web.filters import FilterIndex
+from soundfix.web.filters import EVERYTHING, FilterIndex
 from soundfix.web.hub import BATCH_LINES, MIN_KEEPALIVE_S, Framing, Hub, Stream, location_events
 from soundfix.web.pacing import while_client_reads
 from soundfix.web.sections import own_sections, with_latitudes
@@ -22,10 +23,7 @@ MAX_STREAMS = 5000
 _MEDIA_TYPE = "text/event-stream"
 _KEEPALIVE_S = 1.0
 _MAX_KEEPALIVE_S = 60.0
-_MOST_BATCHES = 20  # in one read: about 2 MB, which a slow client then holds
-_MOST_SENT_LINES = _MOST_BATCHES * BATCH_LINES
-_FAR_PAGE_LINES = 16_384  # The archive takes 0.15 s for so many, and each client of a small area 0.4 ms.
-_NEAR_PAGE_LINES = 1024  # The last page is never complete, so clients seldom share it.
+_STEP_LINES = 20 * BATCH_LINES  # A client that is behind is read so many at once, and holds them packed.
 
 HUB = web.AppKey("hub", Hub)
 _DROPPED = web.AppKey("dropped", Counter)
@@ -111,74 +109,76 @@ async def feed(request: web.Request) -> web.StreamResponse:
 async def _serve(request: web.Request, stream: Stream, service: Service, hub: Hub) -> None:
     hub.tell_regions(stream)
     stream.write(stream.framing.keepalive(stream.cursor), asyncio.get_running_loop().time())
-    index = FilterIndex()
+    stream.has_begun, index = True, FilterIndex()
     index.add(stream.wanted)
     while not stream.ended and not stream.transport.is_closing():
         if stream.cursor == service.cursor:
             hub.go_live(stream)
             await stream.left.wait()
-        else:
-            stream.is_waiting, is_of_area = True, stream.wanted.box or stream.wanted.sections
-            await (_catch_up_by_area if is_of_area else _catch_up)(stream, service, hub, index)
-            stream.is_waiting = False
+            await _drain(request, stream)
+            continue
+        stream.is_waiting = True
+        lines, last = await _next_share(stream, service, hub, index)
+        while lines := await _send(lines, last, stream, service, hub):
+            await _drain(request, stream)
+            stream.is_waiting = True
+            await hub.catching_up.step()
+        await _drain(request, stream)
+
+
+async def _drain(request: web.Request, stream: Stream) -> None:
+    stream.is_waiting = False
+    if stream.transport.get_write_buffer_size():
         async with while_client_reads(stream.transport):
             await request.writer.drain()
 
 
-async def _catch_up(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
-    """Send one read of past lines. Reads end at round numbers, so that clients make the same ones.
+async def _next_share(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> Share:
+    """Return, in a step of its own, the next lines for a stream that is behind.
 
-    Each is twice as long as the feed grew during the last, or the client of a busy site would never gain.
+    Those in memory are read within that step, so that the stream can go live before the feed has grown.
     """
-    async with hub.catching_up.step():
-        newest = service.cursor
-        lines = await service.lines_after(
-            stream.cursor, stream.batches * BATCH_LINES - stream.cursor % BATCH_LINES
-        )
-        stream.batches = min(1 + 2 * (service.cursor - newest) // BATCH_LINES, _MOST_BATCHES)
-        await _send(lines, stream, service, hub, index)
+    if is_recent := stream.cursor >= service.feed.forgotten:
+        await hub.catching_up.step()
+        is_recent = stream.cursor >= service.feed.forgotten
+    if stream.wanted == EVERYTHING:
+        # Reads end at round numbers, so that clients make the same ones.
+        lines = await service.lines_after(stream.cursor, _STEP_LINES - stream.cursor % _STEP_LINES)
+        share = Share(lines.lines, lines.last_cursor if lines else service.cursor)
+    elif is_recent:
+        cursors = hub.boxes.near(stream.areas, stream.cursor, last := service.cursor, _STEP_LINES)
+        if not len(cursors):
+            return Share(NO_LINES, last)
+        near = await service.feed.lines_at(cursors)
+        own = near.lines.take(index.shares(near).get(stream.wanted, []))
+        share = Share(own, last if len(cursors) < _STEP_LINES else near.last_cursor)
+    else:
+        share = await hub.archived.next(stream.wanted, stream.cursor)
+    if share.lines and not is_recent:
+        await hub.catching_up.step()
+    return share
 
 
-async def _catch_up_by_area(stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> None:
-    """Send some past lines to a client that wants few of them.
-
-    Reading the others is most of the cost, so all such clients read the same pages. One that is far behind
-    asks for its page before its turn, together with all who need that page. One that is near reads on to
-    the end within one turn.
-    """
-    is_far = service.cursor - stream.cursor > _FAR_PAGE_LINES
-    page = await service.page_around(stream.cursor, _FAR_PAGE_LINES) if is_far else None
-    async with hub.catching_up.step():
-        num_sent = 0
-        for _ in range(1 if page else 2 * _FAR_PAGE_LINES // _NEAR_PAGE_LINES):
-            lines = page or await service.page_around(stream.cursor, _NEAR_PAGE_LINES)
-            num_sent += await _send(lines, stream, service, hub, index)
-            if stream.ended or stream.cursor == service.cursor or num_sent >= _MOST_SENT_LINES:
-                break
-
-
-async def _send(lines: Stretch, stream: Stream, service: Service, hub: Hub, index: FilterIndex) -> int:
-    """Send a stream its share of those lines that follow its cursor, and return how many that was."""
-    after, last = stream.cursor, lines.last_cursor if lines else service.cursor
-    first = last + 1 - len(lines)
-    rows = [row for row in index.shares(lines).get(stream.wanted, ()) if first + row > after]
+async def _send(lines: PackedLines, last: int, stream: Stream, service: Service, hub: Hub) -> PackedLines:
+    """Send a stream as much of its share as it has room for, and return the rest."""
     # Restating more at once could leave the stream silent for longer than its client waits.
-    if len(rows) > (most := BATCH_LINES if stream.own_sections else _MOST_SENT_LINES):
-        last, rows = first + rows[most - 1], rows[:most]
-    published = lines.lines.take(rows).locations() if rows and stream.own_sections else ()
-    placed = await with_latitudes(service, published)
-    hub.check_tokens()
-    if stream.ended:
-        return 0
-    hub.tell_regions(stream)
-    stream.cursor = last
-    events, now_s = (
-        b"".join(location_events(lines, rows, *stream.sight, placed)) if rows else b"",
-        asyncio.get_running_loop().time(),
-    )
-    if events or now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
-        stream.write(events or stream.framing.keepalive(stream.cursor), now_s)
-    return len(rows)
+    for _ in range(1 if stream.own_sections else _STEP_LINES // BATCH_LINES):
+        batch, lines = lines[:BATCH_LINES], lines[BATCH_LINES:]
+        placed = await with_latitudes(service, batch.locations()) if stream.own_sections else ()
+        hub.check_tokens()
+        if stream.ended or stream.transport.is_closing():
+            return NO_LINES
+        hub.tell_regions(stream)
+        stream.cursor = batch.heads["cursor"].item(-1) if lines else last
+        now_s = asyncio.get_running_loop().time()
+        if batch:
+            events = location_events(batch, service.feed.array_names, *stream.sight, placed)
+            stream.write(b"".join(events), now_s)
+        elif now_s - stream.wrote_s >= MIN_KEEPALIVE_S:
+            stream.write(stream.framing.keepalive(stream.cursor), now_s)
+        if not lines or stream.is_full:
+            break
+    return lines
 
 
 def _keepalive_of(request: web.Request) -> float:

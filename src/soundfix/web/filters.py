@@ -22,6 +22,7 @@ from soundfix.model.location import Location, RegionState
 from soundfix.model.tables import widened
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.queries.types import Box, overlap
+from soundfix.web.event_boxes import AREA, EVERYWHERE, IN_DEGREES, IN_METRES, NOWHERE, area_row, warm_up_boxes
 
 _FILTER = np.dtype(
     [
@@ -61,47 +62,44 @@ class FeedFilter(NamedTuple):
         )
 
 
-_EVERYTHING = FeedFilter()
+EVERYTHING = FeedFilter()
 
 
 class FilterIndex:
     """A set of filters, each in a slot of a table that compiled code compares with the lines' columns."""
 
     def __init__(self) -> None:
-        self._has_everything = False
         self._slots: dict[FeedFilter, int] = {}
         self._filters: dict[int, FeedFilter] = {}
         self._table = np.zeros(0, _FILTER)
+        self.areas = np.zeros(0, AREA)
+        """For each slot, ground that holds all that its filter wants."""
         self._meanings: dict[str | None, Table] = {}
         """For each word that lines have had: what it means to the filter in each slot."""
 
+    def __len__(self) -> int:
+        return len(self._slots)
+
     def add(self, wanted: FeedFilter) -> None:
         """Add a filter that it does not have."""
-        if wanted == _EVERYTHING:
-            self._has_everything = True
-            return
         if len(self._slots) == len(self._table):
             self._table, self._meanings = widened(self._table, 2 * len(self._slots) + 1), {}
             self._table["axes"][len(self._slots) :] = _FREE_SLOT
+            self.areas = widened(self.areas, len(self._table))
+            self.areas[len(self._slots) :] = NOWHERE
         slot = self._slots[wanted] = int((self._table["axes"] == _FREE_SLOT).argmax())
-        self._filters[slot], self._table[slot] = wanted, _row_of(wanted)
+        self._filters[slot], self._table[slot], self.areas[slot] = wanted, _row_of(wanted), _area_of(wanted)
         for word, meanings in self._meanings.items():
             meanings[slot] = _meaning(word, wanted)
 
     def remove(self, wanted: FeedFilter) -> None:
         """Remove a filter that was added."""
-        if wanted == _EVERYTHING:
-            self._has_everything = False
-        else:
-            del self._filters[slot := self._slots.pop(wanted)]
-            self._table["axes"][slot] = _FREE_SLOT
+        del self._filters[slot := self._slots.pop(wanted)]
+        self._table["axes"][slot], self.areas[slot] = _FREE_SLOT, NOWHERE
 
     def shares(self, stretch: Stretch) -> dict[FeedFilter, list[int]]:
         """Return the rows of the lines that pass, in order, for each filter that any of them passes."""
-        shares = self._match(stretch) if self._slots else {}
-        if self._has_everything and len(stretch):
-            shares[_EVERYTHING] = list(range(len(stretch)))
-        return shares
+        return self._match(stretch) if self._slots and stretch else {}
 
     def _match(self, stretch: Stretch) -> dict[FeedFilter, list[int]]:
         outlines, words = stretch.outlines
@@ -142,14 +140,30 @@ class FilterIndex:
 def warm_up_filters() -> None:
     """Compile the code that filters lines, or load it from the cache, so that no client waits for that."""
     FilterIndex()._match(Stretch(NO_LINES, lambda lines: lines, []))
+    warm_up_boxes()
+
+
+def areas_of(wanted: FeedFilter) -> Table:
+    """Return the `AREA` of one filter."""
+    return np.array([_area_of(wanted)], AREA)
+
+
+def _area_of(wanted: FeedFilter) -> tuple[object, ...]:
+    if wanted.box:
+        return area_row(IN_METRES if wanted.frame else IN_DEGREES, wanted.box)
+    return area_row(IN_DEGREES, *_round_sections(wanted)) if wanted.sections else EVERYWHERE
+
+
+def _round_sections(wanted: FeedFilter) -> tuple[Box, float]:
+    """Return the box that holds all of a filter's sections, and the least `shrink` among them."""
+    wests, souths, easts, norths = zip(*[each.box for each in wanted.sections] or [(0.0,) * 4], strict=True)
+    shrink = min((section.shrink for section in wanted.sections), default=0.0)
+    return (min(wests), min(souths), max(easts), max(norths)), shrink
 
 
 def _row_of(wanted: FeedFilter) -> tuple[object, ...]:
-    boxes = np.array([section.box for section in wanted.sections] or [(0.0,) * 4])
-    around = *boxes[:, :2].min(axis=0), *boxes[:, 2:].max(axis=0)
-    shrink = min((section.shrink for section in wanted.sections), default=0.0)
     axes = _NO_BOX if wanted.box is None else _METRES if wanted.frame else _DEGREES
-    return wanted.box or 0.0, around, shrink, axes
+    return wanted.box or 0.0, *_round_sections(wanted), axes
 
 
 def _meaning(word: str | None, wanted: FeedFilter) -> int:

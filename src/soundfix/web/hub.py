@@ -8,23 +8,28 @@ bounded buffer and never a wait.
 
 import asyncio
 import functools
-import itertools
 import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
 from soundfix.cluster.service import Service
 from soundfix.connectors.sections import Section
+from soundfix.feed.packed.lines import PackedLines
+from soundfix.model.arrays import Table
 from soundfix.model.location import Location, RegionState
+from soundfix.model.name_table import NameTable
 from soundfix.store.feed.stretch import Stretch
 from soundfix.store.ledger.settings import Role
 from soundfix.store.log.rest import LOOK_S
+from soundfix.web.archived_shares import ArchivedShares
 from soundfix.web.catching_up import CatchingUp
-from soundfix.web.filters import FeedFilter, FilterIndex
+from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, rows_near
+from soundfix.web.filters import EVERYTHING, FeedFilter, FilterIndex, areas_of
 from soundfix.web.sections import stand_in
 
 MIN_KEEPALIVE_S = 0.2
@@ -68,11 +73,10 @@ class Stream:
         self.secret = secret
         self.role = role
         self.wanted = wanted
+        self.areas = areas_of(wanted)
         self.framing = framing
         self.cursor = 0
         """The last line that it was offered. The hub's own cursor stands for it while it is live."""
-        self.batches = 1
-        """How many it is given by each read of the past."""
         self.regions: dict[str, RegionState] = {}
         """As it last heard of them."""
         self.region_bytes = 0
@@ -85,7 +89,7 @@ class Stream:
         self.wants_far_regions = True
         self.wrote_s = 0.0
         self.told_of_lag_s = -math.inf
-        self.is_waiting = self.ended = False
+        self.is_waiting = self.has_begun = self.ended = False
         """The first is whether it is behind, and waits for the node and not for its client."""
         self.left = asyncio.Event()
         """Set when it stops being live."""
@@ -95,11 +99,18 @@ class Stream:
         """What decides how a line is written for it. It is fixed once the stream has begun."""
         return self.role, self.own_sections
 
-    def share_of(self, news: list["RegionNews"]) -> bytes:
+    def share_of(self, news: "RegionNews") -> bytes:
         """Return the events of the regions that it wants."""
-        return b"".join(
-            each.event for each in news if self.wants_far_regions or any(map(self.wanted.covers, each.states))
-        )
+        if self.wants_far_regions:
+            return b"".join(news.events)
+        near = rows_near(news.boxes, self.areas).tolist()
+        places = {news.places[row]: None for row in near if self.wanted.covers(news.states[row])}
+        return b"".join(news.events[place] for place in places)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether it should be sent no more for now."""
+        return self.transport.is_closing() or self.transport.get_write_buffer_size() > _BEHIND_BYTES
 
     def write(self, events: bytes, now_s: float) -> None:
         """Send whole Server-Sent Events."""
@@ -109,48 +120,61 @@ class Stream:
 
 
 def location_events(
-    stretch: Stretch,
-    rows: list[int],
+    lines: PackedLines,
+    array_names: NameTable,
     role: Role,
     own_sections: tuple[Section, ...] = (),
     judged_by: Sequence[Location] = (),
 ) -> list[bytes]:
-    """Return the lines in some rows of a stretch, each as an unnamed event.
+    """Return some lines, each as an unnamed event.
 
     `judged_by` has the places that decide their sections, if those may not be the published ones.
     """
-    cursors = stretch.lines.heads["cursor"][rows].tolist()
-    texts = stretch.json_for(role, rows)
+    texts = lines.json(array_names) if role == "admin" else lines.viewer_json()
     if own_sections:
-        lines = judged_by or stretch.lines.take(rows).locations()
-        texts = [stand_in(own_sections, line) or text for line, text in zip(lines, texts, strict=True)]
+        placed = judged_by or lines.locations()
+        texts = [stand_in(own_sections, line) or text for line, text in zip(placed, texts, strict=True)]
+    cursors = lines.heads["cursor"].tolist()
     return [b"id: %d\ndata: %b\n\n" % each for each in zip(cursors, texts, strict=True)]
 
 
-class RegionNews(NamedTuple):
-    """A change of a region, which concerns the ground that it had and that it has."""
+@dataclass
+class RegionNews:
+    """Some regions' events. A change concerns the ground that its region had and that it has."""
 
-    states: tuple[RegionState, ...]
-    event: bytes
+    events: list[bytes] = field(default_factory=list)
+    states: list[RegionState] = field(default_factory=list)
+    places: list[int] = field(default_factory=list)
+    """For each of the states, the place of the event that concerns its ground."""
+
+    def add(self, event: bytes, *states: RegionState) -> None:
+        """Add an event, before `boxes` is first used."""
+        self.states += states
+        self.places += [len(self.events)] * len(states)
+        self.events.append(event)
+
+    @functools.cached_property
+    def boxes(self) -> Table:
+        """Those of the states."""
+        return boxes_of_regions(self.states)
 
 
-def region_news(before: dict[str, RegionState], after: dict[str, RegionState]) -> list[RegionNews]:
+def region_news(before: dict[str, RegionState], after: dict[str, RegionState]) -> RegionNews:
     """Return the news of each region that changed. One that has ceased to exist is sent with no arrays."""
-    replace = msgspec.structs.replace
-    changed = [
-        RegionNews((new,) if old is None else (new, old), _region_event(new))
-        for name, new in after.items()
-        if (old := before.get(name)) is not new
-        and (old is None or replace(old, published=new.published) != new)
-    ]
+    news = RegionNews()
+    for name, new in after.items():
+        if (old := before.get(name)) is None:
+            news.add(_region_event(new), new)
+        elif old is not new and msgspec.structs.replace(old, published=new.published) != new:
+            news.add(_region_event(new), new, old)
     ended = [old for name, old in before.items() if name not in after]
     now_s = max((region.published for region in after.values()), default=0.0) if ended else 0.0
     for old in ended:
         last = RegionState(
             region=old.region, state="healthy", reachable=1.0, arrays=0, published=max(now_s, old.published)
         )
-        changed.append(RegionNews((old,), _region_event(last)))
-    return changed
+        news.add(_region_event(last), old)
+    return news
 
 
 def _region_event(region: RegionState) -> bytes:
@@ -167,32 +191,28 @@ class Hub:
         self.joined = asyncio.Event()
         """Set by whoever adds a stream."""
         self.catching_up = CatchingUp()
+        self.archived = ArchivedShares(service, self.catching_up)
+        self.boxes = EventBoxes()
         self.region_states: dict[str, RegionState] = {}
         self._live: dict[FeedFilter, set[Stream]] = {}
         self._index = FilterIndex()
         self._num_token_changes = 0
         self._region_events: dict[str, bytes] = {}
-        """What a new stream is told of each region."""
+        self._all_regions = RegionNews()
+        """What a new stream is told."""
         self.regions(service.regions)
 
     def lines(self, lines: Stretch) -> None:
         """Send the next lines. Each is written out once for each kind of token that wants it."""
         self.check_tokens()
-        shares = self._index.shares(lines)
-        wanted_rows = defaultdict[_Sight, set[int]](set)
-        for wanted, rows in shares.items():
-            for sight in {stream.sight for stream in self._live[wanted]}:
-                wanted_rows[sight].update(rows)
-        events = {
-            sight: dict(zip(own, location_events(lines, list(own), *sight), strict=True))
-            for sight, own in wanted_rows.items()
-        }
-        first, now_s = lines.last_cursor + 1 - len(lines), self._loop.time()
-        for wanted, rows in shares.items():
-            for start in range(0, len(rows), BATCH_LINES):
-                batch = rows[start : start + BATCH_LINES]
-                last = batch[-1] if start + BATCH_LINES < len(rows) else len(lines) - 1
-                self._send(wanted, batch, events, first + last, now_s)
+        self.boxes.add(lines)
+        last, now_s = lines.last_cursor, self._loop.time()
+        if EVERYTHING in self._live:
+            self._send(lines.lines, {EVERYTHING: list(range(len(lines)))}, last, now_s)
+        after = last - len(lines)
+        if self._index and len(cursors := self.boxes.near(self._index.areas, after, last, len(lines))):
+            self.boxes.narrow(near := lines.only(cursors - (after + 1)))
+            self._send(near.lines, self._index.shares(near), last, now_s)
 
     def regions(self, regions: Sequence[RegionState]) -> None:
         """Send the changes to every stream. One that is catching up hears of them ahead of its lines."""
@@ -203,11 +223,13 @@ class Hub:
             name: self._region_events[name] if before.get(name) is region else _region_event(region)
             for name, region in self.region_states.items()
         }
+        events, states = list(self._region_events.values()), list(self.region_states.values())
+        self._all_regions = RegionNews(events, states, list(range(len(states))))
         for stream in (each for each in self.streams if not each.ended):
             live = stream in self._live.get(stream.wanted, ())
-            stream.region_bytes += len(events := stream.share_of(news))
+            stream.region_bytes += len(own := stream.share_of(news))
             if live or (stream.regions is before and stream.region_bytes <= _BEHIND_BYTES):
-                stream.write(events, now_s)
+                stream.write(own, now_s)
                 stream.regions = self.region_states
 
     def tell_regions(self, stream: Stream) -> None:
@@ -220,9 +242,7 @@ class Hub:
     def _unheard_regions(self, stream: Stream) -> bytes:
         if stream.regions:
             return stream.share_of(region_news(stream.regions, self.region_states))
-        events = self._region_events.values()
-        are_near = map(stream.wanted.covers, self.region_states.values())
-        return b"".join(events if stream.wants_far_regions else itertools.compress(events, are_near))
+        return stream.share_of(self._all_regions)
 
     def cut_off(self) -> None:
         """End every stream, so that its client moves to another node."""
@@ -233,7 +253,7 @@ class Hub:
         assert stream.cursor == self._service.cursor
         self.tell_regions(stream)
         stream.left.clear()
-        if stream.wanted not in self._live:
+        if stream.wanted not in self._live and stream.wanted != EVERYTHING:
             self._index.add(stream.wanted)
         self._live.setdefault(stream.wanted, set()).add(stream)
 
@@ -244,7 +264,8 @@ class Hub:
             self._live[stream.wanted].remove(stream)
             if not peers:
                 del self._live[stream.wanted]
-                self._index.remove(stream.wanted)
+                if stream.wanted != EVERYTHING:
+                    self._index.remove(stream.wanted)
             stream.region_bytes = 0
             stream.left.set()
 
@@ -281,13 +302,14 @@ class Hub:
         """Streams of the whole site are told first, since each costs as much as hundreds of an area."""
         if not self._service.lag.sheds_clients(time.monotonic()):
             return
-        live = (stream for streams in self._live.values() for stream in streams)
-        due = [stream for stream in live if now_s > stream.told_of_lag_s + _LAG_TOLD_EVERY_S]
+        due = [each for each in self.streams if now_s > each.told_of_lag_s + _LAG_TOLD_EVERY_S]
         due.sort(key=lambda stream: (stream.told_of_lag_s, bool(stream.wanted.box or stream.wanted.sections)))
-        for stream in due[:_TOLD_OF_LAG_A_TICK]:
-            stream.told_of_lag_s = now_s
-            events = stream.framing.keepalive(cursor) + stream.framing.comment(b"lagging")
-            self._offer(stream, events, cursor, now_s)
+        for stream in [each for each in due if each.has_begun and not each.ended][:_TOLD_OF_LAG_A_TICK]:
+            stream.told_of_lag_s, word = now_s, stream.framing.comment(b"lagging")
+            if stream in self._live.get(stream.wanted, ()):
+                self._offer(stream, stream.framing.keepalive(cursor) + word, cursor, now_s)
+            else:
+                stream.write(stream.framing.keepalive(stream.cursor) + word, now_s)
 
     async def watch_tokens(self) -> None:
         """End the streams of revoked tokens, also while nothing is written."""
@@ -308,23 +330,28 @@ class Hub:
             stream.ended = True
             self.release(stream)
 
-    def _send(
-        self,
-        wanted: FeedFilter,
-        rows: list[int],
-        events: dict[_Sight, dict[int, bytes]],
-        cursor: int,
-        now_s: float,
-    ) -> None:
-        """Write some rows' events to a filter's live streams in one piece, which like streams share."""
-        pieces: dict[_Sight, bytes] = {}
-        for stream in tuple(self._live.get(wanted, ())):
-            if (sight := stream.sight) not in pieces:
-                pieces[sight] = b"".join(map(events[sight].__getitem__, rows))
-            self._offer(stream, pieces[sight], cursor, now_s)
+    def _send(self, lines: PackedLines, shares: dict[FeedFilter, list[int]], last: int, now_s: float) -> None:
+        """Send each filter's rows of some lines. The feed has no others for it up to the cursor `last`."""
+        wanted_rows = defaultdict[_Sight, set[int]](set)
+        for wanted, rows in shares.items():
+            for sight in {stream.sight for stream in self._live[wanted]}:
+                wanted_rows[sight].update(rows)
+        names = self._service.feed.array_names
+        events = {
+            sight: dict(zip(own, location_events(lines.take(list(own)), names, *sight), strict=True))
+            for sight, own in wanted_rows.items()
+        }
+        for wanted, rows in shares.items():
+            for start in range(0, len(rows), BATCH_LINES):
+                batch, pieces = rows[start : start + BATCH_LINES], dict[_Sight, bytes]()
+                cursor = lines.heads["cursor"].item(batch[-1]) if start + BATCH_LINES < len(rows) else last
+                for stream in tuple(self._live.get(wanted, ())):
+                    if (sight := stream.sight) not in pieces:
+                        pieces[sight] = b"".join(map(events[sight].__getitem__, batch))
+                    self._offer(stream, pieces[sight], cursor, now_s)
 
     def _offer(self, stream: Stream, events: bytes, cursor: int, now_s: float) -> None:
         stream.write(events, now_s)
-        if stream.transport.is_closing() or stream.transport.get_write_buffer_size() > _BEHIND_BYTES:
+        if stream.is_full:
             stream.cursor = cursor
             self.release(stream)

@@ -1,8 +1,8 @@
 """A node's heavy jobs on its archive, each of which gets a process once it is worth one.
 
-The *historian* searches, the *archivist* writes, the *sealer* makes the files of complete segments, and two
-*readers* look up repeats and epochs. See `offloading.py`. Whatever a process had in hand when it was lost is
-done again, and that must be harmless.
+The *historian* searches, the *archivist* writes, the *sealer* makes the files of complete segments, two
+*readers* look up repeats and epochs, and the *replayer* reads the feed for clients that are far behind. See
+`offloading.py`. Whatever a process had in hand when it was lost is done again, and that must be harmless.
 """
 
 import functools
@@ -22,10 +22,11 @@ from soundfix.store.segments.sealing import Sealed
 CLIENT_PATIENCE_S = 3.0
 """How long a client's read waits for one segment to be fetched. It then gets 503."""
 EARLY_HELPERS_ARRAYS = 30_000
-"""With more arrays than this, all but the historian start at once. A peak is no time to load code."""
+"""With more arrays than this, those that a peak needs start at once. It is no time to load code."""
 
-# These two come after live reports, and before the backfill.
+# These three come after live reports, and before the backfill.
 _HISTORIAN = Terms(worth_s=0.25, free_cores=0.0, niceness=5)
+_REPLAYER = Terms(worth_s=0.25, free_cores=0.01, niceness=5)
 _SEALER = Terms(worth_s=2.0, free_cores=0.012, niceness=5)
 # Writing takes this share at about 20,000 reports a second. A process saves no CPU time, but on a full
 # machine a thread may lose its processor while it has Python's lock, and the event loop then waits too.
@@ -48,6 +49,11 @@ def open_reader(path: Path, is_slow: bool) -> Offloaded[Archive]:
 def open_historian(path: Path) -> Offloaded[Archive]:
     """Return the connection for searches."""
     return _open(path, _HISTORIAN)
+
+
+def open_replayer(path: Path) -> Offloaded[Archive]:
+    """Return the connection for the feed's past."""
+    return _open(path, _REPLAYER)
 
 
 def open_sealer(path: Path) -> Offloaded[Archive]:

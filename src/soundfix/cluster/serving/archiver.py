@@ -105,6 +105,7 @@ class Archiver:
             # A backlog must not hold up a client that is resuming, and a long search must hold up neither.
             self._historian = opened(archive_work.open_historian(path))
             self._readers = {slow: opened(archive_work.open_reader(path, slow)) for slow in (False, True)}
+            self._replayer = opened(archive_work.open_replayer(path))
             self._chores = opened(archive_work.open_sealer(path))
             self._files = files.pop_all()
         self._keeps_helpers = False
@@ -183,6 +184,10 @@ class Archiver:
         return await self._read(
             lambda: self._historian.call(in_snapshot, work, arguments, may_move=True, is_long=is_long)
         )
+
+    async def replay(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Like `search`, for the feed's past. Neither waits for the other."""
+        return await self._read(lambda: self._replayer.call(in_snapshot, work, arguments, may_move=True))
 
     async def chore(self, work: Callable[..., _Result], *arguments: Any, may_move: bool = False) -> _Result:
         """Return `work(archive, *arguments)`, run where no client waits. See `read` for `may_move`."""

@@ -2,8 +2,8 @@
 
 import asyncio
 import re
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, TypeVar
 from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
@@ -14,22 +14,27 @@ from soundfix.cluster.serving.presence import Presence
 from soundfix.cluster.serving.replica import Replica
 from soundfix.feed.packed.layout import STATUSES
 from soundfix.feed.packed.lines import PackedLines
+from soundfix.model.arrays import Ints
 from soundfix.model.ids import number_of
 from soundfix.model.location import RegionState
 from soundfix.store.feed.stretch import Stretch, unpack
 from soundfix.store.ledger.machine import Outcome
 from soundfix.store.ledger.settings import TOKEN_PREFIX
-from soundfix.store.queries.events import lines_between, revisions_of
+from soundfix.store.queries.event_index import lines_of_events
+from soundfix.store.queries.events import lines_with_earlier, revisions_of
 from soundfix.store.queries.types import Line
 from soundfix.store.schema.records import Put, Record
 from soundfix.store.segments.files import SegmentAwaited
 
-# Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here.
-_RECENT_LINES, _RECENT_S = 32_768, 12.0
+# Lines stay until both limits are passed, so that a late report's revision finds the earlier ones here, and a
+# client that has lost its node finds all that it missed. The largest site's take 110 MB.
+_RECENT_LINES, _RECENT_S = 32_768, 30.0
 _CURSOR = re.compile(r"[0-9]{1,19}")
-# Readers that are so near each other unpack a stretch and work out its columns once. That takes up to 50 MB.
-_SHARED_LINES = 2**17
+# Readers that are so near each other unpack a stretch and work out its columns once. That takes up to 12 MB.
+_SHARED_LINES = 2**15
 _LEAST_SHARED_LINES = 1024  # A shorter stretch counts as this many, since it keeps earlier revisions too.
+
+_Result = TypeVar("_Result")
 
 
 class Listener(Protocol):
@@ -59,12 +64,12 @@ class FeedTail:
         self._metrics = metrics
         self._presence = presence
         self._feed = replica.ledger.feed
-        self._array_names = replica.ledger.array_names
+        self.array_names = replica.ledger.array_names
         self._shared: LRUCache[tuple[int, int], Stretch] = LRUCache(
             _SHARED_LINES, lambda stretch: max(len(stretch), _LEAST_SHARED_LINES)
         )
-        self._archive_turn = asyncio.Lock()
-        """It keeps all but one of these reads out of the queue of the archive's other readers."""
+        self._replay_turn, self._look_up_turn = asyncio.Lock(), asyncio.Lock()
+        """Each keeps all but one of some reads out of the queue of the archive's other readers."""
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._untold: list[PackedLines] = []
         """They wait to be handed on together, since a stretch costs far more than its lines do."""
@@ -75,6 +80,11 @@ class FeedTail:
     def cursor(self) -> int:
         """The last line that listeners have been given. No reader is given a later one."""
         return untold[0].heads["cursor"].item(0) - 1 if (untold := self._untold) else self._state.cursor
+
+    @property
+    def forgotten(self) -> int:
+        """Every line after this cursor is in memory, with no hole among them."""
+        return self._feed.lines.forgotten
 
     def resolve(self, text: str) -> int:
         """Return the place in the feed that a client's cursor names."""
@@ -96,13 +106,7 @@ class FeedTail:
     async def lines_after(self, cursor: int, limit: int) -> Stretch:
         """Return the next lines; none only if there are none yet."""
         self.tell_lines()
-        last = self._state.cursor
-        for start, stop in self._state.holes:
-            if start <= cursor < stop:
-                cursor = stop
-            elif cursor < start:
-                last = min(last, start)
-        last = min(last, cursor + limit)
+        cursor, last = self._span(cursor, limit, self._state.cursor)
         if (stretch := self._shared.get((cursor, last))) is not None:
             return stretch
         if cursor >= min(last, self._feed.lines.forgotten):
@@ -113,15 +117,35 @@ class FeedTail:
         async with self._turns.setdefault(cursor, asyncio.Lock()):
             if (stretch := self._shared.get((cursor, last))) is not None:
                 return stretch
-            async with self._archive_turn:
-                archiver = self._replica.archiver
-                lines = await archiver.read(lines_between, cursor, min(last, archiver.stored.cursor))
-            return self._share(cursor, lines)
+            cursor, last = self.archived_span(cursor, limit)
+            revisions = await self.replay(lines_with_earlier, cursor, last)
+            return self._share(cursor, Stretch.of(revisions, last - cursor, self.array_names))
 
-    def page_start(self, cursor: int, size: int) -> int:
-        """Return the last multiple of a size up to a cursor, or where the feed begins again after that."""
-        stops = (stop for _, stop in self._state.holes if stop <= cursor)
-        return max(cursor - cursor % size, self._state.cursor_base, *stops)
+    async def lines_at(self, cursors: Ints) -> Stretch:
+        """Return some lines that are in memory. Earlier revisions that are not are read off the loop."""
+        lines = self._feed.lines.at(cursors)
+        parts, events, last = self._feed.lines.earlier(lines)
+        if len(events):
+            async with self._look_up_turn:
+                parts.insert(0, await self._replica.archiver.read(lines_of_events, events, last))
+        return Stretch.of(PackedLines.join([*parts, lines]), len(lines), self.array_names)
+
+    def archived_span(self, cursor: int, limit: int) -> tuple[int, int]:
+        """Return the cursor before the archive's next lines, and the last one's. No hole is among them."""
+        return self._span(cursor, limit, min(self._replica.archiver.stored.cursor, self.cursor))
+
+    async def replay(self, work: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Do as `Archiver.replay`, for any number of callers."""
+        async with self._replay_turn:
+            return await self._replica.archiver.replay(work, *arguments)
+
+    def _span(self, cursor: int, limit: int, last: int) -> tuple[int, int]:
+        for start, stop in self._state.holes:
+            if start <= cursor < stop:
+                cursor = stop
+            elif cursor < start:
+                last = min(last, start)
+        return cursor, max(min(last, cursor + limit), cursor)
 
     def _share(self, cursor: int, stretch: Stretch) -> Stretch:
         if 0 < len(stretch) <= _SHARED_LINES:
@@ -131,7 +155,7 @@ class FeedTail:
     async def newest(self, event: str) -> Line | None:
         """Return an event's newest revision."""
         if lines := self._feed.lines.newest(number_of(event)):
-            return unpack(lines, self._array_names)[0]
+            return unpack(lines, self.array_names)[0]
         revisions = await self._replica.archiver.read(revisions_of, [event])
         return revisions[event][-1] if event in revisions else None
 
@@ -167,7 +191,7 @@ class FeedTail:
         self._forget()
 
     def _stretch(self, lines: PackedLines) -> Stretch:
-        return Stretch(lines, self._with_earlier, self._array_names)
+        return Stretch(lines, self._with_earlier, self.array_names)
 
     def _with_earlier(self, lines: PackedLines) -> PackedLines:
         try:

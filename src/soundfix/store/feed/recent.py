@@ -10,13 +10,14 @@ from soundfix.feed.packed.lines import NO_LINES, PackedLines, copy_lines
 from soundfix.model.arrays import Ints, Table
 from soundfix.model.jit import brief
 from soundfix.store.archive.reader import Archive
-from soundfix.store.queries.event_index import rows_of_events
+from soundfix.store.queries.event_index import lines_of_events
 
 _PAGE_LINES = 16_384  # That is under a second of the largest site, so a revision's past is on a few pages.
 _PAGE_BYTES = 128 * _PAGE_LINES
 # The columns of a line's links. Each is a distance in lines, so that it holds wherever the links are moved.
 _BACK = 0  # This leads to the previous line of its event, and is 0 if there is none.
 _FORWARD = 1  # In an event's first line, this is one more than the distance to its newest.
+_FIRST = 2  # This leads to its event's first line, which may be long gone. It keeps only the low 32 bits.
 
 
 class RecentLines:
@@ -32,11 +33,12 @@ class RecentLines:
         """The lines of each page, and the cursor before its first."""
         self._room, self._num_bytes = NO_LINES, 0
         """The whole of the last page's arrays, and how many bytes of its bodies are in use."""
-        self._links = np.zeros((0, 2), np.int32)
+        self._links = np.zeros((0, 3), np.int32)
         """The first row is for the line after the cursor `_unlinked`."""
         # The compiled code is loaded now, so that the first line does not wait for it.
         self.add(NO_LINES)
         self.with_earlier(NO_LINES)
+        self.newest(0)
 
     def add(self, lines: PackedLines) -> None:
         """Take the next lines, which share their bodies with no others."""
@@ -53,7 +55,7 @@ class RecentLines:
         self._pages[-1] = room[: start + len(lines)]
         if self._cursor + len(lines) - self._unlinked > len(self._links):
             kept = self._links[self.forgotten - self._unlinked : self._cursor - self._unlinked]
-            self._links = np.zeros((2 * len(kept) + len(lines) + _PAGE_LINES, 2), np.int32)
+            self._links = np.zeros((2 * len(kept) + len(lines) + _PAGE_LINES, 3), np.int32)
             self._links[: len(kept)], self._unlinked = kept, self.forgotten
         _link(lines.heads, self._links, self._unlinked)
         self._cursor += len(lines)
@@ -72,37 +74,42 @@ class RecentLines:
         """Return the lines with after < cursor <= last. The feed may have no hole there."""
         if after >= max(before := self._befores[-1], self.forgotten):
             return self._pages[-1][after - before : max(last - before, 0)]
-        return self._at(np.arange(after, last) + 1)
+        return self.at(np.arange(after, last) + 1)
 
     def newest(self, event: int) -> PackedLines:
         """Return an event's newest line, or none if that is not in memory."""
-        return self._at(self._search(np.array([event]))[-1:])
+        return self.at(self._search(np.array([event]))[-1:])
 
     def with_earlier(self, lines: PackedLines) -> PackedLines:
-        """Return some consecutive lines of the feed, after all the earlier lines of their events.
+        """Return a stretch's lines, after the lines of their events that come before them all.
 
         It runs on the event loop, so it raises `SegmentAwaited` rather than wait for a segment.
         """
-        with self._archive.blocks.files.without_waiting():
-            return self._with_earlier(lines)
-
-    def _with_earlier(self, lines: PackedLines) -> PackedLines:
-        cursors, events = _follow_links(lines.heads, self._links, self._unlinked, self.forgotten)
+        parts, events, last = self.earlier(lines)
         if len(events):
-            # These events began before the lines in memory, so they have no links.
-            after, kept = int(lines.heads["cursor"][0]) - 1, self._search(events)
-            archived = rows_of_events(self._archive, events, min(after, self.forgotten))["cursor"]
-            cursors = np.concatenate([cursors, archived, kept[kept <= after]])
-        return PackedLines.join([*self._parts_at(np.sort(cursors)), lines]) if len(cursors) else lines
+            with self._archive.blocks.files.without_waiting():
+                parts.insert(0, lines_of_events(self._archive, events, last))
+        return PackedLines.join([*parts, lines]) if parts else lines
+
+    def earlier(self, lines: PackedLines) -> tuple[list[PackedLines], Ints, int]:
+        """Return those earlier lines that are here, and the events whose lines up to a cursor are not."""
+        cursors, events = _follow_links(lines.heads, self._links, self._unlinked, self.forgotten)
+        if not len(events):
+            return self._parts_at(np.sort(cursors)) if len(cursors) else [], events, 0
+        # These events began before the lines in memory, so they have no links.
+        after, kept = lines.heads["cursor"].item(0) - 1, self._search(events)
+        cursors = np.concatenate([cursors, kept[kept <= after]])
+        return self._parts_at(np.sort(cursors)), events, min(after, self.forgotten)
+
+    def at(self, cursors: Ints) -> PackedLines:
+        """Return a copy of the lines with some rising cursors."""
+        return PackedLines.join(self._parts_at(cursors))
 
     def _search(self, events: Ints) -> Ints:
         """Return the cursors of these events' lines in memory."""
-        heads = (page.heads for page in self._pages)
-        cursors: Ints = np.concatenate([each["cursor"][np.isin(each["event"], events)] for each in heads])
-        return cursors[cursors > self.forgotten]
-
-    def _at(self, cursors: Ints) -> PackedLines:
-        return PackedLines.join(self._parts_at(cursors))
+        rows = slice(self.forgotten - self._unlinked, self._cursor - self._unlinked)
+        cursors = _lines_of(np.unique(events.astype(np.int32)), self._links[rows], self.forgotten)
+        return cursors[np.isin(self.at(cursors).heads["event"], events)]
 
     def _parts_at(self, cursors: Ints) -> list[PackedLines]:
         """Return the lines with some rising cursors: those of the archive, and then those of each page."""
@@ -122,10 +129,23 @@ def _link(heads: Table, links: Table, unlinked: int) -> None:
     """Link new lines to the earlier lines of their events."""
     for head in heads:
         first, row = head["event"] - unlinked - 1, head["cursor"] - unlinked - 1
+        links[row, _FIRST] = row - first
         if 0 <= first <= row:
             if links[first, _FORWARD]:
                 links[row, _BACK] = row - (first + links[first, _FORWARD] - 1)
             links[first, _FORWARD] = row - first + 1
+
+
+@brief
+def _lines_of(keys: Table, links: Table, before: int) -> Ints:
+    """Return the cursors of the lines whose events have these low 32 bits, which rise."""
+    # The list begins with an item that is dropped at the end, which tells the compiler its type.
+    cursors = [0]
+    for row in range(len(links)):
+        key = np.int32(before + 1 + row - links[row, _FIRST])
+        if keys[0] <= key <= keys[-1] and keys[np.searchsorted(keys, key)] == key:
+            cursors.append(before + 1 + row)
+    return np.array(cursors)[1:]
 
 
 @brief

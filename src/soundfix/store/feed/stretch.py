@@ -23,7 +23,10 @@ def unpack(lines: PackedLines, array_names: Sequence[str] | NameTable) -> list[L
 
 
 class Stretch:
-    """Consecutive lines. Choose among them by their columns, since a `Line` costs far more than those."""
+    """Consecutive lines. Choose among them by their columns, since a `Line` costs far more than those.
+
+    One that is made for some filters may leave out lines whose events have never yet come near those.
+    """
 
     def __init__(
         self,
@@ -34,6 +37,11 @@ class Stretch:
         self.lines = lines
         self._with_earlier = with_earlier
         self._array_names = array_names
+
+    @classmethod
+    def of(cls, revisions: PackedLines, count: int, array_names: Sequence[str] | NameTable) -> "Stretch":
+        """Return the last so many of some lines. The others are their earlier revisions."""
+        return cls(revisions[len(revisions) - count :], lambda _: revisions, array_names)
 
     def __len__(self) -> int:
         return len(self.lines)
@@ -68,10 +76,9 @@ class Stretch:
         events = self.revisions.heads["event"].copy()
         return events, events.argsort(kind="stable")
 
-    def json_for(self, role: str, rows: list[int]) -> list[bytes]:
-        """Return the lines in some rows as a token of this role is shown them."""
-        lines = self.lines.take(rows)
-        return lines.json(self._array_names) if role == "admin" else lines.viewer_json()
+    def only(self, rows: Ints) -> "Stretch":
+        """Return the lines in some rows. The stretch must be one that looks its earlier revisions up."""
+        return Stretch(self.lines.take(rows), self._with_earlier, self._array_names)
 
     def of_events(self, events: Ints) -> list[Line]:
         """Return its lines of some events, each with its earlier revisions."""

@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from soundfix.feed.packed.lines import PackedLines
 from soundfix.model.arrays import Ints, Mask, Table
 from soundfix.model.tables import rows_of
 from soundfix.store.archive.reader import Archive
@@ -35,6 +36,11 @@ def rows_of_events(archive: Archive, events: Iterable[int] | Ints, cursor: int =
             rows = join([frozen.rows_of_events(wanted), rows], LINE)
     rows = rows.compress(rows["cursor"] <= cursor)
     return rows.take(np.lexsort([rows["cursor"], rows["event"]]))
+
+
+def lines_of_events(archive: Archive, events: Ints, cursor: int) -> PackedLines:
+    """Return the lines themselves of `rows_of_events`, in the feed's order."""
+    return archive.lines(np.sort(rows_of_events(archive, events, cursor)["cursor"]))
 
 
 def rows_of_incidents(archive: Archive, incidents: Iterable[int] | Ints, cursor: int = END) -> Table:

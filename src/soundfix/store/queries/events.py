@@ -22,6 +22,7 @@ from soundfix.store.queries.atlas import Atlas, atlas_of
 from soundfix.store.queries.event_index import (
     TimeWalk,
     in_order_of_time,
+    lines_of_events,
     newest,
     rows_of_events,
     rows_of_incidents,
@@ -53,11 +54,14 @@ def revisions_of(archive: Archive, events: Iterable[str]) -> dict[str, list[Line
 
 def lines_between(archive: Archive, after: int, last: int) -> Stretch:
     """Return the lines with after < cursor <= last. Nothing more is read from the archive for them."""
+    return Stretch.of(lines_with_earlier(archive, after, last), max(last - after, 0), archive.array_names())
+
+
+def lines_with_earlier(archive: Archive, after: int, last: int) -> PackedLines:
+    """Return the same lines, after all the earlier ones of their events."""
     lines = archive.lines(np.arange(after, last) + 1)
     events = lines.heads["event"]
-    earlier = rows_of_events(archive, events[events <= after], after)["cursor"]
-    revisions = PackedLines.join([archive.lines(np.sort(earlier)), lines])
-    return Stretch(lines, lambda _: revisions, archive.array_names())
+    return PackedLines.join([lines_of_events(archive, events[events <= after], after), lines])
 
 
 def revisions_between(archive: Archive, since_s: float, until_s: float, cursor: int = END) -> list[Revision]:
