@@ -13,7 +13,7 @@ from soundfix.model.location import Ellipse
 from soundfix.store.archive.reader import Archive
 from soundfix.store.feed.stretch import Stretch
 from soundfix.web import archived_shares, event_boxes, feed
-from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, rows_near
+from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, places_near
 from soundfix.web.filters import FeedFilter, FilterIndex, areas_of
 from tests.support.site.packed_lines import stretch_of
 from tests.support.web.feed_stream import forget
@@ -179,4 +179,4 @@ def test_the_boxes_of_regions_rule_out_none_that_a_filter_covers():
         regions.append(replace(region(), bbox_m=box and tuple(sorted(box)), bbox=random_filter(rng).box))
     for wanted in (random_filter(rng) for _ in range(200)):
         covered = {row for row, each in enumerate(regions) if wanted.covers(each)}
-        assert covered <= set(rows_near(boxes_of_regions(regions), areas_of(wanted)).tolist())
+        assert covered <= set(places_near(boxes_of_regions(regions), areas_of(wanted)).tolist())

@@ -129,10 +129,10 @@ def test_a_feed_that_was_catching_up_hears_of_the_marks_that_it_missed(node, mon
     async def catch_up_after_the_mark(stream, service, *rest):
         while not is_told:
             await feed.asyncio.sleep(0.01)
-        await catch_up(stream, service, *rest)
+        return await catch_up(stream, service, *rest)
 
-    is_told, catch_up = False, feed._catch_up
-    monkeypatch.setattr(feed, "_catch_up", catch_up_after_the_mark)
+    is_told, catch_up = False, feed._next_share
+    monkeypatch.setattr(feed, "_next_share", catch_up_after_the_mark)
     (line,) = node.publish(node.line())
     live, behind = node.follow("marks=true"), node.follow("marks=true&after=0")
     mark(node, line, NOTE)

@@ -28,7 +28,7 @@ from soundfix.store.ledger.settings import Role
 from soundfix.store.log.rest import LOOK_S
 from soundfix.web.archived_shares import ArchivedShares
 from soundfix.web.catching_up import CatchingUp
-from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, rows_near
+from soundfix.web.event_boxes import EventBoxes, boxes_of_regions, places_near
 from soundfix.web.filters import EVERYTHING, FeedFilter, FilterIndex, areas_of
 from soundfix.web.sections import stand_in
 
@@ -103,7 +103,7 @@ class Stream:
         """Return the events of the regions that it wants."""
         if self.wants_far_regions:
             return b"".join(news.events)
-        near = rows_near(news.boxes, self.areas).tolist()
+        near = places_near(news.boxes, self.areas).tolist()
         places = {news.places[row]: None for row in near if self.wanted.covers(news.states[row])}
         return b"".join(news.events[place] for place in places)
 
