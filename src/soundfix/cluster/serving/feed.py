@@ -127,7 +127,8 @@ class FeedTail:
         parts, events, last = self._feed.lines.earlier(lines)
         if len(events):
             async with self._look_up_turn:
-                parts.insert(0, await self._replica.archiver.read(lines_of_events, events, last))
+                archiver = self._replica.archiver
+                parts.insert(0, await archiver.read(lines_of_events, events, last, may_move=True))
         return Stretch.of(PackedLines.join([*parts, lines]), len(lines), self.array_names)
 
     def archived_span(self, cursor: int, limit: int) -> tuple[int, int]:
