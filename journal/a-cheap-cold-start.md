@@ -57,7 +57,7 @@ placement that a sample had left with few observations. With turns, fewer such s
 Those three were not timed apart. [An earlier sampler](a-settled-calibrator.md) had saved nothing, since it thinned only the tracker.
 The budget is 45 µs for each own report, which is about 30 µs for each that is read, so it is missed by about 40% while solves are frequent.
 
-Three faults of the turns were found by measuring them, and each has a test or a figure in `docs/internals/large-maps.md`:
+Three faults of the turns were found by measuring them, and each has a test or a figure in `docs/internals/calibration.md#large-maps`:
 
 - A young map's checker is nearly always alert somewhere, so a rule that an alert forbids rests meant that there were none.
 - A rest kept only sounds that a needy array had matched. An array with no clock matches none, so reboots took 25 to 63 s.

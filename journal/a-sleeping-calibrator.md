@@ -16,7 +16,7 @@ All figures are CPU time from single runs of `python -m bench.settled_calibrator
 | Full association of a sample | It existed. | It costs 49 µs a report, and is blind between samples. |
 | **Plain sounds** | They cost 2.0 µs a report, and need only the reports, so replays repeat and nothing can be counted twice. | They are 94% of the sounds, with 0.4% ghosts and 1.5% duplicates. They cannot show what is far from the map. |
 
-[Resting](../docs/internals/large-maps.md#resting) describes the design.
+[Resting](../docs/internals/calibration.md#large-maps) describes the design.
 
 ## When the checker listens
 

@@ -8,7 +8,7 @@ near busy camps, and to be quadratic.
 **Result.** On five `fernmoor` seeds not used for tuning (101-105), 60 s places 713-749 arrays, 189-500 of
 them in one frame, and 120 s puts 783-795 in one frame, in about 3 CPU-s, with none misplaced. On the second
 generator (seeds 111-113): 743-764 placed at 60 s, and 781-788 in one frame at 90 s. The method and the full
-table are in `docs/internals/cold-start.md`. Tuning used seeds 1-3 of **both** generators, so only the seeds
+table are in `docs/internals/calibration.md#the-cold-start`. Tuning used seeds 1-3 of **both** generators, so only the seeds
 of the second are new to it, not its laws. Below, "wrong" is over 50 m, 20° or 150 ms out, unless said.
 
 ## What the sources changed

@@ -8,7 +8,7 @@ thresholds from the truth, on even traffic. On an uneven park, 40 s gave a tenth
 
 ## What was tried
 
-Seeds 1 (20,000 arrays) and 2 (9,000) were used for tuning. `docs/internals/cutting.md` has other seeds.
+Seeds 1 (20,000 arrays) and 2 (9,000) were used for tuning. `docs/internals/districts.md#cutting` has other seeds.
 
 | Option | Result | Kept |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Districts ran only in `replay`. A live site had one calibrator, which took 344 s to map 9,000 uneven arrays and could not
-hold 65,000. [docs/internals/districts.md](../docs/internals/districts.md#on-the-nodes) describes what was built. All figures are of one
+hold 65,000. [docs/internals/districts.md](../docs/internals/districts.md#epochs-and-failures) describes what was built. All figures are of one
 run on a shared, overloaded machine, so CPU times are good to about a fifth.
 
 ## Choices

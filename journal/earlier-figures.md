@@ -512,7 +512,7 @@ These are the eleven runs above. Release 0.5.0 met the targets that are starred,
 | A tied semi-major of at most 50 m | Six times that in one world of `mixed`, and 50 to 56 m\* in three of `islands`, whose parts have under four ties each |
 | Twins of at most 1% | 1.2% in one world of `mixed`, and 1.3% in one of `offpeak` |
 
-Waits on 2-core machines [miss their targets](../docs/promises.md#figures), and a replay is [slower](#cost-of-a-replay) than 20 times real time.
+Waits on 2-core machines [miss their targets](../docs/results.md#under-faults), and a replay is [slower](#cost-of-a-replay) than 20 times real time.
 
 ## Real forests
 
@@ -584,7 +584,7 @@ These have not been measured since, and their targets are that release's.
 ### Time
 
 `make bench ARGS="time --seed 7501"`: Fernmoor at peak on even traffic, for 420 s from a cold start, with three nodes and 200 clients on
-one machine, which had other work on about a third of its cores. On [separate 2-core machines](../docs/operations.md#fernmoor-on-three-2-core-machines)
+one machine, which had other work on about a third of its cores. On [separate 2-core machines](figures-of-components.md#fernmoor-on-three-2-core-machines)
 the waits are longer, and several of these rows are missed.
 
 | Time | Target | Seed 7501 |

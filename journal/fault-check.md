@@ -234,7 +234,7 @@ Not covered: a restated position is not scored against the truth, and nothing is
 ### Every run
 
 On separate 2-core virtual machines, three to a site, with 200 clients. Every rule of safety held in each. The first two runs and
-0.3.0's made no marks, so they had 21 rules. The last three are in the [manual](../docs/promises.md#figures).
+0.3.0's made no marks, so they had 21 rules. The last three are in the [manual](../docs/results.md#under-faults).
 
 | Code | World, seed | Late, round the faults | Longest stall | Restart | Calm waits, p50 / p99 | Cold start |
 |---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** A running saw has no onset. Each array reports it every few seconds, at its own moments, so some three of those
 moments always fit a time and a place. Release 0.3.0 published such triples as bangs with tight ellipses. With the true
 calibration, on four `saws` worlds, 707 of its 2,160 lines of saws missed, and 71 of 96 saws became several incidents. The
-calibrator took the same triples for sounds. The method is in [method-sources.md](../docs/internals/sources.md).
+calibrator took the same triples for sounds. The method is in [method-sources.md](../docs/internals/locating.md#other-sources).
 
 ## Options
 

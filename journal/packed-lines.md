@@ -56,7 +56,7 @@ in the first step at the park, and 0.6 s of further work in the seconds after a 
 
 ## Writers that race
 
-The rule is in `docs/internals/lines.md`. There is no table of recent lines to keep or rebuild: a batch is compared with the committed lines after its cursor, from memory or the archive.
+The rule is in `docs/internals/parts.md#many-writers`. There is no table of recent lines to keep or rebuild: a batch is compared with the committed lines after its cursor, from memory or the archive.
 With 24 writers that reads each line 23 times, which costs 3.4 µs a line when nothing is void, and 8 when two fifths are. Sorting in NumPy took 11 to 13 in the second case.
 
 The rule as first designed had a hole. A void deal may have *freed* a report that a later deal of the same batch takes. The two share no listed report, so the later one stood,

@@ -79,7 +79,7 @@ gateways and the clients, but not that. Cores busy on eight machines with 60,000
 | A node's process, whose loop can have one | 0.6 to 0.95 | 0.75 to 1.05; over 0.9 on seven | |
 | The leader's core, with the arbiter | 0.56 | 0.81 | |
 | Another core, with two or three of the eight parts | 0.7 to 1.1 | 0.8 to 1.3 | |
-| etcd; where it leads | 0.2; 0.4 | 0.2; 0.4 | [1,500 entries a second within 10 ms](../docs/operations.md#the-log-alone) |
+| etcd; where it leads | 0.2; 0.4 | 0.2; 0.4 | [1,500 entries a second within 10 ms](figures-of-components.md#the-log-alone) |
 | The feed's fan-out, to 750 clients a node | under a tenth of a node's time | | [2,000 area clients for 13% of a loop](earlier-figures.md#speed-of-the-feed) |
 
 Memory gives too. Each part's locator has room for every array of the site, and a core that has just started holds all the parts. It then

@@ -8,7 +8,7 @@ In three traced worlds the checker of the map noticed after 60 to 160 s. In all 
 ## The options
 
 1. **Merge the copies more freely.** This was not built. It would leave the clocks wrong, and could merge the shots of a volley.
-2. **Take the pattern of twins as the evidence** (`calibrate/clocks/repair/twin_steps.py`). This was chosen. [The method](../docs/internals/tracking.md#steps-on-a-slow-radio) describes it.
+2. **Take the pattern of twins as the evidence** (`calibrate/clocks/repair/twin_steps.py`). This was chosen. [The method](../docs/internals/tracking.md#clocks-that-step-together) describes it.
 
 `python -m bench.clock_steps 0.5:1 --scenario quiet --arrays 100 --seed N` gives these percentages, before and after.
 

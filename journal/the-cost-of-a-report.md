@@ -2,7 +2,7 @@
 
 The thin log was built in steps, and each has its own file: [packed reports](packed-reports.md), [requests](cheap-requests.md), [packed lines](packed-lines.md), [segments](segments.md),
 [the idle site and etcd](an-idle-site.md), [standbys](standbys.md), [stragglers](stragglers.md), [the locator](locator-speed.md) and [the calibrator](a-settled-calibrator.md).
-Those were measured on a busy machine. This is their sum, timed in turn with 0.5.0 on an idle one. [Results](../docs/results.md#cost-of-a-report) has the method and every run.
+Those were measured on a busy machine. This is their sum, timed in turn with 0.5.0 on an idle one. [Results](figures-of-components.md#cost-of-a-report-in-050-and-060) has the method and every run.
 
 | µs a report at 9,000 arrays, three nodes | 0.5.0 | e3fb5ad | Roofline (estimated) | What is left |
 |---|---|---|---|---|

@@ -140,7 +140,7 @@ log loss on the first generator from 90 to 83, with a weight near 1, so the evid
 
 ## What is still short
 
-Seeds 11010 to 11029 of both generators meet every Must ([the figures](../docs/internals/weather.md#measured)). But we had looked at 11000 to 11009 first, and
+Seeds 11010 to 11029 of both generators meet every Must ([the figures](figures-of-components.md#rain)). But we had looked at 11000 to 11009 first, and
 two of the first generator's fail: 11000 recalls 89.1%, and 11009 recalls 88.8% with 2.7% ghosts. So 28 of its 30 pass. Their directions err by 4.5 and 5.2°,
 and nearly one label in five is wrong. Most of their lost sounds have odds under 0 even when fitted from their true reports, so no search would help.
 Each array's own gain, which would sharpen the levels, is not learned, and is the next thing to try.

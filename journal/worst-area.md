@@ -46,7 +46,7 @@ On the true map of the second generator's `crowds` 3. Each row but the last grou
 | Twice the bar for listing a report | 1.6 | 2.7 | 0.73 | 97.7 | 31; 7.7 m |
 
 The two in bold were kept, the second only in crowds. The others cost recall or time, and gain little. On calm `grove` 1 the first semi-major went from 15 to 16 m, and the final stayed at 6.
-In a crowd more first lines wait: the wait of the slowest twentieth went from 0.21 to 0.48 s. [The results](../docs/results.md#crowds) have fresh seeds.
+In a crowd more first lines wait: the wait of the slowest twentieth went from 0.21 to 0.48 s. [The results](figures-of-components.md#crowds) have fresh seeds.
 
 ## Wrong guesses
 

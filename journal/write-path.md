@@ -29,7 +29,7 @@ Alternately, 48 s each, seeds 6401, 6402 and 6403:
 
 **The hosts' other work matters more than any of this.** Forty minutes earlier, on the same machines and seed 1, release 0.2.0 was 41% busy
 with an acknowledgement of 12.5 / 21 ms, and the new path 36% with 11.8 / 20. Its lines then took 20 ms from the third report (p50) and 34 from the newest (p99).
-The [final runs](../docs/operations.md#fernmoor-on-three-2-core-machines) were slower than any here, and had no run of 0.2.0 beside them. Comparing runs from different hours, I first blamed the code.
+The [final runs](figures-of-components.md#fernmoor-on-three-2-core-machines) were slower than any here, and had no run of 0.2.0 beside them. Comparing runs from different hours, I first blamed the code.
 So `bench/alternatives/in_turns.py` changes one choice every 8 s within a run, and sorts the waits by turn.
 
 ## Each choice, made the other way

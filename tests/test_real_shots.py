@@ -1,4 +1,4 @@
-"""Real gunshots among a city's echoes. SOUNDFIX_PITTSBURGH names the folder that docs/survey.md describes."""
+"""Real gunshots among a city's echoes. SOUNDFIX_PITTSBURGH names the folder that docs/field-guide.md#what-happens-on-a-new-site describes."""
 
 import os
 from pathlib import Path

@@ -3,7 +3,7 @@
 - **Found by** `python -m bench.any_order`, seeds 7100 to 7199: 14 first lines, or about one in 7,000.
 - **Cause.** A track's odds are taken against chance reports. Of 30 such lines in long spells at the peak rate, 28 had a member whose own shot had already given another report,
   and most had a member that pointed far away. The odds allow 3% of directions to be wild, and those worlds have none.
-- **Fix.** `rivals.py` takes both doubts off a young track's odds, and the line waits if too little is left. [The method](../../docs/internals/locating.md#sounds-made-at-once) has the rule.
+- **Fix.** `rivals.py` takes both doubts off a young track's odds, and the line waits if too little is left. [The method](../../docs/internals/locating.md#finding-a-sound) has the rule.
 - **Tests.** `tests/locate/test_rivals.py`. The test that allows no such line at all is expected to fail.
 
 | The locator alone, on the true map | Before | After |

@@ -6,7 +6,7 @@
 - **Cause.** A detector reports a steady sound only every few seconds. The third array's report is received after a median of
   2.3 s, and within 2 s for only 28% of saws. Three rays meet by chance all the time, so a line needs five reports, and the
   fifth array's comes at 2.8 s. The locator's own evidence takes the other 1.3 s. [The
-  table](../../docs/internals/sources.md#how-soon-a-saw-is-located) has each step.
+  table](../../docs/results.md#saws) has each step.
 - **Fix.** None is possible with such detectors: a locator that published at the third report would still be late for seven
   saws in ten.
 - **Test.** Expected to fail: `tests/locate/test_shortfalls.py`,
