@@ -157,6 +157,7 @@ index, which begins with those that are open.
 - [Real forests in the second generator](second-generator.md)
 - [The archive as segments](segments.md)
 - [Sets of ties that many crews edit](sets-of-ties.md)
+- [Shipping compiled code](shipping-compiled-code.md)
 - [Telling of a shot that nothing can locate](shots-with-no-position.md)
 - [A simulator that the estimator cannot flatter](simulator.md)
 - [Aircraft and lightning: the last stray lines](sky.md)

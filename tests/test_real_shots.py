@@ -1,4 +1,4 @@
-"""Real gunshots among a city's echoes. SOUNDFIX_PITTSBURGH names the folder that docs/field-guide.md#what-happens-on-a-new-site describes."""
+"""Real gunshots among a city's echoes. SOUNDFIX_PITTSBURGH names their folder: see docs/results.md."""
 
 import os
 from pathlib import Path

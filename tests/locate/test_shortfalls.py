@@ -1,4 +1,4 @@
-"""Promises that are hard to keep, even on the true map. docs/limits.md lists those that fail."""
+"""Promises that are hard to keep, even on the true map. Those that fail are in journal/bugs/."""
 
 import numpy as np
 import pytest
