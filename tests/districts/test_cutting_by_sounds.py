@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from soundfix.districts.cutting import screening
-from soundfix.districts.cutting.graph import EDGE, NO_LABEL
+from soundfix.districts.cutting.graph import EDGE, NO_LABEL, Found, Graph
 from soundfix.districts.cutting.layout import Layout
 from soundfix.districts.cutting.planner import SitePlanner
 from soundfix.districts.cutting.redrawing import are_alike, redrawn
@@ -137,3 +137,13 @@ def test_a_border_that_only_a_later_screen_finds_gets_a_margin_while_the_site_st
     layout = Layout(no_places, np.ones(count, bool), edges, np.full(count, NO_LABEL), 1400.0)
     margin = redrawn(plan, layout, np.zeros(count, bool), 200, iter([4]), is_starting=True).margins[1]
     assert margin.tolist() == [*range(300, 360), 400, 401]
+
+
+def test_gateways_that_a_false_edge_joins_to_a_far_district_go_to_their_neighbours():
+    """Six gateways stand in a row. The last has been put with the first two, to which one edge leads."""
+    gateways, near = np.repeat(np.arange(6), 10), np.arange(50)
+    edges = np.zeros(len(near) + 1, EDGE)
+    edges["first"], edges["second"] = np.append(near, 0), np.append(near + 10, 59)
+    edges["found"] = Found.NEARBY
+    labels = Graph(edges, gateways).without_exclaves(np.array([0, 0, 1, 1, 1, 0])[gateways], gateways)
+    assert labels.tolist() == [0] * 20 + [1] * 40

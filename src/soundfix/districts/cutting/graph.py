@@ -16,11 +16,15 @@ from soundfix.model.report import Names, Roster
 
 NO_LABEL = -1
 
+
 _LARGEST_GATEWAY = 500  # One with more arrays says too little of where they are.
 # A gateway is no hint if it has at least so many ends of edges, and under this share of them stay within it.
 _JUDGED_ENDS = 20
 _LEAST_INSIDE_SHARE = 0.15
 _CLUSTER_ARRAYS = 40  # These cover about two ranges of hearing each way.
+_FIRM_BORDER_EDGES = 5  # Four in five borders between groups have so many, and hardly a false one does.
+# An exclave is given away once one in so many of its outer edges leads to a home, in at most so many steps.
+_CLEAR_RATIO, _EXCLAVE_STEPS = 3, 4
 
 
 class Found(IntEnum):
@@ -128,6 +132,31 @@ class Graph:
             labels[bare] = np.where(by_edges == NO_LABEL, by_hints, by_edges)
             if (labels[bare] == NO_LABEL).all():
                 break
+        return labels
+
+    def without_exclaves(self, labels: Ints, groups: Ints) -> Ints:
+        """Return the labels, where each outlying body of one has that to which it has the most edges."""
+        if not len(rows := np.flatnonzero(labels != NO_LABEL)):
+            return labels
+        labels, cell = labels.copy(), np.full(len(labels), NO_LABEL)
+        keys, cell[rows] = np.unique(labels[rows] * len(groups) + groups[rows], return_inverse=True)
+        own, borders = keys // len(groups), self.between(cell).tocoo()
+        is_firm = (borders.data >= _FIRM_BORDER_EDGES) & (own[borders.row] == own[borders.col])
+        firm = sparse.coo_array(
+            (is_firm[is_firm], (borders.row[is_firm], borders.col[is_firm])), borders.shape
+        )
+        body = np.append(connected_components(firm, directed=False)[1], NO_LABEL)[cell]
+        shared = membership(labels).T @ membership(body)
+        home, main = np.full(body.max() + 1, NO_LABEL), commonest(shared.tocsr())
+        home[main[main != NO_LABEL]] = np.flatnonzero(main != NO_LABEL)
+        between = self.between(body)
+        for _ in range(_EXCLAVE_STEPS):
+            # A body that lies beyond another waits for it, or a few false edges would decide.
+            votes = between @ membership(home)
+            outer = between.sum(axis=1) - between.diagonal()
+            is_clear = (home == NO_LABEL) & (_CLEAR_RATIO * votes.sum(axis=1) >= outer)
+            home[is_clear] = commonest(votes.tocsr())[is_clear]
+        labels[rows] = np.where(home[body[rows]] == NO_LABEL, labels[rows], home[body[rows]])
         return labels
 
 

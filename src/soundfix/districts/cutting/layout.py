@@ -101,7 +101,8 @@ class Layout:
             piece[some] = index
         for _ in range(0 if by_places else _SMOOTHING_STEPS):
             piece[arrays] = self._graph.voted(piece)[arrays]
-        return self._graph.spread(piece, within, _SPREAD_STEPS)[arrays]
+        piece = self._graph.spread(piece, within, _SPREAD_STEPS)
+        return (piece if by_places else self._graph.without_exclaves(piece, self._groups[0]))[arrays]
 
     def _by_places(self, arrays: Ints, share: float) -> Ints:
         return across_shortest_cut(self._points_m[arrays], share)

@@ -19,7 +19,7 @@ from soundfix.model.tables import widened
 
 # A new site is screened once three arrays in four have so many reports, or else after so long. Quiet ground
 # that is left out of the first cut makes the districts ragged, and they could not map it any sooner.
-_FIRST_REPORTS = 20, 42  # The first screen only shows the second which gateways to compare.
+_FIRST_REPORTS = 15, 34  # The first screen only shows the second which gateways to compare.
 _FIRST_UNHINTED_REPORTS = 38
 _FIRST_WAIT_S = 140.0
 _FEWEST_REPORTS = 12  # An array with fewer seldom shows an edge.
