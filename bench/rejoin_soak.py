@@ -1,6 +1,6 @@
 """Random overlapping faults on real etcd members, under load, checked against every acknowledgement.
 
-    python -m bench.rejoin_soak --seed 1 --rounds 30 [--replicas 5] [--absences]
+    python -m bench.rejoin_soak --seed 1 --rounds 30 [--replicas 5] [--absences] [--spares 2]
 
 Each round loses at most one disk, but its kills, pauses and power cuts land in the middle of each other
 and of the rejoining. The seed fixes the faults, and not the timing of real processes.
@@ -27,6 +27,7 @@ WRITERS = 8
 SETTLE_TIMEOUT_S = 40
 TAKE_VOTE_AFTER_S = 1.0
 ABSENCE_S = (1.0, 3.5)  # The vote is taken at some moment of this span.
+REPLACING_S = 3.0  # A spare takes the place within this long after that.
 
 
 class Soak:
@@ -49,13 +50,15 @@ class Soak:
     async def round(self) -> str:
         """Makes the faults, brings every node back, and returns what it did."""
         cluster, rng = self.cluster, self.rng
+        voters = [name for name in cluster.names if cluster.backings[name].is_replica()]
         victim, disk = rng.choice(cluster.names), rng.choice(["old", "old", "empty", "kept"])
         put_back = cluster.copy_disk(victim)
         steps = []
         if self.has_absences:
-            await cluster.kill(absent := rng.choice(cluster.names))
-            await asyncio.sleep(away_s := rng.uniform(*ABSENCE_S))
-            steps.append(f"{absent} away for {away_s:.1f} s")
+            await cluster.kill(absent := rng.choice(voters))
+            longer_s = REPLACING_S * (voters != cluster.names)
+            await asyncio.sleep(away_s := rng.uniform(ABSENCE_S[0], ABSENCE_S[1] + longer_s))
+            steps.append(f"voters {'+'.join(voters)}; {absent} away for {away_s:.1f} s")
             if rng.random() < 0.5:
                 await cluster.start(absent)
                 await asyncio.sleep(rng.uniform(0, 0.6))
@@ -113,7 +116,7 @@ class Soak:
 
 async def soak(options: argparse.Namespace, folder: Path) -> int:
     log_settings = {"take_vote_after_s": TAKE_VOTE_AFTER_S} if options.absences else {}
-    async with replicas(folder, options.replicas, **log_settings) as cluster:
+    async with replicas(folder, options.replicas, spares=options.spares, **log_settings) as cluster:
         run = Soak(cluster, options.seed, options.absences)
         async with running(*(run.write() for _ in range(WRITERS))):
             for number in range(options.rounds):
@@ -137,6 +140,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=30)
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3)
     parser.add_argument("--absences", action="store_true", help="begin each round with a vote being taken")
+    parser.add_argument("--spares", type=int, default=0, help="nodes that may take an absent one's place")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         raise SystemExit(uvloop.run(soak(options, Path(folder))))

@@ -38,6 +38,8 @@ class Replicas:
         self.settings = settings
         self.names = [node.name for node in settings.nodes]
         self.backings: dict[str, Backing] = {}
+        self.are_ready = len(settings.replicas) < len(settings.nodes)
+        """Whether the nodes say that they serve. Only such a spare takes a place."""
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     async def start(self, *names: str, archived: int = 0) -> None:
@@ -56,8 +58,7 @@ class Replicas:
 
     def signal(self, name: str, number: int) -> None:
         """Signals the node's etcd member, if it has one. A pause has taken effect when this returns."""
-        process = self.backings[name]._voter._member._process
-        if process is not None:
+        if (voter := self.backings[name]._voter) and (process := voter._member._process):
             process.send_signal(number)
             deadline_s = time.monotonic() + _PAUSE_DEADLINE_S
             while number == signal.SIGSTOP and not try_to_pause(process):
@@ -93,9 +94,13 @@ class Replicas:
 
     async def until_whole(self) -> None:
         """Waits until every member runs and votes, also one that has died under its node."""
-        await self.voting(*self.names)
-        voters = [backing._voter for backing in self.backings.values()]
-        while not all(voter._member.running and not voter.joining for voter in voters):
+        while True:
+            await self.voting(*self.names)
+            voters = [backing._voter for backing in self.backings.values() if backing._voter]
+            if len(voters) == len(self.settings.replicas) and all(
+                voter._member.running and not (voter.joining or voter.waiting_for) for voter in voters
+            ):
+                return
             await asyncio.sleep(0.05)
 
     async def leader(self) -> str:
@@ -115,6 +120,8 @@ class Replicas:
         try:
             async with open_backing(self.settings, node, NodeFolder(node.dir, archived)) as backing:
                 self.backings[name] = backing
+                if self.are_ready:
+                    backing.seats = list
                 opened.set()
                 await asyncio.Event().wait()
         finally:
@@ -123,21 +130,22 @@ class Replicas:
 
 @contextlib.asynccontextmanager
 async def replicas(
-    folder: Path, count: int = 3, election_timeout_ms: int = 200, **log_settings: float
+    folder: Path, count: int = 3, election_timeout_ms: int = 200, spares: int = 0, **log_settings: float
 ) -> AsyncIterator[Replicas]:
-    """Yields a new cluster in which every member votes."""
+    """Yields a new cluster in which every replica votes. The spares come after them."""
     with Ports() as ports:
         candidates = private_ports()
         nodes = [
             NodeSettings(
                 name=f"n{number}",
                 dir=folder / f"n{number}",
+                replica=number <= count,
                 port=number,
                 peer_port=ports.claim_first(LOOPBACK, candidates),
                 etcd_port=ports.claim_first(LOOPBACK, candidates),
                 etcd_peer_port=ports.claim_first(LOOPBACK, candidates),
             )
-            for number in range(1, count + 1)
+            for number in range(1, count + spares + 1)
         ]
         etcd = shutil.which("etcd", path=tools_path()) or "etcd"
         log = LogSettings(etcd=etcd, election_timeout_ms=election_timeout_ms, **log_settings)

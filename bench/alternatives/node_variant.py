@@ -34,7 +34,7 @@ from bench.alternatives import beside_the_write, in_turns, two_leaders
 from soundfix.cli.main import main
 from soundfix.cluster import node, service
 from soundfix.cluster.files.settings import LogSettings
-from soundfix.cluster.quorum import backing
+from soundfix.cluster.quorum import backing, leading
 from soundfix.cluster.roles import core
 from soundfix.cluster.roles.cores import CoreRole
 from soundfix.cluster.serving import (
@@ -102,7 +102,7 @@ def choose(variant):
         case ["serial"]:
             core._IN_FLIGHT = 1
         case ["stay"]:
-            backing.better_place = lambda own, others: "n1" if "n1" in others else None
+            leading.better_place = lambda own, others: "n1" if "n1" in others else None
         case ["hasty"]:
             presence._LEADER_BEAT_S, seats._LAST_WORD_S = 0.05, 0.025
             MANNERS[LEADER] = dataclasses.replace(MANNERS[LEADER], patience_s=0.1)

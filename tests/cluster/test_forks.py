@@ -29,6 +29,7 @@ from tests.support.cluster.folders import (
     writing,
 )
 from tests.support.cluster.logs import DEADLINE_S, read, until_waiting, write
+from tests.support.cluster.lost_replicas import go_on_without
 from tests.support.cluster.members import with_new_ports
 from tests.support.cluster.sites import eventually
 from tests.support.store.ledgers import report
@@ -74,6 +75,9 @@ def test_empty_replicas_found_no_site_beside_a_worker_that_has_a_history(check, 
             await cluster.start(*cluster.names)
             for name in cluster.names:
                 await until_waiting(cluster, name, "backup FILE --name w --incomplete")
+        await until_waiting(cluster, "n1", "w may have taken a place")
+        assert not any(each._voter.member.running for each in cluster.backings.values())
+        await go_on_without(cluster, "w")
         await cluster.voting(*cluster.names)
 
     check(test)

@@ -6,19 +6,22 @@ import shutil
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import uvloop
 from msgspec.structs import replace
 
-from bench.ports import ports_for_a_site
+from bench.ports import lay_out, ports_for_a_site
 from bench.promises import distant
 from soundfix.cluster.files.origin import ETCD_FOLDER
 from soundfix.cluster.files.settings import LOOPBACK, SETTINGS_FILE, load_settings, render_settings
 from soundfix.cluster.quorum.copied_folder import note_current
+from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.formats.frames import encode_frames
 from soundfix.store.uplink_file import HOLD_FILE, Uplink, UplinkFile
 from tests.support.cluster.folders import invoke, soundfix
+from tests.support.cluster.members import member_urls
 from tests.support.cluster.sites import eventually, group_is_gone
 from tests.support.store.ledgers import report
 
@@ -197,3 +200,45 @@ def test_replicas_that_ran_on_behind_a_broken_link_give_the_recovered_site_their
     site.assert_every_report_is_kept_once()
     assert issued["id"].encode() not in site.call(recovered[0], "/v1/tokens", "admin")
     assert has_changes(recovered[0])
+
+
+def until_voters(site, *nodes):
+    settings = load_settings(site.folder / SETTINGS_FILE)
+    wanted = {raft_url(settings.node(node["name"])) for node in nodes}
+    eventually(lambda: uvloop.run(member_urls(settings, voters=True)) == wanted)
+
+
+def test_a_substitute_goes_on_with_a_spare_after_every_listed_replica_has_died(site):
+    lay_out(site.folder, 5)
+    settings = load_settings(path := site.folder / SETTINGS_FILE)
+    nodes = [
+        replace(node, dir=Path(node.name), replica=number < 3) for number, node in enumerate(settings.nodes)
+    ]
+    soon = render_settings(nodes).replace("[log]\n", "[log]\ntake_vote_after_s = 2\n", 1)
+    path.write_text(soon)
+    site.up()
+    n1, n2, n3, n4, n5 = site.nodes
+    site.report(n3)
+    site.kill(n3)
+    until_voters(site, n1, n2, n4)
+    eventually(
+        lambda: "The running replicas are n1, n2, n4." in invoke("status", "--dir", site.folder).output
+    )
+    site.report(n4)
+    site.kill(n5)
+    site.kill(n1)
+    until_voters(site, n2, n4)
+    site.report(n2)
+    site.kill(n2)
+    start(site, n5)
+    until_advised(site, [n4], "--without n2")
+    soundfix(*without(site, "n2"))
+    site.report(n5)
+    for node in (n4, n5):
+        site.kill(node)
+    site.restart(n4, n5)
+    until_all_kept(site, [n4, n5])
+    site.restart(n1)
+    until_voters(site, n1, n4, n5)
+    site.restart(n2, n3)
+    until_all_kept(site, [n1, n2, n3, n4, n5])

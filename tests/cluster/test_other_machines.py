@@ -202,7 +202,7 @@ def join_the_others(site, node, settings):
                 members = await stack.enter_async_context(connect(own, identity))
                 backing = Replicated(own, each, folder, members, peers, None)
                 await stack.enter_async_context(answering(each, identity, backing))
-            while await backing._voter.join(load_origin(site.n1)):
+            while await backing._voter.restart.join(load_origin(site.n1)):
                 await asyncio.sleep(0.05)
 
     asyncio.run(within_deadline(join()))

@@ -56,7 +56,9 @@ def test_a_node_with_no_room_for_a_copy_asks_again_only_with_more(check, monkeyp
         assert asked == [10, 20]
 
     asked, disk = [], SimpleNamespace()
-    monkeypatch.setattr("soundfix.cluster.quorum.backing.shutil", SimpleNamespace(disk_usage=lambda _: disk))
+    monkeypatch.setattr(
+        "soundfix.cluster.quorum.refilling.shutil", SimpleNamespace(disk_usage=lambda _: disk)
+    )
     check(test)
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import shutil
 import signal
 import time
@@ -10,54 +9,16 @@ import time
 import pytest
 from aetcd import rpc
 
-from soundfix.cluster.files.keys import any_identity
 from soundfix.cluster.files.origin import Origin, Untried, declare_origin
 from soundfix.cluster.files.settings import LogSettings
 from soundfix.cluster.quorum import voter
-from soundfix.cluster.quorum.etcd_member import EtcdMember, raft_url
-from soundfix.cluster.quorum.membership import Majority, connect, find_majority
-from soundfix.cluster.tasks import running
-from tests.support.cluster.logs import append_all, assert_kept, until_waiting, write
+from soundfix.cluster.quorum.etcd_member import EtcdMember
+from soundfix.cluster.quorum.membership import Majority
+from tests.support.cluster.logs import assert_kept, until_waiting, write
 from tests.support.cluster.lost_replicas import go_on_without
-from tests.support.cluster.members import member_urls
+from tests.support.cluster.members import cut_power, majority_of, member_urls, until_members, writing
 
 SOON = {"take_vote_after_s": 1.0}
-
-
-async def until_members(cluster, *names):
-    """Waits until these are the members by each of their disks, and all vote."""
-    urls = sorted(raft_url(cluster.settings.node(name)) for name in names)
-    for name in names:
-        while (own := await cluster.backings[name].holding()).members != urls or [*own.voters] != urls:
-            await asyncio.sleep(0.05)
-    await cluster.voting(*names)
-
-
-@contextlib.asynccontextmanager
-async def writing(cluster, name):
-    """Yields the records that have been acknowledged to a writer that goes on until the block ends."""
-    log, acknowledged = await cluster.backings[name].log(), {}
-
-    async def keep_writing():
-        for number in itertools.count():
-            acknowledged.update(await append_all(log, [b"load %d" % number]))
-            await asyncio.sleep(0.02)
-
-    async with running(keep_writing()):
-        yield acknowledged
-
-
-@contextlib.asynccontextmanager
-async def majority_of(cluster, name):
-    async with connect(cluster.settings, any_identity(cluster.settings)) as members:
-        while not (live := await find_majority([members[name]], 1.0)):
-            await asyncio.sleep(0.05)
-        yield live
-
-
-async def cut_power(cluster, *back):
-    await cluster.kill(*cluster.backings)
-    await cluster.start(*back)
 
 
 async def until_overdue_and_judged(cluster, monkeypatch, name):

@@ -193,9 +193,9 @@ def test_etcds_lead_is_offered_only_to_a_member_that_is_up_to_date(check, monkey
         leader, behind, current = sorted(cluster.names, key=(await cluster.leader()).__ne__)
         monkeypatch.setattr(Majority, "hand_lead_to", note_offer)
         cluster.signal(behind, signal.SIGSTOP)
-        await cluster.backings[leader]._hand_lead_to(behind)
+        await cluster.backings[leader]._lead._hand_lead_to(behind)
         while not offered:
-            await cluster.backings[leader]._hand_lead_to(current)
+            await cluster.backings[leader]._lead._hand_lead_to(current)
         cluster.signal(behind, signal.SIGCONT)
         assert offered == [current]
 
@@ -244,7 +244,7 @@ def test_a_new_members_folders_are_synced_before_it_serves(check, monkeypatch):
 def test_the_naive_restart_on_an_old_disk_does_lose_records(check, monkeypatch):
     async def test(cluster):
         acknowledged, _, others = await lose_a_disk_and_the_leader(cluster, "old")
-        monkeypatch.setattr("soundfix.cluster.quorum.voter.decide", lambda *_: Start.RESUME)
+        monkeypatch.setattr("soundfix.cluster.quorum.restarting.decide", lambda *_: Start.RESUME)
         await cluster.start(*others)
         assert min(await write(cluster, others[0], b"after", 1)) <= max(acknowledged)
 

@@ -55,6 +55,9 @@ def _print(site: dict[str, Any]) -> None:
             for node in site["nodes"]
         ],
     )
+    replicas = [node["name"] for node in site["nodes"] if node.get("replica")]
+    if replicas and len(replicas) < len(site["nodes"]):
+        click.echo(f"\nThe running replicas are {', '.join(replicas)}.")
     if lagging := [node["name"] for node in site["nodes"] if node.get("lagging")]:
         click.echo(f"\nGateways, clients and parts are avoiding {' and '.join(lagging)}, which fell behind.")
     if capacity := site.get("capacity"):

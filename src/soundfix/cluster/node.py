@@ -25,7 +25,7 @@ from soundfix.cluster.backup.trials import check_trial
 from soundfix.cluster.connections import Port
 from soundfix.cluster.files.folder import NodeFolder, locked
 from soundfix.cluster.files.keys import load_first_tokens
-from soundfix.cluster.files.origin import finish_adoption
+from soundfix.cluster.files.origin import finish_adoption, name_founders
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.files.tls import clients_context
 from soundfix.cluster.files.void_records import VoidRecords
@@ -34,6 +34,7 @@ from soundfix.cluster.giving_back import give_back_last_requests
 from soundfix.cluster.late_histories import merge_set_aside
 from soundfix.cluster.ports import listen
 from soundfix.cluster.quorum.backing import open_backing
+from soundfix.cluster.quorum.channel import Order
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing
 from soundfix.cluster.quorum.superseded import LeftOut
@@ -128,15 +129,16 @@ async def _run_in_folder(
                 except LogReplaced as reason:
                     _logger.warning("starting afresh: %s", reason)
                     await (
-                        _begin_log(node, reason)
+                        _begin_log(node, reason.order)
                         if isinstance(reason, BeginLog)
                         else asyncio.sleep(_RESTART_S)
                     )
 
 
-async def _begin_log(node: NodeSettings, order: BeginLog) -> None:
+async def _begin_log(node: NodeSettings, order: Order) -> None:
     try:
         await asyncio.to_thread(begin_from_own_archive, node.dir, order.trust_clock)
+        name_founders(node.dir, order.replicas)
     except (InputError, OSError, sqlite3.Error) as error:
         _logger.error("cannot begin a new log: %s", error)
         finish_adoption(node.dir)
@@ -160,7 +162,7 @@ async def _run_on_log(
             vote_fault=backing.vote_fault,
             unlisted_voters=backing.unlisted_voters,
             damage=lambda: folder.damage,
-            keeps_all=node.replica,
+            is_replica=backing.is_replica,
             num_lacking=lambda: len(folder.lacking),
             ask_clocks=backing.ask_clocks,
             find_unready=backing.find_unready,

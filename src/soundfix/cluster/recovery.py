@@ -10,8 +10,9 @@ import aiohttp
 from aetcd import rpc
 
 from soundfix.cluster.files.keys import any_identity
+from soundfix.cluster.files.origin import Origin
 from soundfix.cluster.files.settings import NodeSettings, Settings
-from soundfix.cluster.quorum.channel import Peers, Progress
+from soundfix.cluster.quorum.channel import Order, Peers, Progress
 from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, connect, find_majority
 from soundfix.cluster.quorum.rejoin import (
@@ -22,6 +23,7 @@ from soundfix.cluster.quorum.rejoin import (
     needs_new_log,
     proved_outside,
 )
+from soundfix.cluster.quorum.succession import line_up_latest
 from soundfix.model.errors import InputError
 from soundfix.store.log.etcd_quorum import Member
 
@@ -43,11 +45,12 @@ async def go_on_without(
     If too few of them vote, the one with the best disk begins a new log. Unless `accept_loss`, it refuses if
     the disks that are left may lack an acknowledged record.
     """
-    left = _replicas_but(settings, lost)
-    if len(left) < majority(len(settings.replicas)):
-        raise InputError("that leaves no majority: start empty nodes in their place, and use --from-archive")
     async with contextlib.aclosing(Peers(any_identity(settings))) as peers:
-        holdings = await peers.holdings(settings.replicas)
+        holdings, left = await _ask_replicas(settings, peers, lost)
+        if len(left) < majority(len(holdings)):
+            raise InputError(
+                "that leaves no majority: start empty nodes in their place, and use --from-archive"
+            )
         if silent := [node.name for node in left if holdings[node.name] is None]:
             raise InputError(f"{', '.join(silent)} must be running, but did not answer")
         if not accept_loss and may_lose(holdings):
@@ -69,18 +72,19 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
 
     A lost replica that does return joins like any other that has no place.
     """
-    identity, left = any_identity(settings), _replicas_but(settings, lost)
+    identity = any_identity(settings)
     async with connect(settings, identity) as members, contextlib.aclosing(Peers(identity)) as peers:
         patience_s = peers.links.allow_s(settings.log.election_timeout_s)
 
         async def is_done() -> bool:
-            holdings = await peers.holdings(settings.replicas)
+            holdings, named = await _ask_replicas(settings, peers, lost)
+            left = [node for node in named if holdings[node.name]]
             for node in left:  # One that starts afresh for a new log has forgotten it.
                 await peers.tell_to_go_on(node, lost)
             live = await find_majority([members[node.name] for node in left], patience_s)
             if live is None or live.origin is None:
                 return False
-            places, urls = await live.places(), {node.name: raft_url(node) for node in settings.replicas}
+            places, urls = await live.places(), {name: raft_url(settings.node(name)) for name in holdings}
             # With fewer voters than this, a record could be acknowledged from one disk.
             if sum(not p.learner and p.url in map(raft_url, left) for p in places) < majority(len(urls)):
                 return False
@@ -92,7 +96,7 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
                         raise InputError(f"a member is running at {place.url}, so it keeps its vote")
                     await peers.etcd.remove(live, place)
                     return False
-            return silent <= proved_outside(holdings, urls)
+            return {name for name in urls if holdings[name] is None} <= proved_outside(holdings, urls)
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_GOING_ON_S):
@@ -107,9 +111,14 @@ async def take_votes(settings: Settings, lost: Sequence[str]) -> None:
     )
 
 
-def _replicas_but(settings: Settings, names: Sequence[str]) -> list[NodeSettings]:
-    nodes = [settings.node(name) for name in names]
-    return [node for node in settings.replicas if node not in nodes]
+async def _ask_replicas(
+    settings: Settings, peers: Peers, lost: Sequence[str]
+) -> tuple[dict[str, Holding | None], list[NodeSettings]]:
+    """Returns what the present replicas hold, and those of them that are not `lost`."""
+    gone, holdings = [settings.node(name) for name in lost], await peers.holdings(settings.nodes)
+    origin = max((each.origin for each in holdings.values() if each and each.end), default=Origin())
+    holdings = line_up_latest(settings, origin, holdings).holdings
+    return holdings, [node for node in map(settings.node, holdings) if node not in gone]
 
 
 async def _has_stopped(peers: Peers, left: Sequence[NodeSettings]) -> bool:
@@ -128,7 +137,7 @@ async def _begin_log(
     """Returns once that node has declared a new origin. The others learn of it by themselves."""
     if (before := holdings[source.name]) is None or not before.archived:
         raise InputError("too few voters are left, and none has a sound archive: restore a backup")
-    await peers.tell_to_begin(source, trust_clock)
+    await peers.tell_to_begin(source, Order([*holdings], trust_clock))
     told_s = time.monotonic()
     while (waited_s := time.monotonic() - told_s) < _BEGINNING_S:
         if answer := (await peers.progress([source]))[source.name]:
@@ -164,7 +173,7 @@ async def remove_replica(settings: Settings, name: str, accept_loss: bool = Fals
             if len(voters) < _FEWEST_VOTERS:
                 raise InputError(f"that leaves fewer than {_FEWEST_VOTERS} voters: replace {name} instead")
             if not accept_loss:
-                left = [node for node in settings.replicas if raft_url(node) in voters]
+                left = [node for node in settings.nodes if raft_url(node) in voters]
                 _check_copies(name, await peers.progress(left), len(voters))
             await live.dismiss(url)
             for place in places:

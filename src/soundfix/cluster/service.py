@@ -116,7 +116,7 @@ class Service(SendersApi, HistoryApi):
             options.ask_clocks,
             self.lag,
         )
-        self.agreement, presence.agreement.is_replica = presence.agreement, options.keeps_all
+        self.agreement, presence.agreement.is_replica = presence.agreement, options.is_replica
         self.census = census = Census(replica, archive, presence.now_s)
         usages = Usages(replica, options.hardware, lambda: self._core.cpu_s() | self._calibrator.cpu_s())
         prepare = Prepare(
@@ -194,9 +194,9 @@ class Service(SendersApi, HistoryApi):
         """Return what on this node does not work."""
         namesake = "another machine runs under its name" if self._presence.has_namesake else None
         damage = (cause := self._options.damage()) and f"its archive is damaged: {cause}"
-        count = self._options.num_lacking() * self._options.keeps_all
+        count = self._options.num_lacking() * self._options.is_replica()
         lacking = f"it has yet to copy {count} segments of history from other nodes" if count else None
-        filling = self.retention.fault() if self._options.keeps_all else None
+        filling = self.retention.fault() if self._options.is_replica() else None
         parts = (
             damage or self._options.history_fault(),
             self.late_fault(),

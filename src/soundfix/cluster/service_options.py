@@ -53,7 +53,7 @@ class ServiceOptions:
     """What the node has set aside, and the site's history may lack."""
     passed_over: Collection[RecordId] = ()
     """The records that are void, because applying them has failed again and again."""
-    keeps_all: bool = True
-    """Whether this node is to have every segment, as a replica is."""
+    is_replica: Callable[[], bool] = lambda: True
+    """Whether this node has a place among the replicas now, and so is to have every segment."""
     num_lacking: Callable[[], int] = int
     """How many segments it has no sound file of."""

@@ -1,14 +1,19 @@
 """Replicas that move, or must stay out of the log."""
 
 import asyncio
+import contextlib
+import itertools
 
 import pytest
 from msgspec.structs import replace
 
 from soundfix.cluster.files.keys import any_identity
 from soundfix.cluster.ports import private_ports
+from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import connect, find_majority
+from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
+from tests.support.cluster.logs import append_all
 
 
 def with_new_ports(node, ports):
@@ -21,11 +26,11 @@ def moved(settings, ports, *names):
     return replace(settings, nodes=nodes)
 
 
-async def member_urls(settings):
+async def member_urls(settings, voters=False):
     async with connect(settings, any_identity(settings)) as members:
         while not (live := await find_majority(list(members.values()), 1.0)):
             await asyncio.sleep(0.05)
-        return {place.url for place in await live.places()}
+        return {place.url for place in await live.places() if not (voters and place.learner)}
 
 
 async def assert_stays_out(cluster, name, words):
@@ -33,3 +38,39 @@ async def assert_stays_out(cluster, name, words):
     del cluster.backings[name]
     with pytest.raises(InputError, match=words):
         await cluster._tasks.pop(name)
+
+
+async def until_members(cluster, *names):
+    """Waits until these are the members by each of their disks, and all vote."""
+    urls = sorted(raft_url(cluster.settings.node(name)) for name in names)
+    for name in names:
+        while (own := await cluster.backings[name].holding()).members != urls or [*own.voters] != urls:
+            await asyncio.sleep(0.05)
+    await cluster.voting(*names)
+
+
+@contextlib.asynccontextmanager
+async def writing(cluster, name):
+    """Yields the records that have been acknowledged to a writer that goes on until the block ends."""
+    log, acknowledged = await cluster.backings[name].log(), {}
+
+    async def keep_writing():
+        for number in itertools.count():
+            acknowledged.update(await append_all(log, [b"load %d" % number]))
+            await asyncio.sleep(0.02)
+
+    async with running(keep_writing()):
+        yield acknowledged
+
+
+@contextlib.asynccontextmanager
+async def majority_of(cluster, name):
+    async with connect(cluster.settings, any_identity(cluster.settings)) as members:
+        while not (live := await find_majority([members[name]], 1.0)):
+            await asyncio.sleep(0.05)
+        yield live
+
+
+async def cut_power(cluster, *back):
+    await cluster.kill(*cluster.backings)
+    await cluster.start(*back)

@@ -100,6 +100,8 @@ class Untried(msgspec.Struct, frozen=True):
     """As `machine_uptime`, when the command was given."""
     from_trial: bool = False
     """Whether its source is a trial's history."""
+    replicas: list[str] = []
+    """The nodes that are to found the log beside this one. The settings' replicas fill any other place."""
 
     def dated(self, now_s: float) -> Self:
         """Returns it with `given_s` by a clock that says `now_s`, or 0 if the machine has restarted since."""
@@ -135,6 +137,12 @@ def load_untried(node_dir: Path, archived: int = 0) -> Untried | None:
         return None
     except msgspec.DecodeError:
         return Untried(replaces=False)
+
+
+def name_founders(node_dir: Path, replicas: list[str]) -> None:
+    """Sets `Untried.replicas`. No other node may have heard of the origin yet."""
+    if untried := load_untried(node_dir):
+        msgspec.structs.replace(untried, replicas=replicas).save(node_dir)
 
 
 def load_origin(node_dir: Path) -> Origin:

@@ -332,6 +332,7 @@ listen = {_toml(http.listen)}
 # How much it keeps for a node that is alive but behind, on top of the time that copying an archive takes.
 # hold_s = {log.hold_s}
 # A replica that is silent for this long has no vote until it returns, so that no restart waits for it.
+# Another node takes its place, if the site has one with etcd and room for all of history.
 # take_vote_after_s = {log.take_vote_after_s}
 
 [calibration]
@@ -378,7 +379,7 @@ listen = {_toml(http.listen)}
 # url = "https://alerts.example.org/soundfix"
 # secret_file = "control-room.secret"
 
-# One node, or three or five replicas with any number of further nodes that only work and serve.
+# One node, or three or five replicas with any number of further nodes, which work, serve and are spares.
 # `host` is where the other nodes reach it, and `dir` holds its data. Clients use `port`.
 # The other three ports carry only mutual TLS between nodes.
 """

@@ -108,7 +108,7 @@ class Admission:
     async def wait_for_removed(self, voters: list[Place], own: Holding) -> Wait | None:
         """A replica whose member runs on without a place could be elected by this one's old log."""
         outside = [
-            node for node in self._replicas.others if node.name not in {place.name for place in voters}
+            node for node in self._replicas.everyone_else if node.name not in {place.name for place in voters}
         ]
         answers = (await self._peers.holdings(outside)).items()
         if names := [n for n, each in answers if (each.running and not each.learner if each else own.copied)]:

@@ -55,7 +55,7 @@ async def beside_workers(replicas: Roster, origin: Origin) -> Wait | None:
     return Wait(
         f"the replicas have no log, but {best}, which is no replica, has a history. To keep that, run "
         f"`soundfix backup FILE --name {best} --incomplete` there, and restore that file here. "
-        f"To begin afresh, stop {best} and move its data folder away"
+        f"To begin afresh, stop {best}, move its data folder away, and start it"
     )
 
 

@@ -5,43 +5,42 @@
 
 import asyncio
 import contextlib
-import errno
+import functools
 import logging
-import math
-import shutil
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from pathlib import Path
 
-import aiohttp
-from aetcd import rpc
+from msgspec.structs import replace
 
-from soundfix.cluster.files.folder import REFILL_PATIENCE_S, NodeFolder
+from soundfix.cluster.files.folder import NodeFolder
 from soundfix.cluster.files.keys import identity_of
-from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, SPARE_FILE
+from soundfix.cluster.files.origin import EMBEDDED_LOG_FILE, ETCD_FOLDER, SPARE_FILE
 from soundfix.cluster.files.settings import LogSettings, NodeSettings, Settings
-from soundfix.cluster.quorum.channel import Histories, Peers, Progress, answering
+from soundfix.cluster.quorum.channel import Histories, Order, Peers, Progress, answering
 from soundfix.cluster.quorum.election_timer import ElectionTimer
+from soundfix.cluster.quorum.etcd_member import has_no_vote, raft_url
 from soundfix.cluster.quorum.fetching import Fetcher
 from soundfix.cluster.quorum.holders import Holders
 from soundfix.cluster.quorum.interface import Backing, Embedded, Seats, TakeReports
+from soundfix.cluster.quorum.leading import Lead
 from soundfix.cluster.quorum.links import Links
 from soundfix.cluster.quorum.membership import connect, find_majority
-from soundfix.cluster.quorum.placing import LEAVING, Burden, DiskTimer, better_place
+from soundfix.cluster.quorum.placing import Burden, DiskTimer
+from soundfix.cluster.quorum.refilling import Refiller
 from soundfix.cluster.quorum.rejoin import Holding, majority
 from soundfix.cluster.quorum.roster import Roster
 from soundfix.cluster.quorum.spare import Spare
+from soundfix.cluster.quorum.standby import Standby
 from soundfix.cluster.quorum.superseded import why_superseded
 from soundfix.cluster.quorum.trimming import Trimmer
-from soundfix.cluster.quorum.voter import Voter
+from soundfix.cluster.quorum.voter import StoodDown, Voter
 from soundfix.cluster.serving.lag import Lag
 from soundfix.cluster.serving.relay import Relay
 from soundfix.cluster.serving.search_port import SearchPort
 from soundfix.cluster.tasks import running
 from soundfix.model.errors import InputError
-from soundfix.store.archive.checks import check_archive, read_newest
-from soundfix.store.archive.reader import Archive
 from soundfix.store.log.etcd import EtcdLog
 from soundfix.store.log.etcd_quorum import Member
 from soundfix.store.log.interface import Log, Trimmed, Unavailable
@@ -50,22 +49,13 @@ from soundfix.store.log.sqlite import SqliteLog
 from soundfix.store.recovery.archive_files import export_state
 from soundfix.store.schema.blocks import ArchiveDamaged
 from soundfix.store.schema.state import fingerprint
-from soundfix.store.segments.files import NAME, folder_of, make_folder
+from soundfix.store.segments.files import NAME, folder_of
 
 _RETRY_S = 0.1
-_LOOK_FOR_COPY_S = 1.0
-_MOST_BETWEEN_COPIES_S = 3600.0
 # The log is longer than `keep_s` by at most one part in this many.
 _TRIMS_PER_KEEP = 6
 _ASK_EVERY_S = 1.0
 _ROLL_CALL_S = 0.5  # A client waits for this.
-_FULL_DISK_S = 60.0  # A disk that could not hold a copy is tried again then, or with more room.
-_PLACE_EVERY_S = 0.5
-_RESTING_PLACE_EVERY_S = 60.0  # A change of seats wakes the site.
-# Handing over etcd's lead holds writes up for a moment, so it is not tried again sooner than this.
-_PLACE_REST_S = 5.0
-_SLOW_LEAD_S = 30.0  # A busy loop keeps the lead this long, or on full machines it would go round and round.
-_STEP_BACK_S = 2.0  # That allows for one peer that does not answer. Failing this, etcd holds an election.
 
 _logger = logging.getLogger(__name__)
 
@@ -124,48 +114,49 @@ class Replicated:
         self.take_reports: TakeReports | None = None
         self._settings = settings
         self._disk = DiskTimer(node.dir)
-        self._named_members = members
         self._names: dict[Member | None, str] = {member: name for name, member in members.items()}
         self._name = node.name
         self._others = [other for other in settings.nodes if other.name != node.name]
         self._folder = folder
         self._peers = peers
         self._replicas = replicas = Roster(settings, node.name, members, peers)
-        self._voter = (
-            Voter(settings, node, folder, replicas, peers, histories, self.rest, self.progress)
-            if node.replica
-            else None
+        self._node = node
+        self._standby = Standby(node, folder, replicas, peers, self.progress)
+        self._new_voter = functools.partial(
+            Voter, settings, node, folder, replicas, peers, histories, self.rest, self.progress
         )
-        self._home = members.get(node.name)
-        # A replica starts with its own member, and the other nodes share the members out.
-        first = (
-            list(members).index(node.name)
-            if node.replica
-            else settings.nodes.index(settings.node(node.name)) % len(members)
-        )
-        self._members = [*members.values()][first:] + [*members.values()][:first]
+        had_place = folder.untried or ((node.dir / ETCD_FOLDER).exists() and not has_no_vote(node))
+        self._voter = self._new_voter() if node.replica or (had_place and self._standby.has_etcd) else None
+        self._home = members[node.name]
         self._log: asyncio.Future[Log] = asyncio.get_running_loop().create_future()
-        # Where the archive being fetched ends, at the least.
-        self._fetching: int | None = None
-        self._copy: Path | None = None
-        self._scratch = contextlib.ExitStack()
+        self._refiller = Refiller(settings, folder, peers, self._live_peers)
+        self._lead = Lead(
+            settings,
+            node.name,
+            members,
+            peers,
+            self.progress,
+            self._live_peers,
+            lambda: self.relay.gatherer() == node.name,
+        )
         self._lacks_copies = False
-        # The room that was too little for the last copy, and when that showed.
-        self._too_few_bytes, self._filled_s = 0, -math.inf
         self._known_trimmed = 0
         self._logged_bytes: Callable[[], int] = int
 
     @property
     def waiting_for(self) -> str:
-        if self._fetching is not None:
-            return "copying another node's archive"
-        if time.monotonic() < self._filled_s + _FULL_DISK_S:
-            return "its disk has no room for a copy of another node's archive"
-        if fault := self.vote_fault():
+        if fault := self._refiller.waiting_for or self.vote_fault():
             return fault
         if self._lacks_copies:
             return "waiting until a majority of the replicas have a copy of the archive"
         return "starting" if self._log.done() else "looking for a majority of the replicas"
+
+    def is_replica(self) -> bool:
+        return self._voter is not None
+
+    def keeps_all(self) -> bool:
+        """Whether it is to have every segment."""
+        return self._node.replica or self.is_replica() or self._standby.is_chosen
 
     def vote_fault(self) -> str | None:
         return None if self._voter is None else self._voter.waiting_for
@@ -201,64 +192,10 @@ class Replicated:
         return log
 
     async def refill(self, cause: str) -> bool:
-        try:
-            if (copy := self._copy or await self._fetch(cause)) is not None:
-                await asyncio.to_thread(self._folder.take_copy, copy)
-            return copy is not None
-        except (OSError, sqlite3.Error, ArchiveDamaged) as error:
-            _logger.warning("could not put the copy in the archive's place: %r", error)
-            return False
-        finally:
-            self._drop_copy()
+        return await self._refiller.refill(cause)
 
     async def until_replaceable(self) -> None:
-        wait_s = _LOOK_FOR_COPY_S
-        while True:
-            if self._folder.damage and any(peer.archived for peer in (await self._live_peers()).values()):
-                if await self._fetch(self._folder.damage):
-                    return
-                wait_s = min(2 * wait_s, _MOST_BETWEEN_COPIES_S)
-            await asyncio.sleep(wait_s)
-
-    def _drop_copy(self) -> None:
-        self._copy = self._fetching = None
-        self._folder.is_refilling = False
-        self._scratch.close()
-
-    async def _fetch(self, cause: str) -> Path | None:
-        """Returns a sound copy of another node's SQLite file, which stays until `_drop_copy`."""
-        free_bytes = shutil.disk_usage(self._folder.path).free
-        if free_bytes <= self._too_few_bytes and time.monotonic() < self._filled_s + _FULL_DISK_S:
-            return None
-        live = await self._live_peers()
-        ahead = [name for name in live if live[name].archived > self._folder.archived]
-        for name in sorted(
-            filter(self._folder.may_copy, ahead), key=lambda name: live[name].archived, reverse=True
-        ):
-            _logger.info("copying the archive of %s: %s", name, cause)
-            self._fetching, self._folder.is_refilling = live[name].archived, True
-            try:
-                copy = self._scratch.enter_context(self._folder.scratch_file())
-                await self._peers.fetch_archive(self._settings.node(name), copy)
-                await asyncio.to_thread(self._check_copy, copy)
-                self._copy, self._filled_s = copy, -math.inf
-                return copy
-            except (aiohttp.ClientError, OSError, sqlite3.Error, ArchiveDamaged) as error:
-                _logger.warning("could not copy the archive of %s: %r", name, error)
-                if isinstance(error, OSError) and error.errno == errno.ENOSPC:
-                    self._too_few_bytes, self._filled_s = free_bytes, time.monotonic()
-                    break
-            finally:
-                if self._copy is None:
-                    self._drop_copy()
-        return None
-
-    def _check_copy(self, copy: Path) -> None:
-        """Also fetches the few segments without which the node could not start."""
-        check_archive(copy, whole=True, partial=True)
-        make_folder(folder_of(self._folder.archive))
-        with contextlib.closing(Archive(copy, REFILL_PATIENCE_S, self._folder.archive)) as archive:
-            read_newest(archive)
+        await self._refiller.until_replaceable()
 
     def segment_file(self, name: str) -> Path | None:
         is_sound = NAME.fullmatch(name) and name not in self._folder.lacking
@@ -267,12 +204,12 @@ class Replicated:
     def progress(self) -> Progress:
         archived = self._folder.archived
         joining = self._voter is not None and self._voter.joining
-        needs_after = self._fetching or (archived if self.seats() is None else self._folder.synced)
+        needs_after = self._refiller.fetching or (archived if self.seats() is None else self._folder.synced)
         seats = self.seats() if self._voter is not None and not joining else None
         burden = None if seats is None else Burden(self._disk.sync_s, seats, self.lag.pause_s, self.lag.lags)
         size, site = self._folder.archive_bytes, self._folder.site
         served = 0 if self.seats() is None else self._folder.synced
-        known = self._folder.taken_up, self._replicas.urls, served, *self._lacks()
+        known = self._folder.taken_up, self._replicas.listed, served, *self._lacks()
         return Progress(
             *(self._folder.origin, archived, needs_after, joining, size, burden, site, time.time(), *known),
             num_lacking=len(self._folder.lacking),
@@ -281,6 +218,11 @@ class Replicated:
             unheard=list(self._peers.links.silences_s()),
             voting=self._voter is not None and self._voter.waiting_for is None,
             sync_s=self._peers.links.own_sync_s if self._voter and self._voter.member.has_data else None,
+            is_replica=self.is_replica(),
+            lineup=self._replicas.names,
+            layout=self._replicas.layout,
+            is_unlisted=not self._node.replica,
+            could_vote=self._standby.could_vote,
         )
 
     def _lacks(self) -> tuple[bool, bool]:
@@ -292,8 +234,11 @@ class Replicated:
 
     async def holding(self) -> Holding:
         if self._voter is None:
-            return Holding(self._folder.origin, self._folder.archived)
-        return await self._voter.holding()
+            folder, node = self._folder, self._node
+            own = Holding(folder.origin, folder.archived, learner=has_no_vote(node), url=raft_url(node))
+        else:
+            own = await self._voter.holding()
+        return replace(own, could_vote=self._standby.could_vote or own.has_member)
 
     async def histories(self) -> bytes:
         return await asyncio.to_thread(self._histories.tell) if self._histories else b""
@@ -312,9 +257,9 @@ class Replicated:
         if self._voter is not None:
             self._voter.go_on_without(names)
 
-    def begin_log(self, trust_clock: bool) -> None:
+    def begin_log(self, order: Order) -> None:
         if self._voter is not None:
-            self._voter.begin_log(trust_clock)
+            self._voter.begin_log(order)
 
     async def hold_uplinks(self, copies: bytes) -> bool:
         return await self.holders.receive(copies)
@@ -324,24 +269,34 @@ class Replicated:
             await self._voter.read_log_end()
 
     async def keep_member(self) -> None:
-        if (voter := self._voter) is not None:
+        """Runs a member while this node has a place or a claim to one, and otherwise stands by."""
+        while True:
+            if (voter := self._voter) is None:
+                await self._standby.until_needed(self.rest)
+                self._voter = voter = self._new_voter(claims=self._standby.is_chosen)
+                self.rest.wake()
             timer = ElectionTimer(
-                self._name, voter.member, self._replicas, self._peers.links, self._pass_lead
+                self._name, voter.member, self._replicas, self._peers.links, self._lead.pass_lead
             )
-            async with running(timer.run(self._disk, self.rest)):
-                await voter.run()
+            with contextlib.suppress(StoodDown):
+                async with running(timer.run(self._disk, self.rest)):
+                    await voter.run()
+            _logger.info("standing by, since the replicas are %s", ", ".join(self._replicas.names))
+            self._voter = None
+            await asyncio.sleep(_RETRY_S)
 
     async def time_links(self) -> None:
         await self._peers.links.run(lambda: self._replicas.others, self.rest)
 
     async def keep_log(self) -> None:
         links, timeout_s = self._peers.links, self._settings.log.election_timeout_s
-        while not (live := await find_majority(self._members, links.patience_s)) or live.origin is None:
+        members = self._replicas.members
+        while not (live := await find_majority([*members], links.patience_s)) or live.origin is None:
             await asyncio.sleep(_RETRY_S)
-        while self._voter and await self._voter.join(live.origin):
+        while self._voter and await self._voter.restart.join(live.origin):
             await asyncio.sleep(_RETRY_S)
         self._folder.join(live.origin, for_good=True)
-        log = EtcdLog(self._members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
+        log = EtcdLog(members, live.stamp, live.origin.base, timeout_s, self._fit_home, self.rest)
         log.time_by(lambda: links.patience_s)
         self.relay.gatherer = lambda: self._names.get(log.leader)
         self._logged_bytes = lambda: log.watched_bytes
@@ -351,8 +306,7 @@ class Replicated:
             await self._check_last_entry(log, head)
             await self._check_not_superseded()
             self._log.set_result(log)
-            chores = (self._keep_trimming(log), self._keep_placing(log)) if self._voter else ()
-            async with running(*chores):
+            async with running(self._keep_trimming(log), self._lead.run(log, self.rest)):
                 while True:
                     await self.rest.sleep(_ASK_EVERY_S, self._settings.log.keep_s)
                     await self._check_not_superseded()
@@ -362,7 +316,7 @@ class Replicated:
     async def _check_not_superseded(self) -> None:
         """A site may have been recovered without replicas that were only cut off. Workers stop with them."""
         if self._voter is not None:
-            peers, url = await self._replicas.ask(self._others), self._replicas.urls[self._name]
+            peers, url = await self._replicas.ask(self._others), raft_url(self._node)
             if reason := why_superseded(self.progress(), url, peers):
                 raise reason
 
@@ -394,7 +348,7 @@ class Replicated:
         has_served = any(each.is_ready or each.archived > base for each in live.values())
         copies = sum(
             live[node.name].archived >= base and (has_served or not live[node.name].lacks_base)
-            for node in self._settings.replicas
+            for node in self._replicas.nodes
             if node.name in live
         )
         self._lacks_copies = base > 0 and copies < majority(len(self._settings.replicas))
@@ -407,6 +361,8 @@ class Replicated:
     async def _keep_trimming(self, log: EtcdLog) -> None:
         trimmer = Trimmer(self._settings.log)
         while True:
+            while self._voter is None:
+                await self.rest.sleep(self._settings.log.keep_s)
             if self._lacks()[0]:
                 sealed_at = max(list(self._folder.lacking.values()), default=0)
                 self._known_trimmed = sealed_at if await log.has_trimmed(sealed_at) else self._known_trimmed
@@ -420,7 +376,7 @@ class Replicated:
                 max(live[node.name].archived, everywhere)
                 if node.name in live and not live[node.name].lacks_logged
                 else 0
-                for node in self._settings.replicas
+                for node in self._replicas.nodes
             ]
             needs_after = min(progress.needs_after for progress in live.values())
             size = max(progress.archive_bytes for progress in live.values())
@@ -429,46 +385,9 @@ class Replicated:
             )
             await self.rest.sleep(self._settings.log.keep_s / _TRIMS_PER_KEEP, self._settings.log.keep_s)
 
-    async def _keep_placing(self, log: EtcdLog) -> None:
-        """While this node's member leads etcd, looks for a replica that should do so instead."""
-        followed_s = time.monotonic()
-        while True:
-            await self.rest.sleep(_PLACE_EVERY_S, _RESTING_PLACE_EVERY_S)
-            if self._names.get(log.leader) != self._name:
-                followed_s = time.monotonic() if log.leader else followed_s
-            elif own := self.progress().burden:
-                if time.monotonic() < followed_s + _SLOW_LEAD_S:
-                    own = Burden(own.sync_s, own.seats)
-                name = better_place(own, await self._burdens())
-                # Where the others are slow to answer, a handover holds writes up for seconds.
-                if name and not self._peers.links.is_too_short(self._settings.log.election_timeout_s):
-                    await self._hand_lead_to(name)
-                    await asyncio.sleep(_PLACE_REST_S)
-
     async def step_back(self) -> None:
         self.seats = lambda: None
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_STEP_BACK_S):
-                await self._pass_lead()
-
-    async def _pass_lead(self) -> None:
-        if self.relay.gatherer() == self._name and (name := better_place(LEAVING, await self._burdens())):
-            await self._hand_lead_to(name)
-            # The other nodes relay their records through this one until they have learned of it.
-            await asyncio.sleep(2 * self._settings.log.election_timeout_s)
-
-    async def _burdens(self) -> dict[str, Burden]:
-        return {name: peer.burden for name, peer in (await self._live_peers()).items() if peer.burden}
-
-    async def _hand_lead_to(self, name: str) -> None:
-        timeout_s = self._peers.links.election_timeout_s
-        # A refusal means that the lead or the members have changed, and the next look will show how.
-        with contextlib.suppress(rpc.AioRpcError):
-            # etcd takes no write while it waits for a member that is behind, as a ready node's may be.
-            await self._named_members[name].catch_up(timeout_s)
-            live = await find_majority(self._members[:1], timeout_s)
-            if live is not None and await live.hand_lead_to(name):
-                _logger.info("handed etcd's lead to %s", name)
+        await self._lead.step_back()
 
     async def _live_peers(self) -> dict[str, Progress]:
         answers = await self._peers.progress(self._others)
@@ -484,7 +403,9 @@ async def _replicated(
     async with contextlib.aclosing(peers), connect(settings, identity) as members:
         backing = Replicated(settings, node, folder, members, peers, histories)
         await backing.read_log_end()
-        with Fetcher(settings, node, folder).running():
+        fetcher = Fetcher(settings, node, folder)
+        fetcher.keeps_all, fetcher.replicas = backing.keeps_all, lambda: backing._replicas.nodes
+        with fetcher.running():
             async with (
                 answering(node, identity, backing),
                 running(backing.time_links(), backing.keep_member(), backing.keep_log()),

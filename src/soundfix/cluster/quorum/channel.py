@@ -89,11 +89,31 @@ class Progress(msgspec.Struct, frozen=True):
     is_ready: bool = False
     # The replicas that did not answer its last probe.
     unheard: list[str] = []
+    # Whether it runs an etcd member, or is trying to.
+    is_replica: bool = False
+    # As `Roster.names` and `Roster.layout`.
+    lineup: list[str] = []
+    layout: int = 0
+    # Whether its own settings leave it out of `replicas`.
+    is_unlisted: bool = False
+    # As `Standby.could_vote`.
+    could_vote: bool = False
+
+    def is_ready_spare(self, layout: int) -> bool:
+        """Returns whether it could take an empty place among nodes with this `layout`."""
+        return self.could_vote and self.is_ready and not self.is_replica and self.layout == layout
 
     def lacks_history(self, replicas: Iterable["Progress"]) -> bool:
         """Returns whether it has yet to copy some. One that is not ready may not know which."""
         is_behind = not (self.archived and self.served) and any(each.served for each in replicas)
         return is_behind or self.num_lacking > 0
+
+
+class Order(msgspec.Struct, frozen=True):
+    """The operator's word that a node is to begin a new log from its archive, with these replicas."""
+
+    replicas: list[str]
+    trust_clock: bool
 
 
 class Histories(Protocol):
@@ -125,7 +145,7 @@ class Answers(Protocol):
 
     def go_on_without(self, names: Sequence[str]) -> None: ...
 
-    def begin_log(self, trust_clock: bool) -> None: ...
+    def begin_log(self, order: Order) -> None: ...
 
     async def hold_uplinks(self, copies: bytes) -> bool: ...
 
@@ -164,7 +184,7 @@ async def answering(node: NodeSettings, identity: Identity, answers: Answers) ->
         return web.Response()
 
     async def begin(request: web.Request) -> web.Response:
-        answers.begin_log(msgspec.json.decode(await request.read(), type=bool))
+        answers.begin_log(msgspec.json.decode(await request.read(), type=Order))
         return web.Response()
 
     async def reports(request: web.Request) -> web.Response:
@@ -269,10 +289,10 @@ class Peers:
         async with self._session.put(_url(node, "without"), json=list(without), timeout=timeout):
             pass
 
-    async def tell_to_begin(self, node: NodeSettings, trust_clock: bool) -> None:
+    async def tell_to_begin(self, node: NodeSettings, order: Order) -> None:
         """Has a replica begin a new log from its archive. Raises aiohttp.ClientError or OSError."""
         timeout = aiohttp.ClientTimeout(total=_HOLDING_TIMEOUT_S)
-        async with self._session.put(_url(node, "begin"), json=trust_clock, timeout=timeout):
+        async with self._session.put(_url(node, "begin"), data=msgspec.json.encode(order), timeout=timeout):
             pass
 
     async def give_reports(self, node: NodeSettings, reports: bytes) -> None:

@@ -83,7 +83,10 @@ _logger = logging.getLogger(__name__)
 
 
 class Mark(enum.Enum):
-    """A file in the folder of a member that began empty in a running cluster, until it has caught up."""
+    """A file in the folder of a member that began empty in a running cluster, until it has caught up.
+
+    A node that has stood down keeps the first.
+    """
 
     LEARNER = "learner"
     STAND_IN = "stand-in"
@@ -101,6 +104,7 @@ class Stored(NamedTuple):
     voters: tuple[str, ...] = ()
     """The addresses of those that it would count in an election."""
     num_removed: int = 0
+    places: tuple[str, ...] = ()
 
 
 def find_etcd(log: LogSettings) -> str:
@@ -130,6 +134,11 @@ def _minor_version(text: str) -> int:
 
 def raft_url(node: NodeSettings) -> str:
     return f"https://{node.address(node.etcd_peer_port)}"
+
+
+def has_no_vote(node: NodeSettings) -> bool:
+    """Whether its disk is marked as that of a member which has given up its place, or is still a learner."""
+    return (node.dir / ETCD_FOLDER / Mark.LEARNER.value).exists()
 
 
 def _relay(stderr: IO[bytes]) -> None:
@@ -218,12 +227,11 @@ class EtcdMember:
             if revision and (num_puts := sum(PUT in kinds_of(each) for each in requests if each)):
                 # The origin comes before any put, and may not have reached the database either.
                 revision = max(revision, ORIGIN_REVISION) + num_puts
-            members, voters, removed = members_after(self._wal_dir, index, voter_ids, urls)
+            members, voters, removed, coming = members_after(self._wal_dir, index, voter_ids, urls)
             num_removed = len(removed | read_removed(self._database))
             is_changing, version = (None, False) in later, read_version(self._database)
-            return Stored(
-                end, None if is_changing else members, revision, version, tuple(voters), num_removed
-            )
+            known, places = None if is_changing else members, (*members, *coming)
+            return Stored(end, known, revision, version, tuple(voters), num_removed, places)
         return Stored(end)
 
     def _is_verified(self, end: RaftEnd) -> bool:

@@ -16,9 +16,10 @@ import math
 import shutil
 import sqlite3
 import ssl
+import statistics
 import threading
 import time
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from http import HTTPStatus
 
 from soundfix.cluster.files.folder import NodeFolder
@@ -51,6 +52,7 @@ _LEAST_KEPT_S = 10.0  # A file that came more lately may still be read, so it go
 # Backfills and calibrators read so far back. Such files stay while over half of that share is free.
 _USUALLY_KEPT_S = 1800.0
 _ENOUGH_FREE_BYTES = 2**30  # It fetches nothing that would leave less than both this and half of that share.
+_SIZES_SAMPLED = 50
 _NEEDED_TO_START = 2  # The newest segments of each series, which are never evicted.
 
 _FAILURES = (OSError, http.client.HTTPException, ArchiveDamaged)
@@ -58,11 +60,24 @@ _FAILURES = (OSError, http.client.HTTPException, ArchiveDamaged)
 _logger = logging.getLogger(__name__)
 
 
+def has_room_for_all(folder: NodeFolder) -> bool:
+    """Return whether the disk could take the segments it lacks, going by the size of some that it has."""
+    files = folder_of(folder.archive)
+    sample = itertools.islice(names_in(files), _SIZES_SAMPLED) if folder.lacking else ()
+    lacking_bytes = len(folder.lacking) * statistics.fmean(
+        [(files / name).stat().st_size for name in sample] or [0]
+    )
+    return shutil.disk_usage(folder.path).free - lacking_bytes >= _ENOUGH_FREE_BYTES
+
+
 class Fetcher:
     """It keeps the folder's `lacking` up to date."""
 
     def __init__(self, settings: Settings, node: NodeSettings, folder: NodeFolder) -> None:
-        self._settings, self._node, self._folder = settings, node, folder
+        self.keeps_all: Callable[[], bool] = lambda: node.replica
+        self.replicas: Callable[[], Sequence[NodeSettings]] = lambda: settings.replicas
+        """Both are as the settings have them, unless they are set."""
+        self._settings, self._folder = settings, folder
         self._files, self._wanted = folder_of(folder.archive), wanted_folder(folder.archive)
         self._tls = tls_context(identity_of(settings.keys, node.name), ssl.Purpose.SERVER_AUTH)
         others = [each for each in settings.nodes if each.name != node.name]
@@ -112,7 +127,7 @@ class Fetcher:
 
     def _next(self) -> str | None:
         now_s = time.monotonic()
-        for names in (names_in(self._wanted), list(self._folder.lacking) if self._node.replica else ()):
+        for names in (names_in(self._wanted), list(self._folder.lacking) if self.keeps_all() else ()):
             for name in names:
                 if self._retry_s.get(name, now_s) <= now_s:
                     return name
@@ -187,7 +202,7 @@ class Fetcher:
 
     def _make_way(self, size: int) -> bool:
         """Return whether to store a file of this size. A replica must, and so must a node that refills."""
-        if self._node.replica:
+        if self.keeps_all():
             return True
         with contextlib.suppress(BlockingIOError):
             self._evict(size)
@@ -206,9 +221,9 @@ class Fetcher:
 
     def _evict(self, coming_bytes: int = 0) -> None:
         """A node that is no replica deletes the files that it has had longest, until it has room."""
-        if self._node.replica or self._has_room(coming_bytes):
+        if self.keeps_all() or self._has_room(coming_bytes):
             return
-        replicas, (free_bytes, wanted_bytes) = list(self._settings.replicas), self._free_and_wanted_bytes()
+        replicas, (free_bytes, wanted_bytes) = list(self.replicas()), self._free_and_wanted_bytes()
         is_pressed = free_bytes - coming_bytes <= wanted_bytes / 2
         kept_s = _USUALLY_KEPT_S if not is_pressed else -math.inf if coming_bytes else _LEAST_KEPT_S
         by_series = itertools.groupby(

@@ -44,6 +44,9 @@ class Backing(Protocol):
     def waiting_for(self) -> str:
         """What holds the node up, while it does."""
 
+    def is_replica(self) -> bool:
+        """Returns whether this node has a place among the replicas, or is taking one."""
+
     def vote_fault(self) -> str | None:
         """Returns why this node does not count toward the majority, if it is meant to."""
 
@@ -80,6 +83,9 @@ class Embedded:
         self.rest = Rest()
         self._log = log
         self._spare = spare
+
+    def is_replica(self) -> bool:
+        return True
 
     def vote_fault(self) -> str | None:
         return None

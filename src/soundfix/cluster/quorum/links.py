@@ -115,7 +115,8 @@ class Links:
                         )
                         self._probes[node.name].start()
                 for name in self._probes.keys() - (names := {node.name for node in nodes}):
-                    self._round_trips_s.pop(name, None)
+                    for known in (self._round_trips_s, self._heard_s, self._silent_since_s):
+                        known.pop(name, None)
                 self.reckon(names)
                 await rest.sleep(_PROBE_EVERY_S, _RESTING_PROBE_EVERY_S)
         finally:

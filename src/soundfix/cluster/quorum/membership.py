@@ -44,6 +44,10 @@ class Majority:
     async def places(self) -> list[Place]:
         # etcd 3.4 lists members from local state, so that is first brought up to date.
         await self.via.catch_up(self.timeout_s)
+        return await self.applied_places()
+
+    async def applied_places(self) -> list[Place]:
+        """As `places`, but it makes no write, and may be a moment behind."""
         answer = await self.via.cluster.MemberList(rpc.MemberListRequest(), timeout=self.timeout_s)
         return [Place(m.ID, m.name, m.peerURLs[0], m.isLearner) for m in answer.members]
 
@@ -139,8 +143,8 @@ def _lease_of_list(places: Sequence[Place]) -> int:
 
 @contextlib.asynccontextmanager
 async def connect(settings: Settings, identity: Identity) -> AsyncIterator[dict[str, Member]]:
-    """Yields a connection to each replica's member, by the node's name."""
-    members = {node.name: Member(node.address(node.etcd_port), identity) for node in settings.replicas}
+    """Yields a connection to the member of each node, whether or not it runs one, by name."""
+    members = {node.name: Member(node.address(node.etcd_port), identity) for node in settings.nodes}
     try:
         yield members
     finally:

@@ -56,6 +56,10 @@ class Holding(msgspec.Struct, frozen=True):
     given_up: list[str] = []
     # How many members its log has ever removed.
     num_removed: int = 0
+    # As `members`, with any that is being added or removed. Empty only if they are unknown.
+    places: tuple[str, ...] = ()
+    # As `Standby.could_vote`.
+    could_vote: bool = False
 
     def needs_votes(self, count: int) -> bool:
         """Returns whether its member could not be elected by fewer than so many."""
@@ -188,7 +192,7 @@ def proved_outside(holdings: Mapping[str, Holding | None], urls: Mapping[str, st
     that may still run where no node reaches it. So the disks must also know of the same removals.
     """
     answers = {name: each for name, each in holdings.items() if each is not None}
-    members = (newest := _newest(answers.values())).members or []
+    members = (newest := find_newest(answers.values())).members or []
     agreeing = {
         urls[name]: each
         for name, each in answers.items()
@@ -218,7 +222,7 @@ def lacks_voters(holdings: Mapping[str, Holding | None]) -> bool:
     answers = [each for each in holdings.values() if each is not None]
     if len(answers) < majority(len(holdings)):
         return True
-    voters = _newest(answers).voters
+    voters = find_newest(answers).voters
     return bool(voters) and sum(each.url in voters and not each.learner for each in answers) < majority(
         len(voters)
     )
@@ -227,7 +231,7 @@ def lacks_voters(holdings: Mapping[str, Holding | None]) -> bool:
 def needs_new_log(holdings: Mapping[str, Holding | None]) -> bool:
     """Returns whether the replicas that answer could not go on with their log, were the others given up."""
     answers = {name: each for name, each in holdings.items() if each is not None}
-    newest = _newest(answers.values())
+    newest = find_newest(answers.values())
     if any(each.untried or each.origin != newest.origin for each in answers.values() if each.archived):
         return False  # A new log is waiting already, or the history has yet to be chosen.
     missing = iter(set(newest.voters) - {each.url for each in answers.values()})
@@ -248,7 +252,7 @@ def may_lose(holdings: Mapping[str, Holding | None]) -> bool:
     A record is on a majority of the voters' disks, so every majority must have one that is sound.
     """
     answers = [each for each in holdings.values() if each is not None]
-    newest, is_new_log = _newest(answers), needs_new_log(holdings)
+    newest, is_new_log = find_newest(answers), needs_new_log(holdings)
     if not (is_new_log or any(each.copied for each in answers)):
         return False
     if is_new_log and (source := holdings[best_source(holdings)]) and source.end != newest.end:
@@ -261,10 +265,11 @@ def may_lose(holdings: Mapping[str, Holding | None]) -> bool:
     return len(holdings) - len(sound) >= majority(fewest_voters)
 
 
-def way_on(holdings: Mapping[str, Holding | None]) -> str:
+def way_on(holdings: Mapping[str, Holding | None], outsiders: Collection[str] = ()) -> str:
     """Returns the sentence that names the command for going on with only the replicas that answer."""
     silent = sorted(name for name, each in holdings.items() if each is None)
-    names, has_most = ", ".join(silent), len(holdings) - len(silent) >= majority(len(holdings))
+    has_most = len(holdings) - len(silent) >= majority(len(holdings))
+    names = ", ".join(silent := [*silent, *outsiders])
     if silent and has_most:
         command = " ".join(["soundfix recover", *(f"--without {name}" for name in silent)])
         if may_lose(holdings):
@@ -281,7 +286,8 @@ def _rank(holding: Holding) -> tuple[Origin, RaftEnd, int]:
     return holding.origin, holding.end or _NOTHING, holding.reach
 
 
-def _newest(holdings: Collection[Holding]) -> Holding:
+def find_newest(holdings: Collection[Holding]) -> Holding:
+    """Returns the one with the latest log."""
     # Of logs that end alike, some may not know that their last entry, a removal, was committed.
     return max(
         holdings, key=lambda each: (_rank(each)[:2], each.num_removed, each.url in each.voters, each.reach)
@@ -306,7 +312,7 @@ def decide(name: str, holdings: Mapping[str, Holding | None]) -> Start | Wait:
 
 
 def _decide_among_voters(name: str, holdings: Mapping[str, Holding]) -> Start | Wait:
-    latest = _newest(holdings.values())
+    latest = find_newest(holdings.values())
     finds_voters = {each.url for each in holdings.values()} >= {*latest.voters}
     voters = {
         other: each

@@ -17,7 +17,7 @@ class LeftOut(InputError):
 def why_superseded(own: Progress, own_url: str, peers: Mapping[str, Progress]) -> InputError | None:
     """Return what ends this replica's run, if its history must not serve again."""
     for name, peer in peers.items():
-        is_listed = own_url in peer.replicas.values()
+        is_listed = own.is_unlisted or own_url in peer.replicas.values()
         # Being later is not enough, since a disk may come from a drill on other machines.
         has_left = own.origin in peer.taken_up or not is_listed
         has_served = peer.origin > own.origin and max(peer.archived, peer.served) > peer.origin.base

@@ -8,6 +8,7 @@ import logging
 from collections.abc import Sequence
 
 from soundfix.cluster.quorum.channel import Peers
+from soundfix.cluster.quorum.etcd_member import raft_url
 from soundfix.cluster.quorum.membership import Majority, Place
 from soundfix.cluster.quorum.rejoin import Wait
 from soundfix.cluster.quorum.roster import Roster
@@ -39,27 +40,38 @@ async def finish_removal(live: Majority, places: Sequence[Place], replicas: Rost
             await peers.etcd.vacate(live, places, leaver)
 
 
+async def remove_surplus(live: Majority, places: Sequence[Place], replicas: Roster, peers: Peers) -> None:
+    """Remove a learner that found the place taken, and stopped before it could leave."""
+    for place in (place for place in places if place.learner):
+        nodes = [node for node in replicas.workers if raft_url(node) == place.url]
+        if nodes and not any(each.joining for each in (await replicas.ask(nodes)).values()):
+            await peers.etcd.vacate(live, places, place)
+
+
 async def take_silent_vote(
     live: Majority, places: Sequence[Place], replicas: Roster, peers: Peers, patience_s: float
 ) -> None:
     """Remove a replica that has been silent for so long, if all the others vote and none of them hears it.
 
     Only one place is ever left empty. A majority of two is two, and of four is three, so each record stays on
-    as many disks as before.
+    as many disks as before. Of two that are silent, one goes only for a spare, since nothing else would gain.
     """
     overdue = [name for name, silent_s in peers.links.silences_s().items() if silent_s >= patience_s]
-    if len(overdue) != 1 or sorted(place.url for place in places) != sorted(replicas.urls.values()):
+    is_full = sorted(place.url for place in places) == sorted(replicas.urls.values())
+    if not (is_full and (silents := [p for p in places if p.url in map(replicas.urls.get, overdue)])):
         return
-    (name,), answers = overdue, await replicas.ask(replicas.others)
-    (silent,) = (place for place in places if place.url == replicas.urls[name])
+    silent = min(silents, key=lambda place: (not place.learner, place.url))
+    name = next(name for name in overdue if replicas.urls.get(name) == silent.url)
+    answers = await replicas.ask(replicas.everyone_else if len(silents) > 1 else replicas.others)
     agreeing = {
         other
         for other, each in answers.items()
-        if each.voting and name in each.unheard and each.replicas == replicas.urls
+        if each.voting and name in each.unheard and each.replicas == replicas.listed
     }
     if (
-        name not in answers
-        and agreeing == {node.name for node in replicas.others} - {name}
+        answers.keys().isdisjoint(overdue)
+        and agreeing == {node.name for node in replicas.others} - {*overdue}
+        and (len(silents) == 1 or any(each.is_ready_spare(replicas.layout) for each in answers.values()))
         and not any(place.learner for place in places if place != silent)
         and not await peers.etcd.members([silent.url])
         and await peers.etcd.vacate(live, places, silent) == silent

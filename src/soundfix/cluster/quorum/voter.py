@@ -2,8 +2,8 @@
 
 While a majority runs without this node, its disk is not trusted: the member is removed, wiped, added as a
 learner, and promoted once it has caught up. The wipe comes after the removal has been committed, and that
-commit puts everything this member ever acknowledged on a majority of the others. With no majority, `rejoin`
-decides who may start. Only a member that was killed under a living node simply starts again.
+commit puts everything this member ever acknowledged on a majority of the others. With no majority,
+`restarting` decides who may start. Only a member that was killed under a living node simply starts again.
 """
 
 import asyncio
@@ -17,38 +17,34 @@ from collections.abc import Callable, Sequence
 from aetcd import rpc
 
 from soundfix.cluster.files.folder import NodeFolder
-from soundfix.cluster.files.origin import ETCD_FOLDER, Origin, note_resumption, set_aside
+from soundfix.cluster.files.origin import ETCD_FOLDER, set_aside
 from soundfix.cluster.files.settings import NodeSettings, Settings
 from soundfix.cluster.quorum.admission import Admission
 from soundfix.cluster.quorum.advice import (
-    beside_workers,
     explain_move,
     explain_silence,
-    with_workers,
 )
-from soundfix.cluster.quorum.channel import Histories, Peers, Progress
+from soundfix.cluster.quorum.channel import Histories, Order, Peers, Progress
 from soundfix.cluster.quorum.copied_folder import is_copy, note_current
 from soundfix.cluster.quorum.etcd_member import EtcdMember, Mark, Stored, raft_url
 from soundfix.cluster.quorum.etcd_remains import read_remains
 from soundfix.cluster.quorum.given_up import load_given_up, save_given_up
 from soundfix.cluster.quorum.membership import Majority, Place, find_majority
-from soundfix.cluster.quorum.merging_histories import merge_later
 from soundfix.cluster.quorum.rejoin import (
     Holding,
     Start,
     Wait,
     can_be_spared,
-    choose_origin,
-    decide,
-    is_twin,
     majority,
     ordered_after,
-    proved_outside,
-    served_since,
-    strangers,
 )
+from soundfix.cluster.quorum.restarting import Restart
 from soundfix.cluster.quorum.roster import Roster
-from soundfix.cluster.quorum.vacating import finish_removal, make_way, take_silent_vote
+from soundfix.cluster.quorum.succession import (
+    has_room,
+    owners,
+)
+from soundfix.cluster.quorum.vacating import finish_removal, make_way, remove_surplus, take_silent_vote
 from soundfix.cluster.tasks import running
 from soundfix.store.log.etcd import ORIGIN_REVISION, LogReplaced, write_origin
 from soundfix.store.log.interface import Trimmed
@@ -77,9 +73,13 @@ _logger = logging.getLogger(__name__)
 class BeginLog(LogReplaced):
     """The operator wants the site to go on with a new log, from this node's archive."""
 
-    def __init__(self, trust_clock: bool) -> None:
+    def __init__(self, order: Order) -> None:
         super().__init__("too few voters are left, so a new log begins from this node's archive")
-        self.trust_clock = trust_clock
+        self.order = order
+
+
+class StoodDown(Exception):
+    """Other nodes have the places, and this one's member is gone."""
 
 
 class _Removed(Exception):
@@ -97,7 +97,11 @@ class Voter:
         histories: Histories | None,
         rest: Rest,
         progress: Callable[[], Progress],
+        *,
+        claims: bool = True,
     ) -> None:
+        """Unless it `claims` an empty place, it runs only in one that is its own."""
+        self._claims = claims
         self.joining = False
         # The voters that the settings do not list as replicas, as last seen.
         self.unlisted: list[str] = []
@@ -109,12 +113,14 @@ class Voter:
         self._node = node
         self._folder = folder
         self._peers = peers
-        self._histories = histories
         self._rest = rest
         self.member = self._member = EtcdMember(settings, node, peers.links)
         self._replicas = replicas
         self._admission = Admission(node, self._member, replicas, peers, progress)
-        self._own, self._others = replicas.own_member, replicas.other_members
+        self.restart = Restart(
+            node, folder, self._member, replicas, peers, histories, self._admission, self.holding
+        )
+        self._own = replicas.own_member
         # The member was killed under this process, so its disk cannot have been swapped for another.
         self._interrupted = False
         self._failed_until_s = 0.0
@@ -122,6 +128,8 @@ class Voter:
         self._orders = asyncio.Queue[BeginLog]()
 
     async def run(self) -> None:
+        """Raises `StoodDown`, `LogReplaced` or InputError."""
+
         async def obey() -> None:
             raise await self._orders.get()
 
@@ -173,6 +181,7 @@ class Voter:
             url=raft_url(self._node),
             voters=stored.voters,
             num_removed=stored.num_removed,
+            places=stored.places,
             given_up=load_given_up(folder.path / ETCD_FOLDER),
         )
 
@@ -185,10 +194,10 @@ class Voter:
         with contextlib.suppress(OSError):  # The command asks whether it has been kept.
             save_given_up(folder := self._folder.path / ETCD_FOLDER, {*load_given_up(folder), *names})
 
-    def begin_log(self, trust_clock: bool) -> None:
+    def begin_log(self, order: Order) -> None:
         """Ends `run` with `BeginLog`, unless the member has a majority again."""
         if self.waiting_for is not None:
-            self._orders.put_nowait(BeginLog(trust_clock))
+            self._orders.put_nowait(BeginLog(order))
 
     def _note_wait(self, reason: str | None) -> None:
         if self.waiting_for is None:
@@ -223,13 +232,14 @@ class Voter:
             self._interrupted = self._interrupted and (await self._member.read()).end is not None
             if self._interrupted:
                 return await self._start_from_disk(Start.RESUME)
-            live = await find_majority(self._others, self._peers.links.patience_s)
+            live = await self._replicas.find_majority()
             if live is None or live.origin is None:
-                return await self._start_from_disk(await self._compare_disks())
+                return await self._start_from_disk(await self.restart.compare_disks(self._given_up))
             self._given_up.clear()
-            if wait := await self.join(live.origin):
+            if wait := await self.restart.join(live.origin):
                 return wait
             places = await live.places()
+            await self._stand_down_unless_needed(live, places)
             voters = [place for place in places if not place.learner]
             others = [place.url for place in places if not self._is_mine(place)]
             if wait := self._wait_for_version(await self._peers.etcd.cluster_version(others)):
@@ -254,25 +264,21 @@ class Voter:
         except OSError as error:
             return Wait(f"cannot prepare etcd's folder: {error}")
 
-    async def join(self, origin: Origin) -> Wait | None:
-        """Takes up a generation. A new log has no record of removals, so the others are asked."""
-        folder = self._folder
-        if origin > folder.origin and (folder.untried or self._member.has_folder):
-            peers = (await self._replicas.ask(self._replicas.others)).values()
-            if not (lists := [each.replicas for each in peers if each.origin == origin]):
-                return Wait("no replica of the restored site answers")
-            is_listed = any(each.get(self._node.name) == raft_url(self._node) for each in lists)
-            if self._member.has_folder and not is_listed:
-                raise self._admission.refusal(by_later_log=True)
-            if self._member.running:
-                raise LogReplaced("the other replicas have begun a new log")
-            if any(folder.origin in each.taken_up for each in peers):
-                # This is an old copy of a disk, whose restore has been carried out and since replaced.
-                folder.forget_untried()
-        if origin < folder.origin and (wait := await self._admission.wait_beside_replaced()):
-            return wait
-        folder.join(origin)
-        return None
+    async def _stand_down_unless_needed(self, live: Majority, places: list[Place]) -> None:
+        settings, node = self._settings, self._node
+        self._replicas.follow(places, claims=True)
+        self._claims |= node.name in owners(settings, places)
+        if await live.dismissed([raft_url(node)]):
+            if node.replica:
+                return  # `claim_name` decides.
+        elif self._claims and has_room(settings, node.name, places):
+            return
+        if node.name not in owners(settings, (place for place in places if not place.learner)):
+            self._folder.keep_log_end()
+            await asyncio.to_thread(self._member.wipe, Mark.LEARNER)
+        elif node.replica:
+            return
+        raise StoodDown
 
     def _wait_for_version(self, cluster_version: str) -> Wait | None:
         reason = self._member.why_too_old(cluster_version)
@@ -345,61 +351,6 @@ class Voter:
         _logger.info("starting etcd to %s", step.value)
         return None
 
-    async def _compare_disks(self) -> Start | Wait:
-        others = self._replicas.others
-        holdings = await self._peers.holdings(others)
-        holdings[self._node.name] = await self.holding()
-        heard = [node for node in others if holdings[node.name] is not None]
-        if not all(each and each.origin == self._folder.origin for each in holdings.values()):
-            self._admission.leave_if_left_out(await self._replicas.ask([*heard, *self._replicas.workers]))
-        for name in proved_outside(holdings, self._replicas.urls):
-            holdings[name] = Holding(self._folder.origin, archived=0, learner=True)
-        for name in self._given_up & holdings.keys():
-            holdings[name] = holdings[name] or Holding(Origin(), archived=0, url=self._replicas.urls[name])
-        answers = {name: holding for name, holding in holdings.items() if holding is not None}
-        if len(answers) < len(holdings):
-            return decide(self._node.name, holdings)
-        own = answers[self._node.name]
-        if isinstance(origin := choose_origin(answers), Wait):
-            if (served_s := served_since(own, answers)) is not None:
-                self._folder.note_doubt(served_s)
-            return origin
-        if isinstance(foreign := strangers(answers, origin), Wait):
-            return foreign
-        if self._node.name in foreign:
-            return Wait(f"{self._folder.archive} is another site's: move {self._node.dir} away")
-        if any(
-            each.origin == origin and each.untried and each.untried.provisional for each in answers.values()
-        ):
-            return await merge_later(
-                self._folder, origin, self._histories, self._peers, self._replicas, heard
-            )
-        if is_twin(own, answers, origin):
-            self._folder.forget_untried()
-        elif own.origin > origin:
-            # It stays, since the others need its answer. Once they run, `join` says what to do.
-            return await self._admission.wait_beside_replaced() or Wait(
-                "the other replicas have a history that this node's does not replace"
-            )
-        if wait := await self.join(origin):
-            return wait
-        if own.origin != origin:
-            answers[self._node.name] = await self.holding()
-        if any(is_twin(each, answers, origin) for each in answers.values()):
-            return Wait("another replica was restored from the same backup, and has yet to give way")
-        empty = {name: Holding(origin, archived=0, url=url) for name, url in self._replicas.urls.items()}
-        usable = {
-            name: each for name, each in answers.items() if each.origin == origin and name not in foreign
-        }
-        step = decide(self._node.name, empty | usable)
-        if isinstance(step, Start) and (wait := await self._admission.wait_if_left_behind(heard, answers)):
-            return wait
-        if step is Start.FOUND and (wait := await beside_workers(self._replicas, origin)):
-            return wait
-        if len(heard) < len(others) and isinstance(step, Start):
-            note_resumption(self._node.dir, self._folder.served_s)
-        return await with_workers(step, self._replicas, origin) if isinstance(step, Wait) else step
-
     async def _keep_voting(self) -> None:
         """Makes the member a voter in a majority, and then watches that it stays one."""
         await self._until_voting()
@@ -420,11 +371,13 @@ class Voter:
             with contextlib.suppress(rpc.AioRpcError, OSError):
                 given_up = set(load_given_up(folder := self._folder.path / ETCD_FOLDER))
                 places = await live.places()
+                self._replicas.follow(places, claims=True)
                 voters = {place.name for place in places if place.name and not place.learner}
                 self.unlisted = sorted(voters - self._replicas.urls.keys())
                 if given_up & voters:
                     save_given_up(folder, given_up - voters)
                 await finish_removal(live, places, self._replicas, self._peers)
+                await remove_surplus(live, places, self._replicas, self._peers)
                 patience_s = self._settings.log.take_vote_after_s
                 await take_silent_vote(live, places, self._replicas, self._peers, patience_s)
 
@@ -449,26 +402,31 @@ class Voter:
         """Returns advice for a running member that has no majority. Raises if its log has been given up."""
         if any(each.voting for each in (await self._replicas.ask(self._replicas.others)).values()):
             return None
-        holdings = await self._peers.holdings(self._replicas.nodes)
+        lineup = await self.restart.line_up()
+        holdings, newest = lineup.holdings, lineup.newest
         answers = {name: each for name, each in holdings.items() if each}
         if name := ordered_after(self._folder.origin, answers):
             raise LogReplaced(f"{name} has begun a new log")
+        if self._node.name not in holdings and newest and newest.places:
+            raise _Removed
         return explain_silence(holdings)
 
-    async def _find_place(self) -> tuple[Majority, Place] | None:
+    async def _find_place(self) -> tuple[Majority, list[Place], Place] | None:
         """Asks the other members, if they have a majority. Raises `_Removed`."""
-        live = await find_majority(self._others, self._peers.links.patience_s)
+        live = await self._replicas.find_majority()
         if live is None or live.origin != self._folder.origin:
             return None
-        if (place := next(filter(self._is_mine, await live.places()), None)) is None:
+        if (place := next(filter(self._is_mine, places := await live.places()), None)) is None:
             raise _Removed
-        return live, place
+        return live, places, place
 
     async def _try_promotion(self) -> bool:
         if (found := await self._find_place()) is None:
             return False
-        live, place = found
+        live, places, place = found
         if place.learner:
+            if not has_room(self._settings, self._node.name, places):
+                raise _Removed
             # etcd's own test is nine tenths of the leader's index, which can pass with minutes missing.
             if not await self._member.reaches(await live.committed()):
                 return False

@@ -13,6 +13,7 @@ counts, whatever its size.
 """
 
 import logging
+from collections.abc import Callable
 from typing import NamedTuple
 
 from cachetools import FIFOCache
@@ -38,7 +39,8 @@ class Agreement:
 
     def __init__(self, name: str, state: State, num_replicas: int) -> None:
         self._name, self._state, self._num_replicas = name, state, num_replicas
-        self.is_replica, self.is_at_odds = True, False
+        self.is_replica: Callable[[], bool] = lambda: True
+        self.is_at_odds = False
         self._digests: FIFOCache[tuple[int, int], int] = FIFOCache(_ENTRIES_REMEMBERED)
         self._peers: dict[str, _Peer] = {}
         self._chosen_at = 0
@@ -55,7 +57,7 @@ class Agreement:
     def applied(self) -> Applied:
         """Return what this node's next beat says."""
         state, standing = self._state, (self._confirmed(), self._is_tied(), self.is_at_odds)
-        return Applied(state.last_entry, state.digest, self.is_replica, *standing)
+        return Applied(state.last_entry, state.digest, self.is_replica(), *standing)
 
     def hear(self, beat: Beat) -> None:
         """Take any node's beat, as it is applied."""
@@ -82,7 +84,7 @@ class Agreement:
 
     def _judge(self) -> None:
         replicas, fault = self._replicas(), None
-        is_first = self.is_replica and all(self._name < name for name in replicas)
+        is_first = self.is_replica() and all(self._name < name for name in replicas)
         if is_first and self._is_tied() and all(each.applied.is_tied for each in replicas.values()):
             self._chosen_at = self._state.position
         if self.outvoted_by:
@@ -102,7 +104,7 @@ class Agreement:
 
     def _confirmed(self) -> int:
         positions = [each.applied.position for each in self._replicas().values() if not each.differs_at]
-        positions = sorted(positions + [self._state.position] * self.is_replica, reverse=True)
+        positions = sorted(positions + [self._state.position] * self.is_replica(), reverse=True)
         return 0 if self.outvoted_by else max([self._chosen_at, *positions[self._num_replicas // 2 :]])
 
     def _is_tied(self) -> bool:

@@ -66,7 +66,7 @@ class DaySums:
             if self._name in (winners := self._winners()):
                 settled = self._round()
             elif shared != (present := self._round()):
-                await self._share(_Shared(present, self._agreement.is_replica, await self._read_sums()))
+                await self._share(_Shared(present, self._agreement.is_replica(), await self._read_sums()))
                 shared = present
             elif winners:
                 self._agreement.yield_to(winners)

@@ -61,6 +61,8 @@ class NodeHealth:
     """How long its writes have lately taken to become durable and come back to it."""
     lagging: bool = False
     """Whether it is so much slower than the others that gateways, clients and parts are leaving it."""
+    replica: bool = False
+    """Whether it has a place among the replicas now, or is taking one."""
 
     def unheard(self) -> Self:
         """Return it for a node that has just failed to confirm its last beat."""
@@ -250,6 +252,7 @@ class Peers:
                 reports_per_s=round(peer.beat.reports_hz, 2) if alive else 0.0,
                 round_trip_s=round(peer.beat.round_trip_s, 3) if alive else 0.0,
                 lagging=alive and peer.beat.lags,
+                replica=alive and (peer.beat.applied is None or peer.beat.applied.is_replica),
             )
             for name, peer in self._peers.items()
             if name in nodes or now_s - peer.heard_s < _FORGET_S
